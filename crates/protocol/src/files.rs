@@ -1,0 +1,102 @@
+//! The file service: transactions on names, and listings.
+
+use crate::content::{Content, NewContent};
+use crate::ids::stable_hash;
+use crate::{Inode, JobId, Name, PartitionId, Path, TaskRef, Time};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What a name stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub inode: Inode,
+    /// `None` for a directory.
+    pub content: Option<Content>,
+    pub created_at: Time,
+    /// The task that made it, if a task did.
+    pub writer: Option<(JobId, TaskRef)>,
+}
+
+impl Node {
+    pub const ROOT: Node = Node { inode: Inode::ROOT, content: None, created_at: Time(0), writer: None };
+
+    pub fn is_directory(&self) -> bool {
+        self.content.is_none()
+    }
+}
+
+/// One step of a transaction. Each sees the steps before it. Missing parents of a new name are made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FileOp<C = NewContent> {
+    /// With `replace`, a file of that name is replaced; a directory never is.
+    Write { path: Path, content: C, replace: bool },
+    /// With `existing_ok`, a directory of that name is left as it is.
+    MakeDirectory { path: Path, existing_ok: bool },
+    /// With `replace`, a file may take the place of another file.
+    Rename { from: Path, to: Path, replace: bool },
+    /// A directory goes only with `recursive`.
+    Delete { path: Path, recursive: bool },
+    /// Adds the path's node to the answer, and fails if there is none.
+    Stat { path: Path },
+    /// Adds the node of one name in a directory, or `None`, to the answer.
+    Peek { directory: Inode, name: Name },
+}
+
+/// Runs `ops` atomically. Any work partition can; the one that holds the names is fastest.
+/// The answer has one item for each `Stat` and `Peek`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transact {
+    pub ops: Vec<FileOp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FileError {
+    #[error("{0}: no such file or directory")]
+    NotFound(String),
+    #[error("{0}: exists already")]
+    Exists(String),
+    #[error("{0}: not a directory")]
+    NotADirectory(String),
+    #[error("{0}: is a directory")]
+    IsADirectory(String),
+    #[error("cannot move {from} into itself, to {to}")]
+    IntoItself { from: String, to: String },
+    #[error("the root directory cannot be moved, replaced or deleted")]
+    Root,
+}
+
+/// Reads one page of the names that a partition keeps for a directory, in bytewise order. Start at
+/// the directory's maker; if that answers with a [`Spread`], merge the pages of all its partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
+    pub directory: Inode,
+    pub after: Option<Name>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    /// A name without a node is on loan to another partition: [`FileOp::Peek`] tells what it is.
+    pub names: Vec<(Name, Option<Node>)>,
+    pub more: bool,
+    pub spread: Option<Arc<Spread>>,
+}
+
+/// How a busy directory's names are divided among partitions. It never changes once made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spread {
+    /// Includes the directory's maker.
+    pub over: Vec<PartitionId>,
+    /// Sorted hashes of the names that were in use when it spread. They stay with its maker.
+    pub staying: Vec<u32>,
+}
+
+impl Spread {
+    pub fn home(&self, directory: Inode, name: &str) -> PartitionId {
+        let hash = stable_hash(name);
+        match self.staying.binary_search(&(hash as u32)) {
+            Ok(_) => directory.maker(),
+            Err(_) => self.over[(hash >> 32) as usize % self.over.len()],
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Absolute paths in the cluster's one namespace.
+
+use crate::limits::{MAX_PART_BYTES, MAX_PATH_BYTES};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+
+/// A valid path: `/`, or `/` before each of its parts. There are no links, so a path that is a prefix
+/// of another names its ancestor.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Path(String);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadPath {
+    #[error("a path must start with /")]
+    Relative,
+    #[error("a path may have at most {MAX_PATH_BYTES} bytes")]
+    TooLong,
+    #[error("each part of a path must have 1 to {MAX_PART_BYTES} bytes")]
+    PartLength,
+    #[error("a path may not have . or .. as a part")]
+    Dots,
+    #[error("a path may not contain NUL")]
+    Nul,
+}
+
+impl Path {
+    pub fn root() -> Path {
+        Path("/".into())
+    }
+
+    pub fn check(text: &str) -> Result<(), BadPath> {
+        let rest = text.strip_prefix('/').ok_or(BadPath::Relative)?;
+        if text.len() > MAX_PATH_BYTES {
+            return Err(BadPath::TooLong);
+        }
+        if text.as_bytes().contains(&0) {
+            return Err(BadPath::Nul);
+        }
+        if rest.is_empty() {
+            return Ok(());
+        }
+        rest.as_bytes().split(|&byte| byte == b'/').try_for_each(|part| match part {
+            b"." | b".." => Err(BadPath::Dots),
+            _ if part.is_empty() || part.len() > MAX_PART_BYTES => Err(BadPath::PartLength),
+            _ => Ok(()),
+        })
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn join(&self, name: &str) -> Result<Path, BadPath> {
+        format!("{}/{name}", self.0.trim_end_matches('/')).try_into()
+    }
+
+    /// Whether `other` is this path or lies below it.
+    pub fn contains(&self, other: &Path) -> bool {
+        let rest = other.0.strip_prefix(self.0.trim_end_matches('/'));
+        rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    }
+}
+
+/// The parent (empty for a child of the root) and last part of a path. The root has neither.
+pub fn split(path: &str) -> Option<(&str, &str)> {
+    path.rsplit_once('/').filter(|(_, name)| !name.is_empty())
+}
+
+impl TryFrom<String> for Path {
+    type Error = BadPath;
+
+    fn try_from(text: String) -> Result<Path, BadPath> {
+        Path::check(&text).map(|()| Path(text))
+    }
+}
+
+impl FromStr for Path {
+    type Err = BadPath;
+
+    fn from_str(text: &str) -> Result<Path, BadPath> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Path {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A list of paths in one allocation, each followed by NUL.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paths(Box<str>);
+
+impl Paths {
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        self.0.split_terminator('\0')
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl<'a> FromIterator<&'a str> for Paths {
+    fn from_iter<I: IntoIterator<Item = &'a str>>(paths: I) -> Paths {
+        Paths(paths.into_iter().flat_map(|path| [path, "\0"]).collect::<String>().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bad_paths_are_told_apart() {
+        assert_eq!(Path::check("a/b"), Err(BadPath::Relative));
+        assert_eq!(Path::check("/a//b"), Err(BadPath::PartLength));
+        assert_eq!(Path::check("/a/"), Err(BadPath::PartLength));
+        assert_eq!(Path::check("/a/../b"), Err(BadPath::Dots));
+        assert_eq!(Path::check("/a\0"), Err(BadPath::Nul));
+        assert_eq!(Path::check(&"/abc".repeat(1025)), Err(BadPath::TooLong));
+        assert_eq!(Path::check("/"), Ok(()));
+    }
+
+    #[test]
+    fn a_path_contains_whole_parts_only() {
+        let path = |text: &str| text.parse::<Path>().unwrap();
+        assert!(path("/a").contains(&path("/a/b")) && path("/a").contains(&path("/a")));
+        assert!(path("/").contains(&path("/a")));
+        assert!(!path("/a").contains(&path("/ab")));
+    }
+}

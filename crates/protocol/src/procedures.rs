@@ -1,0 +1,156 @@
+//! The list of stored procedures.
+//!
+//! A *call* is logged, and run by every replica. A *read* is run by the leader alone, once it has
+//! confirmed that it still leads. To add either, name it in its list here and implement it in the kernel.
+
+use crate::cluster::{ClusterMap, GetMap, OpenEpoch};
+use crate::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
+use crate::exchange::Exchange;
+use crate::files::{FileOp, List, Listing, Node, Transact};
+use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
+use crate::mail::{Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
+use crate::streams::{Deliver, Trim};
+use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
+use crate::{Epoch, Inode, Refusal, Time};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A procedure's encoded output, or its refusal.
+pub type Answer = Result<Bytes, Refusal>;
+
+pub trait Procedure {
+    type Output: Serialize + DeserializeOwned;
+}
+
+/// Expands `$then! { Name -> Output, ... }` for all calls. The order is part of the format.
+#[macro_export]
+macro_rules! with_calls {
+    ($then:ident) => {
+        $then! {
+            Exchange -> (),
+            Deliver -> u64,
+            Trim -> (),
+            Submit -> Backlog,
+            OpenJob -> Job,
+            PinBlocks -> (),
+            SealJob -> (),
+            StopJob -> (),
+            RetryJob -> (),
+            RemoveJob -> (),
+            Transact -> Vec<Option<Node>>,
+            BeginUpload -> Inode,
+            TouchUploads -> (),
+            PutBlock -> (),
+            SendMail -> (),
+            Step -> u64,
+            RemoveMailbox -> (),
+            OpenEpoch -> Epoch,
+        }
+    };
+}
+
+/// Like [`with_calls`], for reads.
+#[macro_export]
+macro_rules! with_reads {
+    ($then:ident) => {
+        $then! {
+            AwaitAnswer -> Answer,
+            GetMap -> ClusterMap,
+            GetJob -> Job,
+            ListJobs -> Vec<Job>,
+            ListTasks -> TaskPage,
+            ExplainTask -> Option<Explanation>,
+            ReadMail -> Vec<Message>,
+            Receive -> Inbox,
+            List -> Listing,
+            LocateBlocks -> Vec<(u64, Extent)>,
+        }
+    };
+}
+
+macro_rules! declare {
+    ($list:ident: $($name:ident -> $output:ty,)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub enum $list {
+            $($name($name),)*
+        }
+        $(
+            impl Procedure for $name {
+                type Output = $output;
+            }
+
+            impl From<$name> for $list {
+                fn from(procedure: $name) -> $list {
+                    $list::$name(procedure)
+                }
+            }
+        )*
+    };
+}
+macro_rules! declare_calls { ($($list:tt)*) => { declare!(Call: $($list)*); }; }
+macro_rules! declare_reads { ($($list:tt)*) => { declare!(Read: $($list)*); }; }
+with_calls!(declare_calls);
+with_reads!(declare_reads);
+
+/// A call as it is logged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invocation {
+    /// Required if [`Call::needs_id`].
+    pub id: Option<CallId>,
+    pub call: Call,
+}
+
+/// Makes a call take effect once: every retry with the same id gets the first answer. A partition
+/// remembers a bounded number, and refuses ids that are older than what it has forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallId {
+    /// The cluster's time at the first try.
+    pub at: Time,
+    pub nonce: u128,
+}
+
+/// Reads the answer of a call that was [parked](Refusal::Parked).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitAnswer {
+    pub id: CallId,
+}
+
+/// How a leader queues a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Keeps running work going, or frees something. It goes first, and a full store takes it.
+    Vital,
+    /// Like `Vital`, but in no hurry: it waits for an entry that is written anyway.
+    Heartbeat,
+    /// Brings new work or data. A store that is busy or full pushes back on it.
+    Growth,
+}
+
+impl Call {
+    /// Whether running it twice could differ from running it once.
+    pub fn needs_id(&self) -> bool {
+        use Call::{OpenJob, RemoveJob, RemoveMailbox, RetryJob, SendMail, Step, StopJob, Transact};
+        matches!(
+            self,
+            OpenJob(_)
+                | StopJob(_)
+                | RetryJob(_)
+                | RemoveJob(_)
+                | Transact(_)
+                | SendMail(_)
+                | Step(_)
+                | RemoveMailbox(_)
+        )
+    }
+
+    pub fn class(&self) -> Class {
+        let grows = |op: &FileOp| matches!(op, FileOp::Write { .. } | FileOp::MakeDirectory { .. });
+        match self {
+            Call::Submit(_) | Call::BeginUpload(_) | Call::PutBlock(_) | Call::SendMail(_) => Class::Growth,
+            Call::Transact(transact) if transact.ops.iter().any(grows) => Class::Growth,
+            Call::Trim(_) | Call::TouchUploads(_) => Class::Heartbeat,
+            _ => Class::Vital,
+        }
+    }
+}

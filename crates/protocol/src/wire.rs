@@ -1,0 +1,48 @@
+//! The frames between a client or worker and a store.
+
+use crate::codec::Encoded;
+use crate::content::Extent;
+use crate::exchange::Orders;
+use crate::procedures::{Answer, Class, Invocation, Read};
+use crate::{GrantId, PartitionId, Stamp};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the client, and echoed in the answer.
+    pub id: u64,
+    pub stamp: Stamp,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Call {
+        partition: PartitionId,
+        class: Class,
+        /// Push this grant's orders to this connection from now on.
+        orders_for: Option<GrantId>,
+        /// It goes into the log as it is.
+        invocation: Encoded<Invocation>,
+        attachment: Bytes,
+    },
+    /// A read that is refused with `NotYet` is tried again as the partition changes, for `wait_ms`.
+    Read { partition: PartitionId, read: Read, wait_ms: u32 },
+    /// Any replica answers, with a `Vec<Bytes>` that it has checked against the extents' checksums.
+    Fetch { partition: PartitionId, extents: Vec<Extent> },
+    /// Any store answers, with a [`StoreStatus`](crate::cluster::StoreStatus).
+    Status,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub stamp: Stamp,
+    pub tell: Tell,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Tell {
+    Answer { id: u64, answer: Answer },
+    Orders(Orders),
+}

@@ -1,0 +1,124 @@
+//! Checkpoints. A checkpoint is a sequence of pages, most of which an earlier one has already written.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A sink's name for a page that it has stored: any number but `u64::MAX`, never used for other bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PageId(pub u64);
+
+/// Takes the pages of one checkpoint, in order. A sink that fails says so when it is closed.
+pub trait Sink {
+    /// Appends a new page to the checkpoint.
+    fn put(&mut self, bytes: &[u8]) -> PageId;
+
+    /// Appends a page that was stored before. If the sink no longer has it, or would rather have it
+    /// written again, it appends nothing and returns false.
+    fn keep(&mut self, id: PageId) -> bool;
+}
+
+/// Gives back the pages of one checkpoint, in order.
+pub trait Source {
+    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("the checkpoint is damaged: {0}")]
+    Damaged(String),
+    #[error("a page of the checkpoint cannot be decoded: {0}")]
+    Undecodable(#[from] postcard::Error),
+}
+
+pub trait Persist: Sized {
+    fn save(&self, sink: &mut dyn Sink);
+    fn load(source: &mut dyn Source) -> Result<Self, LoadError>;
+}
+
+/// Implements [`Persist`] for a struct. Its `values` are small, and written whole every time; its
+/// `tables` implement [`Persist`] themselves.
+#[macro_export]
+macro_rules! persist {
+    ($name:ident { values: $($value:ident),*; tables: $($table:ident),* $(;)? }) => {
+        impl $crate::Persist for $name {
+            fn save(&self, sink: &mut dyn $crate::Sink) {
+                $crate::save_value(&($(&self.$value,)*), sink);
+                $($crate::Persist::save(&self.$table, sink);)*
+            }
+
+            fn load(source: &mut dyn $crate::Source) -> Result<Self, $crate::LoadError> {
+                let ($($value,)*) = $crate::load_value(source)?;
+                Ok($name { $($value,)* $($table: $crate::Persist::load(source)?,)* })
+            }
+        }
+    };
+}
+
+pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_io(value, Vec::with_capacity(8 << 10)).expect("rows have known lengths")
+}
+
+pub fn save_value<T: Serialize>(value: &T, sink: &mut dyn Sink) {
+    sink.put(&encode(value));
+}
+
+pub fn load_value<T: DeserializeOwned>(source: &mut dyn Source) -> Result<T, LoadError> {
+    Ok(postcard::from_bytes(source.next_page()?.1)?)
+}
+
+impl<K: Ord + Serialize + DeserializeOwned, V: Persist> Persist for BTreeMap<K, V> {
+    fn save(&self, sink: &mut dyn Sink) {
+        save_value(&self.keys().collect::<Vec<_>>(), sink);
+        self.values().for_each(|value| value.save(sink));
+    }
+
+    fn load(source: &mut dyn Source) -> Result<Self, LoadError> {
+        let keys: Vec<K> = load_value(source)?;
+        keys.into_iter().map(|key| Ok((key, V::load(source)?))).collect()
+    }
+}
+
+/// Checkpoints in memory, for simulated disks and tests.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryPages {
+    pages: Vec<(PageId, Arc<[u8]>)>,
+    earlier: BTreeMap<PageId, Arc<[u8]>>,
+    next_id: u64,
+}
+
+impl MemoryPages {
+    /// Replaces the checkpoint with one of `value`, and returns how many pages that wrote.
+    pub fn save(&mut self, value: &impl Persist) -> u64 {
+        let first_id = self.next_id;
+        self.earlier = self.pages.drain(..).collect();
+        value.save(self);
+        self.earlier.clear();
+        self.next_id - first_id
+    }
+
+    pub fn load<T: Persist>(&self) -> Result<T, LoadError> {
+        T::load(&mut self.pages.iter())
+    }
+}
+
+impl Sink for MemoryPages {
+    fn put(&mut self, bytes: &[u8]) -> PageId {
+        let id = PageId(self.next_id);
+        self.next_id += 1;
+        self.pages.push((id, bytes.into()));
+        id
+    }
+
+    fn keep(&mut self, id: PageId) -> bool {
+        self.earlier.get(&id).map(|bytes| self.pages.push((id, bytes.clone()))).is_some()
+    }
+}
+
+impl Source for std::slice::Iter<'_, (PageId, Arc<[u8]>)> {
+    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+        let (id, bytes) = self.next().ok_or_else(|| LoadError::Damaged("it ends early".into()))?;
+        Ok((*id, bytes))
+    }
+}
