@@ -1,0 +1,92 @@
+//! Every timing and bound that is a store's own business.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How often timers are looked at. All times below are rounded up to it.
+    pub beat: Duration,
+    /// How often a leader tells its followers that it lives.
+    pub heartbeat: Duration,
+    /// How long the first in line waits for a silent leader before it stands for election.
+    pub election: Duration,
+    /// How much longer each one further down the line waits.
+    pub stagger: Duration,
+    /// How long the preferred replica must keep up before it is handed the leadership.
+    pub hand_back: Duration,
+
+    /// Entries that a leader has logged and not yet applied. While there are this many, calls gather.
+    pub entries_in_flight: u64,
+    /// An entry takes no more calls once it is this large.
+    pub entry_bytes: usize,
+    /// An entry takes no more `Growth` calls once they come to this much.
+    pub entry_growth_bytes: usize,
+    /// The bound on each of a partition's queues of calls.
+    pub queue_bytes: usize,
+    /// The size of one message of entries, unless a single entry is larger.
+    pub append_bytes: usize,
+    /// Entries sent to one follower and not yet acknowledged.
+    pub follower_window_bytes: usize,
+    /// Applied entries that a partition keeps in memory for its followers.
+    pub tail_bytes: usize,
+    /// How much of its log a partition applies in one poll.
+    pub apply_bytes: usize,
+
+    /// Reads that may wait at one partition.
+    pub waiting_reads: usize,
+    /// The longest that a read waits, whatever it asks for.
+    pub longest_wait: Duration,
+
+    /// Parcels sent on one stream and not yet acknowledged.
+    pub stream_window_bytes: usize,
+    /// How long parcels may go unacknowledged before they are sent again.
+    pub resend: Duration,
+
+    /// The size at which a tape starts its next segment.
+    pub segment_bytes: u32,
+    /// Recent attachments that a leader keeps, to send with the leases that read them.
+    pub recent_bytes: usize,
+
+    /// A checkpoint is due after about this much log.
+    pub checkpoint_bytes: u64,
+    /// A checkpoint is due after about this long, however little was logged.
+    pub checkpoint_interval: Duration,
+    /// A checkpoint is due when a partition that was given bytes or freed some has been quiet this long.
+    pub checkpoint_idle: Duration,
+    /// How much log is kept, beyond a checkpoint's needs, for a follower that is catching up.
+    pub kept_log_bytes: u64,
+
+    /// How long a frozen image lasts after it was last asked for.
+    pub image_life: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            beat: Duration::from_millis(50),
+            heartbeat: Duration::from_millis(100),
+            election: Duration::from_millis(1_000),
+            stagger: Duration::from_millis(150),
+            hand_back: Duration::from_secs(5),
+            entries_in_flight: 2,
+            entry_bytes: 4 << 20,
+            entry_growth_bytes: 256 << 10,
+            queue_bytes: 16 << 20,
+            append_bytes: 512 << 10,
+            follower_window_bytes: 16 << 20,
+            tail_bytes: 16 << 20,
+            apply_bytes: 1 << 20,
+            waiting_reads: 16_384,
+            longest_wait: Duration::from_secs(30),
+            stream_window_bytes: 1 << 20,
+            resend: Duration::from_millis(400),
+            segment_bytes: 64 << 20,
+            recent_bytes: 16 << 20,
+            checkpoint_bytes: 128 << 20,
+            checkpoint_interval: Duration::from_secs(300),
+            checkpoint_idle: Duration::from_secs(5),
+            kept_log_bytes: 2 << 30,
+            image_life: Duration::from_secs(3),
+        }
+    }
+}
