@@ -1,0 +1,27 @@
+//! The list of commands. To add one, write its file and name it here.
+
+use crate::Global;
+
+macro_rules! commands {
+    ($($name:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub(crate) enum Command {
+            $($name($module::Args),)*
+        }
+
+        impl Command {
+            pub(crate) fn run(self, global: &Global) -> anyhow::Result<()> {
+                match self {
+                    $(Command::$name(args) => $module::run(args, global),)*
+                }
+            }
+        }
+    };
+}
+
+pub mod init;
+
+// In the order of `--help`, which describes each by the comment on its `Args`.
+commands! {
+    Init => init,
+}

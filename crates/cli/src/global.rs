@@ -1,0 +1,56 @@
+//! The options that every command takes, and how a command finds its cluster.
+
+use crate::{Exit, OrExit};
+use std::env;
+use std::path::PathBuf;
+use std::time::Duration;
+use tablestack_net::Access;
+
+/// The name of the access file in a cluster's folder.
+pub const ACCESS_FILE: &str = "access.toml";
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct Global {
+    /// The cluster's access file [default: that of the default local cluster]
+    #[arg(long, global = true, env = "TABLESTACK_CLUSTER", value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// Give up after this long without progress
+    #[arg(long, global = true, default_value = "30", value_name = "SECONDS", value_parser = seconds)]
+    pub timeout: Duration,
+    /// Report in JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Global {
+    /// Reads the access file of the cluster that the user means.
+    pub fn access(&self) -> anyhow::Result<Access> {
+        let path = match &self.cluster {
+            Some(path) => path.clone(),
+            None => default_folder()?.join(ACCESS_FILE),
+        };
+        if self.cluster.is_none() && !path.exists() {
+            let advice = "start one with `tablestack up`, or name an access file with --cluster";
+            return Err(Exit::Unavailable.because(format!("there is no local cluster; {advice}")));
+        }
+        Access::load(&path).or_exit(Exit::Usage)
+    }
+}
+
+/// The folder of the default local cluster.
+pub fn default_folder() -> anyhow::Result<PathBuf> {
+    let data = env::var_os("XDG_DATA_HOME").filter(|folder| !folder.is_empty()).map(PathBuf::from);
+    data.or_else(|| Some(env::home_dir()?.join(".local/share")))
+        .map(|data| data.join("tablestack/local"))
+        .ok_or_else(|| Exit::Usage.because("there is no home folder; pass --dir or --cluster"))
+}
+
+/// Parses a flag that is a positive number of seconds.
+pub fn seconds(text: &str) -> Result<Duration, String> {
+    const YEAR: f64 = 365.0 * 86_400.0;
+    match text.parse::<f64>() {
+        Ok(seconds) if seconds > 0.0 => Ok(Duration::from_secs_f64(seconds.min(YEAR))),
+        _ => Err("expected a positive number of seconds".into()),
+    }
+}

@@ -1,0 +1,53 @@
+//! The command line. Each command is a file in [`commands`], with its `Args` and a `run` function.
+//!
+//! Data goes to standard output, through [`output`]; progress and logs go to standard error. A command
+//! fails by returning an error, and [`exit`] chooses the exit code.
+
+pub mod commands;
+pub mod exit;
+pub mod global;
+pub mod output;
+
+pub use exit::{Exit, OrExit};
+pub use global::Global;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::process::ExitCode;
+use tracing_subscriber::EnvFilter;
+
+/// Runs tasks, mail and files on a cluster whose whole state is rows in one replicated database.
+#[derive(Parser)]
+#[command(name = "tablestack", version)]
+struct CommandLine {
+    #[command(flatten)]
+    global: Global,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+pub fn main() -> ExitCode {
+    let CommandLine { global, command } = CommandLine::parse();
+    let filter = EnvFilter::try_from_env("TABLESTACK_LOG").unwrap_or_else(|_| "info,raft=warn".into());
+    // A log that cannot be written, on a full disk say, must not stop the process.
+    let logs = tracing_subscriber::fmt().log_internal_errors(false);
+    logs.with_env_filter(filter).with_writer(std::io::stderr).init();
+    raise_open_files_limit();
+    exit::report(command.run(&global))
+}
+
+/// Runs a command's asynchronous part, on as many threads as there are cores.
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Every worker has its own connections, and the usual soft limit is 1,024.
+fn raise_open_files_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,171 @@
+//! Connections: TCP, then TLS 1.3 in which both ends show a certificate from the cluster's authority.
+//!
+//! The format version is the handshake's application protocol, so a process of another version is
+//! turned away before it has sent a frame.
+
+use crate::{Access, AccessError, FrameReader, FrameWriter, Role};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use socket2::{SockRef, TcpKeepalive};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::FORMAT_VERSION;
+use tokio::io::{BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is probed after this much silence, so that one to a vanished machine ends.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+/// TLS reads 4 KiB at a time. A buffer beneath it saves most of those system calls.
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
+
+type Stream = TlsStream<BufReader<TcpStream>>;
+pub type Reader = FrameReader<ReadHalf<Stream>>;
+pub type Writer = FrameWriter<WriteHalf<Stream>>;
+
+/// It closes when both halves have been dropped.
+pub struct Connection {
+    /// What the other end has proved to be.
+    pub role: Role,
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error("{0}")]
+    Unreachable(io::Error),
+    #[error("no answer within {} s", HANDSHAKE_TIMEOUT.as_secs())]
+    TimedOut,
+    #[error("the credentials are not this cluster's; use the access file that was written for it")]
+    WrongCluster,
+    #[error("the other end does not speak format {FORMAT_VERSION}; run the same release everywhere")]
+    WrongVersion,
+}
+
+impl ConnectError {
+    /// Whether the same process would give the same answer again.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, ConnectError::WrongCluster | ConnectError::WrongVersion)
+    }
+}
+
+impl From<io::Error> for ConnectError {
+    fn from(error: io::Error) -> ConnectError {
+        use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(InvalidCertificate(_)) => ConnectError::WrongCluster,
+            Some(NoApplicationProtocol | AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                ConnectError::WrongVersion
+            }
+            _ => ConnectError::Unreachable(error),
+        }
+    }
+}
+
+/// Opens connections to stores. It is cheap to clone.
+#[derive(Clone)]
+pub struct Connector(TlsConnector);
+
+impl Connector {
+    pub fn new(access: &Access) -> Result<Connector, AccessError> {
+        let Keys { roots, chain, key } = Keys::parse(access)?;
+        let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+        let builder = builder.map_err(damaged)?.with_root_certificates(roots);
+        let mut config = builder.with_client_auth_cert(chain, key).map_err(damaged)?;
+        config.alpn_protocols = vec![protocol()];
+        Ok(Connector(Arc::new(config).into()))
+    }
+
+    /// Connects to the store at `host:port`.
+    pub async fn connect(&self, address: &str) -> Result<Connection, ConnectError> {
+        establish(async {
+            let socket = prepare(TcpStream::connect(address).await?)?;
+            Ok(self.0.connect(Role::Store.server_name(), socket).await?.into())
+        })
+        .await
+    }
+}
+
+/// A store's side of the handshake. It is cheap to clone.
+#[derive(Clone)]
+pub struct Acceptor(TlsAcceptor);
+
+impl Acceptor {
+    pub fn new(access: &Access) -> Result<Acceptor, AccessError> {
+        let Keys { roots, chain, key } = Keys::parse(access)?;
+        if Role::of(&chain[0]) != Some(Role::Store) {
+            return Err(damaged("they are not a store's"));
+        }
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider()).build().map_err(damaged)?;
+        let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+        let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
+        let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
+        config.alpn_protocols = vec![protocol()];
+        config.send_tls13_tickets = 0;
+        Ok(Acceptor(Arc::new(config).into()))
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> Result<Connection, ConnectError> {
+        establish(async { Ok(self.0.accept(prepare(socket)?).await?.into()) }).await
+    }
+}
+
+async fn establish(handshake: impl Future<Output = io::Result<Stream>>) -> Result<Connection, ConnectError> {
+    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)??;
+    let (_, session) = stream.get_ref();
+    if session.alpn_protocol() != Some(&protocol()) {
+        return Err(ConnectError::WrongVersion);
+    }
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    let role = certificate.and_then(Role::of).ok_or(ConnectError::WrongCluster)?;
+    let (reader, writer) = tokio::io::split(stream);
+    Ok(Connection { role, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
+}
+
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 5);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
+
+#[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but builds with only a C compiler")]
+fn provider() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+fn protocol() -> Vec<u8> {
+    format!("tablestack/{FORMAT_VERSION}").into_bytes()
+}
+
+struct Keys {
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Keys {
+    fn parse(access: &Access) -> Result<Keys, AccessError> {
+        let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).map_err(damaged);
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(&access.authority)?).map_err(damaged)?;
+        let key = PrivateKeyDer::from_pem_slice(access.key.as_bytes());
+        Ok(Keys {
+            roots: roots.into(),
+            chain: vec![certificate(&access.certificate)?],
+            key: key.map_err(|_| damaged("the key cannot be read"))?,
+        })
+    }
+}
+
+fn damaged(why: impl ToString) -> AccessError {
+    AccessError::Damaged(why.to_string())
+}

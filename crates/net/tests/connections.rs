@@ -1,0 +1,67 @@
+//! Handshakes and frames, on real sockets.
+
+use std::os::unix::fs::PermissionsExt;
+use tablestack_net::*;
+use tokio::net::TcpListener;
+
+type Outcome = Result<Connection, ConnectError>;
+
+fn issue(authority: &Authority, role: Role) -> Access {
+    authority.issue(role, vec!["127.0.0.1:1".into()]).unwrap()
+}
+
+async fn meet(client: &Access, store: &Access) -> (Outcome, Outcome) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (connector, acceptor) = (Connector::new(client).unwrap(), Acceptor::new(store).unwrap());
+    tokio::join!(connector.connect(&address), async {
+        acceptor.accept(listener.accept().await.unwrap().0).await
+    })
+}
+
+#[tokio::test]
+async fn each_end_learns_the_others_role_and_frames_arrive_in_order() {
+    let authority = Authority::generate().unwrap();
+    for role in [Role::Admin, Role::Store] {
+        let (client, store) = meet(&issue(&authority, role), &issue(&authority, Role::Store)).await;
+        let (mut client, mut store) = (client.unwrap(), store.unwrap());
+        assert_eq!((client.role, store.role), (Role::Store, role));
+
+        let frames = [0, 1, 5_000, 3_000_000, 2].map(|len| "x".repeat(len));
+        frames.iter().for_each(|frame| client.writer.push(frame).unwrap());
+        tokio::join!(async { client.writer.flush().await.unwrap() }, async {
+            for frame in &frames {
+                assert_eq!(&store.reader.receive::<String>().await.unwrap(), frame);
+            }
+        });
+        drop(client);
+        assert!(matches!(store.reader.receive::<String>().await, Err(FrameError::Closed)));
+    }
+}
+
+#[tokio::test]
+async fn another_clusters_credentials_are_refused() {
+    let (ours, theirs) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    let (client, store) = meet(&issue(&theirs, Role::Admin), &issue(&ours, Role::Store)).await;
+    assert!(matches!(client, Err(ConnectError::WrongCluster)));
+    assert!(store.is_err());
+    assert!(Acceptor::new(&issue(&ours, Role::Admin)).is_err());
+}
+
+#[tokio::test]
+async fn damaged_and_oversized_frames_are_refused() {
+    let mut frame = Vec::new();
+    append_frame("hello", &mut frame).unwrap();
+    frame[10] ^= 1;
+    assert!(matches!(FrameReader::new(&frame[..]).receive_bytes().await, Err(FrameError::Damaged)));
+    assert!(matches!(FrameReader::new(&[0xff; 8][..]).receive_bytes().await, Err(FrameError::TooLarge(_))));
+}
+
+#[test]
+fn an_access_file_is_private_and_complete() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("access.toml");
+    issue(&Authority::generate().unwrap(), Role::Admin).save(&path).unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    Connector::new(&Access::load(&path).unwrap()).unwrap();
+}
