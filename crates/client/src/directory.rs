@@ -1,0 +1,89 @@
+//! Where to find each partition's leader, as far as anyone has said.
+//!
+//! All of this is hints. A wrong one costs a round trip, since only a real leader acts on a request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind, StoreStatus};
+use tablestack_protocol::{Name, NodeId, PartitionId};
+use tokio::time::Instant;
+
+/// However many requests are overdue, one store is asked for its status no more often than this.
+const SURVEY_GAP: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    pub map: Arc<ClusterMap>,
+    hints: BTreeMap<PartitionId, Hint>,
+    surveyed: BTreeMap<NodeId, Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Hint {
+    leader: NodeId,
+    /// The highest term that a status has named. A store that speaks of an older one is behind.
+    term: u64,
+}
+
+/// One store, and which of the two connections to it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    pub address: Name,
+    /// File bytes have a connection of their own, so that they never queue ahead of a lease.
+    pub bulk: bool,
+}
+
+impl Directory {
+    pub fn learn(&mut self, status: StoreStatus) {
+        if status.map.version > self.map.version {
+            self.map = Arc::new(status.map);
+        }
+        for replica in status.replicas {
+            let Some(leader) = replica.leader else { continue };
+            if self.hints.get(&replica.partition).is_none_or(|hint| hint.term <= replica.term) {
+                self.hints.insert(replica.partition, Hint { leader, term: replica.term });
+            }
+        }
+    }
+
+    pub fn replicas(&self, partition: PartitionId) -> &[NodeId] {
+        self.map.partitions.get(&partition).map_or(&[], |partition| &partition.replicas)
+    }
+
+    pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
+        let hinted = self.hints.get(&partition).map(|hint| hint.leader);
+        hinted.filter(|node| self.map.stores.contains_key(node)).or(self.replicas(partition).first().copied())
+    }
+
+    pub fn route(&self, node: NodeId, bulk: bool) -> Option<Route> {
+        Some(Route { address: self.map.stores.get(&node)?.address.clone(), bulk })
+    }
+
+    pub fn route_to_leader(&self, partition: PartitionId) -> Option<(NodeId, Route)> {
+        let bulk = self.map.partitions.get(&partition)?.kind == PartitionKind::Bulk;
+        let leader = self.leader(partition)?;
+        Some((leader, self.route(leader, bulk)?))
+    }
+
+    /// Turns from a store that did not act as the leader to the one that it named, or else to the next.
+    pub fn turn_from(&mut self, partition: PartitionId, failed: NodeId, named: Option<NodeId>) {
+        if self.leader(partition) != Some(failed) {
+            return;
+        }
+        let replicas = self.replicas(partition);
+        let next = replicas.iter().skip_while(|&&node| node != failed).nth(1).or(replicas.first());
+        if let Some(leader) = named.filter(|&node| node != failed).or(next.copied()) {
+            self.hints.entry(partition).or_insert(Hint { leader, term: 0 }).leader = leader;
+        }
+    }
+
+    /// The partition's replicas that have not been asked for their status lately, and now will be.
+    pub fn due_for_survey(&mut self, partition: PartitionId) -> Vec<Route> {
+        let now = Instant::now();
+        let mut due = self.replicas(partition).to_vec();
+        due.retain(|node| self.surveyed.get(node).is_none_or(|&at| now >= at + SURVEY_GAP));
+        self.surveyed.extend(due.iter().map(|&node| (node, now)));
+        due.into_iter().filter_map(|node| self.route(node, false)).collect()
+    }
+}

@@ -1,0 +1,61 @@
+//! What can go wrong, as a program or a person needs to know it.
+
+use std::time::Duration;
+use tablestack_protocol::codec::DecodeError;
+use tablestack_protocol::files::FileError;
+use tablestack_protocol::{Name, PartitionId, Path, Refusal};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster said no, and nothing has changed.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("no store has answered for {waited:.0?} ({cause}); is the cluster up?")]
+    Unreachable { waited: Duration, cause: String },
+    #[error("the stores turned this client away ({0}); is this the cluster's own access file?")]
+    Rejected(String),
+    /// Nothing has changed.
+    #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
+    Unavailable { partition: PartitionId, cause: String },
+    /// The call has taken effect once or not at all, and may yet do so.
+    #[error(
+        "partition {partition} gave no answer ({cause}), so the change may or may not take effect; \
+         check before you repeat it"
+    )]
+    OutcomeUnknown { partition: PartitionId, cause: String },
+    #[error("a store's answer made no sense ({0}); is it another version of tablestack?")]
+    Garbled(#[from] DecodeError),
+
+    #[error("there is no job named {0}; see `tablestack job list`")]
+    NoSuchJob(Name),
+    #[error("job {job} has no task {task}")]
+    NoSuchTask { job: Name, task: Name },
+    #[error("{0} was deleted or replaced while it was being read")]
+    FileChanged(Path),
+    #[error("{what} may have at most {limit} bytes, and this one has {size}")]
+    TooLarge { what: &'static str, size: usize, limit: usize },
+    /// The caller's own reader or writer failed.
+    #[error(transparent)]
+    Local(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether the cluster's health is to blame, rather than the request.
+    pub fn is_unavailable(&self) -> bool {
+        matches!(
+            self,
+            Error::Unreachable { .. }
+                | Error::Rejected(_)
+                | Error::Unavailable { .. }
+                | Error::OutcomeUnknown { .. }
+        )
+    }
+}
+
+impl From<FileError> for Error {
+    fn from(error: FileError) -> Error {
+        Error::Refused(error.into())
+    }
+}

@@ -1,0 +1,131 @@
+//! Reading bytes from a partition's tape.
+//!
+//! Extents are immutable and checksummed, so any replica may serve them, and no leader is needed. The
+//! client asks one, and brings in the next as soon as that one refuses or is slow.
+
+use crate::retry::{Backoff, transfer_time};
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use std::time::Duration;
+use tablestack_protocol::content::Extent;
+use tablestack_protocol::wire::Ask;
+use tablestack_protocol::{NodeId, PartitionId, Refusal, codec};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long one replica has to itself, beyond the time for the transfer.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// A replica that has had this many head starts is taken for lost.
+const LOST_AFTER: u32 = 6;
+/// Saved bytes are on a majority. After this many rounds in which a majority lacks them, the caller
+/// is better off finding out whether it still wants them than waiting for the rest.
+const DOUBTFUL_ROUNDS: u32 = 2;
+
+/// Why a replica gave no bytes.
+enum Miss {
+    NotThere,
+    Trouble(String),
+}
+
+/// What all the replicas said, when none gave the bytes.
+#[derive(Default)]
+struct Misses {
+    not_there: usize,
+    trouble: Option<String>,
+}
+
+impl Client {
+    /// The bytes of each extent, checked against its checksum. They are refused with
+    /// [`NoBytes`](Refusal::NoBytes) only when every replica says that it does not have them.
+    pub async fn fetch(&self, partition: PartitionId, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let (started, mut backoff, mut doubtful) = (Instant::now(), Backoff::default(), 0);
+        loop {
+            let replicas = self.leader_first(partition);
+            let misses = match self.ask_in_turn(partition, &replicas, extents).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(misses) => misses,
+            };
+            let Some(cause) = misses.trouble else { return Err(Refusal::NoBytes.into()) };
+            doubtful += u32::from(misses.not_there > replicas.len() / 2);
+            if doubtful >= DOUBTFUL_ROUNDS || started.elapsed() >= self.timeout() {
+                return Err(Error::Unavailable { partition, cause });
+            }
+            sleep(backoff.next(self.random())).await;
+        }
+    }
+
+    /// The leader is the likeliest to have bytes that were written a moment ago.
+    fn leader_first(&self, partition: PartitionId) -> Vec<NodeId> {
+        let directory = self.directory();
+        let (mut replicas, leader) = (directory.replicas(partition).to_vec(), directory.leader(partition));
+        replicas.sort_by_key(|&node| Some(node) != leader);
+        replicas
+    }
+
+    async fn ask_in_turn(
+        &self,
+        partition: PartitionId,
+        replicas: &[NodeId],
+        extents: &[Extent],
+    ) -> Result<Vec<Bytes>, Misses> {
+        let head_start = HEAD_START + transfer_time(extents.iter().map(|extent| extent.len as usize).sum());
+        let (mut unasked, mut asked) = (replicas.iter(), FuturesUnordered::new());
+        let mut misses = Misses::default();
+        loop {
+            if let Some(&node) = unasked.next() {
+                asked.push(self.ask_replica(node, partition, extents, head_start * LOST_AFTER));
+            }
+            match timeout(head_start, asked.next()).await {
+                Ok(Some(Ok(bytes))) => return Ok(bytes),
+                Ok(Some(Err(Miss::NotThere))) => {
+                    misses.not_there += 1;
+                    continue;
+                }
+                Ok(Some(Err(Miss::Trouble(cause)))) => misses.trouble = Some(cause),
+                Ok(None) => return Err(misses),
+                Err(_) => {}
+            }
+            // So that the next fetch does not start with a store that is dead or paused.
+            let due = self.directory().due_for_survey(partition);
+            due.iter().for_each(|route| self.link(route).survey());
+        }
+    }
+
+    async fn ask_replica(
+        &self,
+        node: NodeId,
+        partition: PartitionId,
+        extents: &[Extent],
+        patience: Duration,
+    ) -> Result<Vec<Bytes>, Miss> {
+        let route = self.directory().route(node, true);
+        let route =
+            route.ok_or_else(|| Miss::Trouble(format!("store {node} is not in the cluster's map")))?;
+        let (link, sent_at) = (self.link(&route), Instant::now());
+        let answer =
+            match timeout(patience, link.ask(Ask::Fetch { partition, extents: extents.to_vec() })).await {
+                Ok(Ok(Ok(answer))) => answer,
+                Ok(Ok(Err(Refusal::NoBytes))) => return Err(Miss::NotThere),
+                Ok(Ok(Err(refusal))) => return Err(Miss::Trouble(refusal.to_string())),
+                Ok(Err(broken)) => return Err(Miss::Trouble(broken.cause)),
+                Err(_) => {
+                    if link.heard_at().is_none_or(|at| at < sent_at) {
+                        self.retire(&link);
+                    }
+                    return Err(Miss::Trouble(format!("{} is silent", route.address)));
+                }
+            };
+        verified(&answer, extents)
+            .ok_or_else(|| Miss::Trouble(format!("{} sent damaged bytes", route.address)))
+    }
+}
+
+fn verified(answer: &Bytes, extents: &[Extent]) -> Option<Vec<Bytes>> {
+    let pieces: Vec<&[u8]> = codec::decode(answer).ok()?;
+    let intact = |(piece, extent): (&&[u8], &Extent)| {
+        piece.len() == extent.len as usize && codec::checksum(piece) == extent.checksum
+    };
+    (pieces.len() == extents.len() && pieces.iter().zip(extents).all(intact))
+        .then(|| pieces.into_iter().map(|piece| answer.slice_ref(piece)).collect())
+}

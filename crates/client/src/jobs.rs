@@ -1,0 +1,151 @@
+//! Watching and steering jobs that have been submitted.
+
+use crate::{Client, Error, Result};
+use futures::future::try_join_all;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use std::pin::pin;
+use std::time::Duration;
+use tablestack_protocol::jobs::{GetJob, Job, ListJobs, RemoveJob, RetryJob, StopJob};
+use tablestack_protocol::tasks::{
+    ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
+};
+use tablestack_protocol::{JobId, PartitionId, Refusal, TaskRef};
+use tokio::time::timeout;
+
+/// Stands for the newest job, unless a job has this very name.
+pub const LAST: &str = "last";
+/// How often [`Jobs::wait`] reports progress.
+const PROGRESS_EVERY: Duration = Duration::from_millis(200);
+/// The most blocking tasks that an explanation names.
+const BLOCKERS_NAMED: usize = 20;
+
+#[derive(Clone, Copy)]
+pub struct Jobs<'a>(&'a Client);
+
+/// Where a task is, and what it waits for.
+#[derive(Clone, Debug)]
+pub struct Explained {
+    pub partition: PartitionId,
+    pub explanation: Explanation,
+    /// Some of the unfinished tasks that it comes after or gets mail from.
+    pub blocked_by: Vec<TaskReport>,
+}
+
+impl Client {
+    pub fn jobs(&self) -> Jobs<'_> {
+        Jobs(self)
+    }
+}
+
+impl<'a> Jobs<'a> {
+    pub async fn get(self, name: &str) -> Result<Job> {
+        let found = match self.0.read(PartitionId::MAP, GetJob { name: name.into(), settled: false }).await {
+            Err(Error::Refused(Refusal::NoSuchJob)) if name == LAST => self.list().await?.pop(),
+            Err(Error::Refused(Refusal::NoSuchJob)) => None,
+            found => Some(found?),
+        };
+        found.ok_or_else(|| Error::NoSuchJob(name.into()))
+    }
+
+    /// All jobs, oldest first.
+    pub async fn list(self) -> Result<Vec<Job>> {
+        let mut jobs: Vec<Job> = Vec::new();
+        loop {
+            let page =
+                self.0.read(PartitionId::MAP, ListJobs { after: jobs.last().map(|job| job.id) }).await?;
+            if page.is_empty() {
+                return Ok(jobs);
+            }
+            jobs.extend(page);
+        }
+    }
+
+    /// Waits until the job has settled, however long it runs, and shows it to `progress` meanwhile.
+    pub async fn wait(self, job: &Job, mut progress: impl FnMut(&Job)) -> Result<Job> {
+        let get = |settled| GetJob { name: job.name.clone(), settled };
+        let same_job = |found: Result<Job>| match found {
+            Ok(found) if found.id == job.id => Ok(found),
+            Ok(_) | Err(Error::Refused(Refusal::NoSuchJob)) => Err(Error::NoSuchJob(job.name.clone())),
+            Err(error) => Err(error),
+        };
+        let mut settled = pin!(self.0.wait_for(PartitionId::MAP, get(true)));
+        loop {
+            if let Ok(found) = timeout(PROGRESS_EVERY, &mut settled).await {
+                return same_job(found);
+            }
+            match same_job(self.0.read(PartitionId::MAP, get(false)).await)? {
+                found if found.settled => return Ok(found),
+                found => progress(&found),
+            }
+        }
+    }
+
+    /// Starts nothing more, and stops what runs. The job settles a moment later.
+    pub async fn cancel(self, job: JobId) -> Result<()> {
+        self.0.call(PartitionId::MAP, StopJob { job, flaw: None }).await
+    }
+
+    /// Runs again what failed or was skipped.
+    pub async fn retry(self, job: JobId) -> Result<()> {
+        self.0.call(PartitionId::MAP, RetryJob { job }).await
+    }
+
+    /// Frees the rows of a job that has ended. Its files stay.
+    pub async fn remove(self, job: JobId) -> Result<()> {
+        self.0.call(PartitionId::MAP, RemoveJob { job }).await
+    }
+
+    /// The job's tasks on one partition, a page at a time.
+    pub fn pages(
+        self,
+        job: JobId,
+        partition: PartitionId,
+        filter: TaskFilter,
+    ) -> impl Stream<Item = Result<TaskPage>> + 'a {
+        stream::try_unfold(Some(0), move |from| async move {
+            let Some(from) = from else { return Ok(None) };
+            let page = self.0.read(partition, ListTasks { job, from, filter }).await?;
+            let next = page.next;
+            Ok(Some((page, next)))
+        })
+    }
+
+    /// Up to `limit` of the job's tasks that pass the filter, from all its partitions.
+    pub async fn find(self, job: &Job, filter: TaskFilter, limit: usize) -> Result<Vec<TaskReport>> {
+        let on_partition = |&partition| {
+            let pages = self.pages(job.id, partition, filter);
+            let tasks = pages.map_ok(|page| stream::iter(page.tasks).map(Ok::<_, Error>)).try_flatten();
+            tasks.take(limit).try_collect::<Vec<_>>()
+        };
+        let found = try_join_all(job.partitions.iter().map(on_partition)).await?;
+        Ok(found.into_iter().flatten().take(limit).collect())
+    }
+
+    pub async fn explain(self, job: &Job, task: &str) -> Result<Explained> {
+        let (partition, explanation) = self.locate(job, task).await?;
+        let mut blocked_by = Vec::new();
+        if let Some(Obstacle::Prerequisites { .. }) = explanation.obstacle {
+            let blocked = TaskRef { partition, number: explanation.task.number };
+            blocked_by = self.find(job, TaskFilter::Blocking(blocked), BLOCKERS_NAMED).await?;
+        }
+        Ok(Explained { partition, explanation, blocked_by })
+    }
+
+    /// Asks every partition, since only the submitter knew where it placed the task. One that is down
+    /// matters only if no other has it.
+    async fn locate(self, job: &Job, task: &str) -> Result<(PartitionId, Explanation)> {
+        let ask = |&partition| async move {
+            (partition, self.0.read(partition, ExplainTask { job: job.id, id: task.into() }).await)
+        };
+        let mut answers: stream::FuturesUnordered<_> = job.partitions.iter().map(ask).collect();
+        let mut failure = Error::NoSuchTask { job: job.name.clone(), task: task.into() };
+        while let Some((partition, answer)) = answers.next().await {
+            match answer {
+                Ok(Some(explanation)) => return Ok((partition, explanation)),
+                Ok(None) | Err(Error::Refused(Refusal::NoSuchJob)) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}

@@ -1,0 +1,21 @@
+//! The client library.
+//!
+//! A [`Client`] gets a procedure to the leader of its partition, whatever fails on the way. The
+//! services are built on that: [`jobs`].
+//!
+//! The simulator runs this code as it is. So the [`network`] is a trait, time comes only from tokio,
+//! chance only from a seed, and every task that is spawned ends with its owner.
+
+mod client;
+mod directory;
+mod error;
+mod fetch;
+pub mod jobs;
+mod link;
+pub mod network;
+mod retry;
+pub mod task;
+
+pub use client::{Client, Options};
+pub use error::{Error, Result};
+pub use link::Push;

@@ -1,0 +1,219 @@
+//! One connection to one store, which many requests share.
+//!
+//! A link connects, carries frames until it breaks, and is then replaced. It retries nothing.
+
+use crate::directory::Directory;
+use crate::network::{Connection, Network};
+use crate::task::Owned;
+use futures::{SinkExt, StreamExt};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
+use tablestack_protocol::exchange::Orders;
+use tablestack_protocol::procedures::Answer;
+use tablestack_protocol::wire::{Ask, Request, Response, Tell};
+use tablestack_protocol::{Clock, Stamp, codec};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+/// Requests that wait to be written. Callers wait for room.
+const SEND_QUEUE: usize = 64;
+/// A store that takes longer than this to shake hands is tried afresh.
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// The id of a request for a store's status that nobody waits for: the answer goes to the directory.
+const SURVEY_ID: u64 = 0;
+
+/// What reaches a client unasked.
+#[derive(Debug)]
+pub enum Push {
+    Orders(Orders),
+    /// A connection has broken, and orders will not come until an exchange names another.
+    Disconnected,
+}
+
+/// What all of one client's links report to.
+pub(crate) struct Ears {
+    pub directory: Arc<Mutex<Directory>>,
+    pub clock: Mutex<Clock>,
+    pub origin: Instant,
+    pub pushes: OnceLock<mpsc::Sender<Push>>,
+}
+
+impl Ears {
+    pub fn stamp(&self) -> Stamp {
+        lock(&self.clock).stamp(self.origin.elapsed())
+    }
+
+    /// A full queue loses the push, as the network might have.
+    fn push(&self, push: Push) {
+        if let Some(pushes) = self.pushes.get() {
+            let _ = pushes.try_send(push);
+        }
+    }
+}
+
+/// Why a link has ended.
+#[derive(Clone, Debug)]
+pub(crate) struct Broken {
+    pub cause: String,
+    /// Whether any request can have reached the store.
+    pub was_connected: bool,
+    pub rejected: bool,
+}
+
+pub(crate) struct Link {
+    requests: mpsc::Sender<Request>,
+    state: Arc<Mutex<State>>,
+    ears: Arc<Ears>,
+    _carrier: Owned,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
+    connected: bool,
+    heard_at: Option<Instant>,
+    broken: Option<Broken>,
+}
+
+impl Link {
+    pub fn open(network: &dyn Network, address: &str, ears: Arc<Ears>) -> Link {
+        let (requests, queue) = mpsc::channel(SEND_QUEUE);
+        let state = Arc::<Mutex<State>>::default();
+        let carrier = Carrier { state: state.clone(), ears: ears.clone() };
+        let (connecting, address) = (network.connect(address), address.to_owned());
+        let task = Owned::spawn(async move {
+            let mut queue = queue;
+            let error = match timeout(CONNECT_LIMIT, connecting).await {
+                Ok(Ok(connection)) => carrier.carry(connection, &mut queue).await,
+                Ok(Err(error)) => error,
+                Err(_) => io::ErrorKind::TimedOut.into(),
+            };
+            carrier.end(&address, &error);
+        });
+        Link { requests, state, ears, _carrier: task }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        lock(&self.state).broken.is_some() || self.requests.is_closed()
+    }
+
+    /// When the store last sent anything.
+    pub fn heard_at(&self) -> Option<Instant> {
+        lock(&self.state).heard_at
+    }
+
+    /// Sends one request, and waits for its answer for as long as the link lasts.
+    pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
+        let (answer, answered) = oneshot::channel();
+        let waiter = {
+            let mut state = lock(&self.state);
+            if let Some(broken) = &state.broken {
+                return Err(Broken { was_connected: false, ..broken.clone() });
+            }
+            state.last_id += 1;
+            let id = state.last_id;
+            state.waiting.insert(id, answer);
+            Waiter { id, state: &self.state }
+        };
+        if self.requests.send(Request { id: waiter.id, stamp: self.ears.stamp(), ask }).await.is_ok()
+            && let Ok(answer) = answered.await
+        {
+            return Ok(answer);
+        }
+        let closed =
+            || Broken { cause: "the runtime has ended".into(), was_connected: true, rejected: false };
+        Err(lock(&self.state).broken.clone().unwrap_or_else(closed))
+    }
+
+    /// Asks the store who leads, without waiting for the answer.
+    pub fn survey(&self) {
+        let _ = self.requests.try_send(Request { id: SURVEY_ID, stamp: self.ears.stamp(), ask: Ask::Status });
+    }
+}
+
+/// Forgets a request whose caller has stopped waiting.
+struct Waiter<'a> {
+    id: u64,
+    state: &'a Mutex<State>,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        lock(self.state).waiting.remove(&self.id);
+    }
+}
+
+/// The link's own task.
+struct Carrier {
+    state: Arc<Mutex<State>>,
+    ears: Arc<Ears>,
+}
+
+impl Carrier {
+    async fn carry(&self, connection: Connection, queue: &mut mpsc::Receiver<Request>) -> io::Error {
+        let Connection { mut requests, mut responses } = connection;
+        lock(&self.state).connected = true;
+        let write = async {
+            while let Some(request) = queue.recv().await {
+                requests.feed(request).await?;
+                if queue.is_empty() {
+                    requests.flush().await?;
+                }
+            }
+            Ok(())
+        };
+        let read = async {
+            while let Some(response) = responses.next().await {
+                self.hear(response?);
+            }
+            Ok(())
+        };
+        let ended: io::Result<()> = tokio::select! {
+            biased;
+            ended = write => ended,
+            ended = read => ended,
+        };
+        ended.err().unwrap_or_else(|| io::Error::other("the store closed the connection"))
+    }
+
+    fn hear(&self, Response { stamp, tell }: Response) {
+        let now = Instant::now();
+        lock(&self.ears.clock).hear(stamp, now - self.ears.origin);
+        let mut state = lock(&self.state);
+        state.heard_at = Some(now);
+        match tell {
+            Tell::Orders(orders) => self.ears.push(Push::Orders(orders)),
+            Tell::Answer { id: SURVEY_ID, answer } => {
+                if let Some(status) = answer.ok().and_then(|bytes| codec::decode(&bytes).ok()) {
+                    lock(&self.ears.directory).learn(status);
+                }
+            }
+            Tell::Answer { id, answer } => {
+                if let Some(waiter) = state.waiting.remove(&id) {
+                    let _ = waiter.send(answer);
+                }
+            }
+        }
+    }
+
+    fn end(&self, address: &str, error: &io::Error) {
+        let mut state = lock(&self.state);
+        state.broken = Some(Broken {
+            cause: format!("{address}: {error}"),
+            was_connected: state.connected,
+            rejected: error.kind() == io::ErrorKind::PermissionDenied,
+        });
+        state.waiting.clear();
+        if state.connected {
+            self.ears.push(Push::Disconnected);
+        }
+    }
+}
+
+/// No critical section here leaves its data half changed, so a panic elsewhere need not spread.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,184 @@
+//! Getting one request to a partition's leader, through failovers and silence.
+//!
+//! A store that is paused looks just like one that is busy, and the first must be left quickly while
+//! the second must not be sent more. So an overdue request is not repeated. The client asks the
+//! partition's replicas who leads, and moves when they name another. Only after a much longer silence,
+//! which doubles each time, does it take the request for lost and send it to the same store again.
+
+use crate::link::{Broken, Link};
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::procedures::{Answer, Class};
+use tablestack_protocol::wire::Ask;
+use tablestack_protocol::{NodeId, PartitionId, Refusal};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// After this long without an answer, the client starts asking who leads.
+const OVERDUE: Duration = Duration::from_millis(400);
+/// How often an overdue request looks at what has been learned.
+const RECHECK: Duration = Duration::from_millis(100);
+/// After this long a request is taken for lost. A lease must outlast two such losses in a row.
+const LOST: Duration = Duration::from_millis(1200);
+/// Calls that bring new work queue behind all others, and are costly to repeat.
+const LOST_GROWTH: Duration = Duration::from_secs(5);
+/// A connection that has carried nothing at all for this long, though asked, is replaced.
+const DEAF: Duration = Duration::from_secs(2);
+/// The slowest rate, in bytes a second, at which a large request is still given time to arrive.
+const SLOWEST_TRANSFER: f64 = 2e6;
+
+pub(crate) fn transfer_time(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOWEST_TRANSFER)
+}
+
+/// Pauses that double from 2 ms to a quarter of a second, jittered so that clients don't move in step.
+#[derive(Default)]
+pub(crate) struct Backoff(u32);
+
+impl Backoff {
+    pub fn next(&mut self, random: u64) -> Duration {
+        let longest = 2_000 << self.0;
+        self.0 = (self.0 + 1).min(7);
+        Duration::from_micros(longest / 2 + random % (longest / 2))
+    }
+}
+
+/// All the tries of one request.
+pub(crate) struct Errand<'a> {
+    client: &'a Client,
+    partition: PartitionId,
+    started: Instant,
+    backoff: Backoff,
+    losses: u32,
+    /// Whether some try may have been logged without our hearing its answer.
+    in_doubt: bool,
+}
+
+/// How one try ended.
+enum Try {
+    Answered(Answer),
+    Broken(Broken),
+    Silent,
+}
+
+impl<'a> Errand<'a> {
+    pub fn new(client: &'a Client, partition: PartitionId) -> Errand<'a> {
+        let backoff = Backoff::default();
+        Errand { client, partition, started: Instant::now(), backoff, losses: 0, in_doubt: false }
+    }
+
+    pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
+        let (partition, is_call) = (self.partition, matches!(ask, Ask::Call { .. }));
+        loop {
+            let Some((node, route)) = self.client.directory().route_to_leader(partition) else {
+                return Err(self.give_up("it is not in the cluster's map".into()));
+            };
+            let link = self.client.link(&route);
+            if link.heard_at().is_none() {
+                hurry(&mut ask);
+            }
+            let turn = |named| self.client.directory().turn_from(partition, node, named);
+            let cause = match self.try_once(node, &link, &ask).await {
+                Try::Answered(Ok(output)) => return Ok(output),
+                Try::Answered(Err(refusal)) => {
+                    match refusal {
+                        Refusal::NotLeader { leader } => turn(leader),
+                        Refusal::LeaderChanged { leader } => {
+                            turn(leader);
+                            self.in_doubt |= is_call;
+                        }
+                        Refusal::Busy => {}
+                        Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
+                        Refusal::Forgotten if self.in_doubt => return Err(self.give_up(refusal.to_string())),
+                        _ => return Err(refusal.into()),
+                    }
+                    refusal.to_string()
+                }
+                Try::Broken(broken) => {
+                    turn(None);
+                    self.in_doubt |= is_call && broken.was_connected;
+                    broken.cause
+                }
+                Try::Silent => {
+                    self.in_doubt |= is_call;
+                    format!("{} is silent", route.address)
+                }
+            };
+            if self.out_of_time() {
+                return Err(self.give_up(cause));
+            }
+            hurry(&mut ask);
+            sleep(self.backoff.next(self.client.random())).await;
+        }
+    }
+
+    /// Waits a little before the caller runs this errand again, unless it is time to give up.
+    pub async fn pause(&mut self, cause: Refusal) -> Result<()> {
+        if self.out_of_time() {
+            return Err(self.give_up(cause.to_string()));
+        }
+        sleep(self.backoff.next(self.client.random())).await;
+        Ok(())
+    }
+
+    async fn try_once(&mut self, node: NodeId, link: &Arc<Link>, ask: &Ask) -> Try {
+        let sent_at = Instant::now();
+        let (held, lost) = patience(ask);
+        let lost_at = sent_at + held + lost * (1 << self.losses.min(3));
+        let mut check_at = sent_at + held + OVERDUE;
+        let mut answer = pin!(link.ask(ask.clone()));
+        loop {
+            match timeout_at(check_at, &mut answer).await {
+                Ok(Ok(answer)) => return Try::Answered(answer),
+                Ok(Err(broken)) => return Try::Broken(broken),
+                Err(_) => {}
+            }
+            let now = Instant::now();
+            if self.out_of_time() || self.client.directory().leader(self.partition) != Some(node) {
+                return Try::Silent;
+            }
+            if now >= lost_at {
+                self.losses += 1;
+                if now >= sent_at + DEAF && link.heard_at().is_none_or(|at| at < sent_at) {
+                    self.client.retire(link);
+                }
+                return Try::Silent;
+            }
+            let due = self.client.directory().due_for_survey(self.partition);
+            due.iter().for_each(|route| self.client.link(route).survey());
+            check_at = now + RECHECK;
+        }
+    }
+
+    fn out_of_time(&self) -> bool {
+        self.started.elapsed() >= self.client.timeout()
+    }
+
+    fn give_up(&self, cause: String) -> Error {
+        match self.in_doubt {
+            true => Error::OutcomeUnknown { partition: self.partition, cause },
+            false => Error::Unavailable { partition: self.partition, cause },
+        }
+    }
+}
+
+/// How long the leader is asked to hold a request, and how much longer it takes to count as lost.
+fn patience(ask: &Ask) -> (Duration, Duration) {
+    match ask {
+        Ask::Call { class, invocation, attachment, .. } => {
+            let lost = if *class == Class::Growth { LOST_GROWTH } else { LOST };
+            (Duration::ZERO, lost + transfer_time(invocation.bytes().len() + attachment.len()))
+        }
+        Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
+        Ask::Fetch { .. } | Ask::Status => (Duration::ZERO, LOST),
+    }
+}
+
+/// A heartbeat that is looking for its leader is no longer in no hurry: orders wait for it.
+fn hurry(ask: &mut Ask) {
+    if let Ask::Call { class: class @ Class::Heartbeat, .. } = ask {
+        *class = Class::Vital;
+    }
+}
