@@ -1,0 +1,99 @@
+//! The namespace as a plain tree, whose leaves are the numbers of files.
+
+use std::collections::BTreeMap;
+use std::iter;
+use tablestack_protocol::files::FileError;
+use tablestack_protocol::{Name, Path, path};
+
+/// Directories refer to each other by position, so that no depth can overflow the stack. The root is
+/// first. A deleted directory is merely no longer referred to.
+pub(super) struct Tree(Vec<BTreeMap<Name, Entry>>);
+
+#[derive(Clone, Copy)]
+enum Entry {
+    File(u32),
+    Directory(u32),
+}
+
+impl Default for Tree {
+    fn default() -> Tree {
+        Tree(vec![BTreeMap::new()])
+    }
+}
+
+impl Tree {
+    pub fn read(&mut self, path: &str) -> Result<usize, FileError> {
+        let (directory, name) = self.locate(path, false)?;
+        match directory.get(name) {
+            Some(&Entry::File(file)) => Ok(file as usize),
+            Some(Entry::Directory(_)) => Err(FileError::IsADirectory(path.into())),
+            None => Err(FileError::NotFound(path.into())),
+        }
+    }
+
+    pub fn write(&mut self, path: &Path, file: usize) -> Result<(), FileError> {
+        self.insert(path, Entry::File(file as u32))
+    }
+
+    pub fn rename(&mut self, from: &Path, to: &Path) -> Result<(), FileError> {
+        let entry = self.remove(from)?;
+        if from.contains(to) {
+            return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() });
+        }
+        self.insert(to, entry)
+    }
+
+    pub fn delete(&mut self, path: &Path) -> Result<(), FileError> {
+        self.remove(path).map(drop)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (String, usize)> {
+        let mut stack = vec![(String::new(), self.0[0].iter())];
+        iter::from_fn(move || {
+            loop {
+                let (directory, entries) = stack.last_mut()?;
+                match entries.next().map(|(name, entry)| ([directory, "/", name].concat(), *entry)) {
+                    Some((path, Entry::File(file))) => return Some((path, file as usize)),
+                    Some((path, Entry::Directory(inner))) => {
+                        stack.push((path, self.0[inner as usize].iter()))
+                    }
+                    None => drop(stack.pop()),
+                }
+            }
+        })
+    }
+
+    fn insert(&mut self, path: &Path, entry: Entry) -> Result<(), FileError> {
+        let (directory, name) = self.locate(path.as_str(), true)?;
+        directory.insert(name.into(), entry).map_or(Ok(()), |_| Err(FileError::Exists(path.to_string())))
+    }
+
+    fn remove(&mut self, path: &Path) -> Result<Entry, FileError> {
+        let (directory, name) = self.locate(path.as_str(), false)?;
+        directory.remove(name).ok_or_else(|| FileError::NotFound(path.to_string()))
+    }
+
+    /// The directory that holds a path's last part, and that part.
+    fn locate<'p>(
+        &mut self,
+        path: &'p str,
+        make_parents: bool,
+    ) -> Result<(&mut BTreeMap<Name, Entry>, &'p str), FileError> {
+        let (parent, name) = path::split(path).ok_or(FileError::Root)?;
+        let mut directory = 0;
+        for part in parent.split('/').skip(1) {
+            directory = match self.0[directory].get(part) {
+                Some(&Entry::Directory(inner)) => inner as usize,
+                Some(Entry::File(_)) => return Err(FileError::NotADirectory(path.into())),
+                None if make_parents => {
+                    let made = self.0.len();
+                    self.0.push(BTreeMap::new());
+                    self.0[directory].insert(part.into(), Entry::Directory(made as u32));
+                    made
+                }
+                None => return Err(FileError::NotFound(path.into())),
+            };
+        }
+        Ok((&mut self.0[directory], name))
+    }
+}

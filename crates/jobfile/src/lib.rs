@@ -1,0 +1,38 @@
+//! Job files, and all that can be done with one without a cluster. `docs/jobs.md` has the format.
+//!
+//! A file is cut into blocks of lines, which are parsed on all cores. One thread then takes the blocks
+//! in order, and adds them to the job's graph, which finds what is wrong with it. On that rest:
+//!
+//! - [`check`], which wants nothing more;
+//! - [`plan`], which places the tasks and makes the calls that submit them;
+//! - [`expected`], which computes every result, so that [`audit`] can judge a run.
+//!
+//! [`generate`] writes job files.
+
+pub mod audit;
+mod block;
+pub mod expected;
+mod flaw;
+pub mod generate;
+mod graph;
+mod line;
+mod names;
+mod placement;
+pub mod plan;
+mod source;
+
+pub use flaw::{Error, Flaw, Problem};
+pub use source::BLOCK_LINES;
+
+use block::Block;
+use graph::Graph;
+use std::io::BufRead;
+
+/// Finds whatever would make a job invalid, or else counts its tasks.
+pub fn check(input: impl BufRead + Send + 'static) -> Result<u64, Error> {
+    let mut graph = Graph::default();
+    for block in source::in_parallel(input, BLOCK_LINES, |text| Block::parse(text, |_| ())) {
+        graph.add(&block?)?;
+    }
+    Ok(graph.finish()?)
+}

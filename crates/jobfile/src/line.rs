@@ -1,0 +1,234 @@
+//! One line of a job file. Parsing is strict: what is not understood is refused, never ignored.
+
+use crate::source::MAX_LINE_BYTES;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{self, Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde::{Deserialize, de::DeserializeSeed};
+use std::borrow::Cow;
+use std::fmt;
+use std::marker::PhantomData;
+use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::path::Paths;
+use tablestack_protocol::tasks::{Outputs, Work};
+use tablestack_protocol::{Name, Path};
+
+/// A line's task, less its ties to other tasks.
+pub(crate) struct Definition {
+    pub id: Name,
+    pub slots: u32,
+    pub priority: i8,
+    pub retries: u32,
+    pub reads: Paths,
+    pub work: Work,
+}
+
+pub(crate) struct Line<'a> {
+    pub definition: Definition,
+    pub group: Option<Cow<'a, str>>,
+    pub after: Vec<Id<'a>>,
+    pub messages: u32,
+    pub receivers: Vec<Id<'a>>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "Str<'a>", bound(deserialize = "'de: 'a"))]
+pub(crate) struct Id<'a>(pub Cow<'a, str>);
+
+/// A string that is copied only if it has escapes.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Str<'a>(#[serde(borrow)] Cow<'a, str>);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct Fields<'a> {
+    id: Id<'a>,
+    group: Option<Str<'a>>,
+    #[serde(default)]
+    after: Vec<Id<'a>>,
+    #[serde(default)]
+    messages: u32,
+    slots: Option<u32>,
+    #[serde(default)]
+    priority: i64,
+    #[serde(default)]
+    retries: u32,
+    sim: Option<Object<Sim<'a>>>,
+    collect: Option<Object<Collect<'a>>>,
+    exec: Option<IgnoredAny>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct Sim<'a> {
+    sleep_ms: u64,
+    reads: Vec<Str<'a>>,
+    writes: Vec<Object<Write>>,
+    sends: Vec<Object<Send<'a>>>,
+    renames: Vec<Object<Rename>>,
+    deletes: Vec<Path>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct Collect<'a> {
+    writes: Vec<Object<Write>>,
+    sends: Vec<Object<Send<'a>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Write {
+    path: Path,
+    bytes: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct Send<'a> {
+    to: Id<'a>,
+    bytes: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Rename {
+    from: Path,
+    to: Path,
+}
+
+impl<'a> Line<'a> {
+    /// The error says what is wrong, but not where.
+    pub fn parse(bytes: &'a [u8]) -> Result<Line<'a>, String> {
+        if bytes.len() > MAX_LINE_BYTES {
+            return Err(format!("a line may have at most {} MiB; split the task", MAX_LINE_BYTES >> 20));
+        }
+        if bytes.trim_ascii().is_empty() {
+            return Err("the line is empty; each line must be one JSON object".into());
+        }
+        let text = str::from_utf8(bytes).map_err(|error| format!("not UTF-8: {error}"))?;
+        let Object(fields) = serde_json::from_str::<Object<Fields>>(text).map_err(explain)?;
+        fields.into_line()
+    }
+}
+
+impl<'a> Fields<'a> {
+    fn into_line(self) -> Result<Line<'a>, String> {
+        let (sim, collects) = match (self.sim, self.collect, self.exec) {
+            (Some(Object(sim)), None, None) => (sim, false),
+            (None, Some(Object(Collect { writes, sends })), None) => {
+                (Sim { writes, sends, ..Sim::default() }, true)
+            }
+            (None, None, Some(_)) => return Err("`exec` tasks are not supported yet".into()),
+            _ => return Err("a task must have exactly one of `sim`, `collect` and `exec`".into()),
+        };
+        if self.slots == Some(0) {
+            return Err("`slots` must be 1 or more".into());
+        }
+        if !(-100..=100).contains(&self.priority) {
+            return Err(format!("`priority` must be from -100 to 100, not {}", self.priority));
+        }
+        if let Some(Object(send)) = sim.sends.iter().find(|send| send.0.bytes as usize > MAX_MESSAGE_BYTES) {
+            return Err(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes, not {}", send.bytes));
+        }
+        for Str(path) in &sim.reads {
+            Path::check(path).map_err(|error| format!("`reads` has {:?}: {error}", shorten(path)))?;
+        }
+        let outputs = Outputs {
+            writes: sim.writes.into_iter().map(|Object(write)| (write.path, write.bytes)).collect(),
+            sends: sim.sends.iter().map(|Object(send)| send.bytes).collect(),
+            renames: sim.renames.into_iter().map(|Object(rename)| (rename.from, rename.to)).collect(),
+            deletes: sim.deletes,
+        };
+        let definition = Definition {
+            id: Name::new(&self.id.0),
+            slots: self.slots.unwrap_or(1),
+            priority: self.priority as i8,
+            retries: self.retries,
+            reads: sim.reads.iter().map(|Str(path)| &**path).collect(),
+            work: match collects {
+                true => Work::Collect { outputs },
+                false => Work::Sim { sleep_ms: sim.sleep_ms, outputs },
+            },
+        };
+        Ok(Line {
+            definition,
+            group: self.group.map(|Str(group)| group),
+            after: self.after,
+            messages: self.messages,
+            receivers: sim.sends.into_iter().map(|Object(send)| send.to).collect(),
+        })
+    }
+}
+
+impl<'a> TryFrom<Str<'a>> for Id<'a> {
+    type Error = String;
+
+    fn try_from(Str(id): Str<'a>) -> Result<Id<'a>, String> {
+        match (1..=MAX_ID_BYTES).contains(&id.len()) && !id.contains('\0') {
+            true => Ok(Id(id)),
+            false => Err(format!("an id must have 1 to {MAX_ID_BYTES} bytes, and no NUL")),
+        }
+    }
+}
+
+/// Rewords an error of the JSON parser, for which every line is line 1.
+fn explain(error: serde_json::Error) -> String {
+    let text = error.to_string();
+    let what = shorten(text.rsplit_once(" at line ").map_or(&text, |(what, _)| what));
+    let kind = if error.is_data() { "" } else { "not JSON: " };
+    format!("{kind}{what} (column {})", error.column())
+}
+
+/// Keeps a quotation from the file to a size that can be shown and stored.
+fn shorten(text: &str) -> &str {
+    &text[..text.floor_char_boundary(300)]
+}
+
+/// The id on a bad line, if the line is sound as far as that.
+pub(crate) fn salvage_id(bytes: &[u8]) -> Option<Name> {
+    struct Search<'s>(&'s mut Option<Name>);
+
+    impl<'de> Visitor<'de> for Search<'_> {
+        type Value = ();
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+            while map.next_key::<Str>()?.ok_or(de::Error::missing_field("id"))?.0 != "id" {
+                map.next_value::<IgnoredAny>()?;
+            }
+            *self.0 = Some(shorten(&map.next_value::<Str>()?.0).into());
+            Ok(())
+        }
+    }
+
+    let mut id = None;
+    let _ = serde_json::Deserializer::from_slice(bytes).deserialize_map(Search(&mut id));
+    id
+}
+
+/// A struct that must be written as an object. Left to itself, serde would take an array too.
+struct Object<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct OnlyMaps<T>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> Visitor<'de> for OnlyMaps<T> {
+            type Value = T;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("an object")
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<T, A::Error> {
+                self.0.deserialize(MapAccessDeserializer::new(map))
+            }
+        }
+
+        deserializer.deserialize_map(OnlyMaps(PhantomData)).map(Object)
+    }
+}

@@ -1,0 +1,155 @@
+//! Chooses each task's partition, when the file first mentions it.
+//!
+//! Mail, dependencies and names are cheapest within a partition, and a partition is one thread. So
+//! tasks that belong together stay together, but only up to a bound, beyond which they spread:
+//!
+//! 1. A group's first [`GROUP_TASKS`] tasks go to its home, the partition that had the least when the
+//!    group was first seen.
+//! 2. Any other task joins a neighbour in the graph, unless [`FOLLOWERS`] tasks have done so already.
+//!    So chains stay, and fan-outs spread.
+//! 3. The rest go to the partition that has the least, in short runs.
+//!
+//! An overloaded partition gets nothing by the first two rules. `journal/placement.md` has the figures.
+
+use crate::block::{Block, Local, Mentioned, Ties};
+use crate::graph::Index;
+use crate::names::{Key, Names};
+
+const GROUP_TASKS: u32 = 2048;
+const FOLLOWERS: u8 = 16;
+const LONGEST_RUN: u64 = 32;
+
+/// A position in the job's list of partitions.
+pub(crate) type Position = u16;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub position: Position,
+    pub number: u32,
+    followers: u8,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Group {
+    home: Option<Position>,
+    tasks: u32,
+}
+
+pub(crate) struct Placement {
+    places: Vec<Option<Place>>,
+    groups: Names<Group>,
+    /// How many tasks each partition has, which is also its next task's number.
+    loads: Vec<u32>,
+    placed: u64,
+    /// Ties go to the first partition from here on, so that small jobs do not all meet on one.
+    start: usize,
+    run: (Position, u64),
+    hubs: usize,
+}
+
+impl Placement {
+    pub fn new(partitions: usize, rotation: usize) -> Placement {
+        Placement {
+            places: Vec::new(),
+            groups: Names::default(),
+            loads: vec![0; partitions],
+            placed: 0,
+            start: rotation % partitions,
+            run: (0, 0),
+            hubs: 0,
+        }
+    }
+
+    /// Returns the place of each of the block's names. Those that the block defines go first, since a
+    /// task's own line says the most about it.
+    pub fn place<T>(&mut self, block: &Block<T>, indexes: &[Index], known_tasks: usize) -> Vec<Place> {
+        self.places.resize(known_tasks, None);
+        for task in &block.tasks {
+            self.place_defined(block, task, indexes);
+        }
+        let place = |(name, &index): (&Mentioned, &Index)| {
+            self.places[index as usize].unwrap_or_else(|| {
+                let by = &block.tasks[name.first_by as usize];
+                let position = self.choose_for_mentioned(name, by, indexes[by.name as usize]);
+                self.put(index, position)
+            })
+        };
+        block.names.iter().zip(indexes).map(place).collect()
+    }
+
+    pub fn heaviest_load(&self) -> u32 {
+        self.loads.iter().copied().max().unwrap_or(0)
+    }
+
+    fn place_defined<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) {
+        let index = indexes[task.name as usize];
+        let earlier_place = self.places[index as usize].map(|place| place.position);
+        let home = task.group.and_then(|group| self.join_group(group, earlier_place));
+        if earlier_place.is_some() {
+            return;
+        }
+        let first_to_mention = &block.tasks[block.names[task.name as usize].first_by as usize];
+        let neighbours = [block.after(task).first(), Some(&first_to_mention.name)];
+        let index_of = |&local: &Local| indexes[local as usize];
+        let position = home
+            .or_else(|| neighbours.into_iter().flatten().map(index_of).find_map(|other| self.follow(other)))
+            .unwrap_or_else(|| self.next_in_run());
+        self.put(index, position);
+    }
+
+    /// Places a task whose own line is still to come.
+    fn choose_for_mentioned(&mut self, name: &Mentioned, by: &Ties, by_index: Index) -> Position {
+        // Collectors that all groups write to would otherwise all join the first group.
+        if name.across_groups || (by.group.is_none() && name.times > FOLLOWERS.into()) {
+            self.hubs += 1;
+            return ((self.start + self.hubs) % self.loads.len()) as Position;
+        }
+        self.follow(by_index).unwrap_or_else(|| self.next_in_run())
+    }
+
+    /// Counts a task into its group, and returns the group's home if that has room for it.
+    fn join_group(&mut self, key: Key, placed_at: Option<Position>) -> Option<Position> {
+        let (loads, start) = (&self.loads, self.start);
+        let group = self.groups.get_or_insert(key, Group::default());
+        let home = *group.home.get_or_insert_with(|| placed_at.unwrap_or_else(|| lightest(loads, start)));
+        group.tasks = group.tasks.saturating_add(1);
+        (group.tasks <= GROUP_TASKS && !self.is_overloaded(home)).then_some(home)
+    }
+
+    fn follow(&mut self, leader: Index) -> Option<Position> {
+        let place = self.places[leader as usize]?;
+        if place.followers == FOLLOWERS || self.is_overloaded(place.position) {
+            return None;
+        }
+        self.places[leader as usize] = Some(Place { followers: place.followers + 1, ..place });
+        Some(place.position)
+    }
+
+    /// Neighbouring lines tend to be related, hence runs. They start short, so that a small job spreads.
+    fn next_in_run(&mut self) -> Position {
+        if self.run.1 == 0 || self.is_overloaded(self.run.0) {
+            let length = (self.placed / (4 * self.loads.len() as u64)).clamp(1, LONGEST_RUN);
+            self.run = (lightest(&self.loads, self.start), length);
+        }
+        self.run.1 -= 1;
+        self.run.0
+    }
+
+    /// Whether a partition is ahead of the mean by more than one whole group and a thirty-second.
+    fn is_overloaded(&self, position: Position) -> bool {
+        let excess = self.loads[position as usize].saturating_sub(GROUP_TASKS);
+        u64::from(excess) * self.loads.len() as u64 > self.placed + self.placed / 32
+    }
+
+    fn put(&mut self, index: Index, position: Position) -> Place {
+        let load = &mut self.loads[position as usize];
+        let place = Place { position, number: *load, followers: 0 };
+        *load += 1;
+        self.placed += 1;
+        *self.places[index as usize].insert(place)
+    }
+}
+
+fn lightest(loads: &[u32], start: usize) -> Position {
+    (start..loads.len()).chain(0..start).min_by_key(|&position| loads[position]).unwrap_or(0) as Position
+}

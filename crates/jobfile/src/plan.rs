@@ -1,0 +1,190 @@
+//! Turns a job file into the calls that submit it.
+//!
+//! A plan depends on nothing but the file and its [`Layout`]. A resumed submission therefore makes the
+//! very same chunks again, and the partitions drop those that they have.
+
+use crate::block::Block;
+use crate::flaw::{Flaw, Problem};
+use crate::graph::Graph;
+use crate::placement::{Place, Placement, Position};
+use crate::source::{self, Text};
+use bytes::Bytes;
+use std::io::{self, BufRead};
+use std::{iter, mem};
+use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::jobs::{BlockHash, Job};
+use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
+use tablestack_protocol::{JobId, PartitionId, TaskRef};
+
+/// Generous sizes of the encodings, by which chunks are cut.
+const TASK_BYTES: usize = 24;
+const REFERENCE_BYTES: usize = 6;
+const EDGE_BYTES: usize = 10;
+
+/// What a job's row fixes about its plan.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub job: JobId,
+    /// At least one.
+    pub partitions: Vec<PartitionId>,
+    pub block_lines: u32,
+}
+
+impl From<&Job> for Layout {
+    fn from(job: &Job) -> Layout {
+        Layout { job: job.id, partitions: job.partitions.clone(), block_lines: job.block_lines }
+    }
+}
+
+/// A plan is any number of `Block`s, and then one of the others.
+#[derive(Debug)]
+pub enum Planned {
+    Block {
+        hash: BlockHash,
+        tasks: u32,
+        chunks: Vec<Chunk>,
+    },
+    End {
+        tasks: u64,
+    },
+    /// The flaw was found in the block with this hash, or else at the end of the file.
+    Invalid {
+        hash: Option<BlockHash>,
+        flaw: Flaw,
+    },
+    Unreadable(io::Error),
+}
+
+#[derive(Debug)]
+pub struct Chunk {
+    pub partition: PartitionId,
+    /// About the size of the encoded call.
+    pub bytes: usize,
+    pub call: Submit,
+}
+
+/// Plans on the calling thread alone.
+pub fn plan(input: impl BufRead, layout: Layout) -> impl Iterator<Item = Planned> {
+    let blocks = source::texts(input, layout.block_lines).map(|text| text.map(|text| prepare(&text)));
+    Planner::new(layout).run(blocks)
+}
+
+/// Makes the same plan as [`plan`], parsing on all cores.
+pub fn plan_in_parallel(
+    input: impl BufRead + Send + 'static,
+    layout: Layout,
+) -> impl Iterator<Item = Planned> {
+    let blocks = source::in_parallel(input, layout.block_lines, prepare);
+    Planner::new(layout).run(blocks)
+}
+
+/// Makes a block's tasks, complete but for their own places and their receivers'.
+fn prepare(text: &Text) -> (BlockHash, Block<NewTask>) {
+    let (mut works, mut ends) = (Vec::new(), Vec::new());
+    let mut block = Block::parse(text, |task| {
+        codec::encode_into(&task.work, &mut works);
+        ends.push(works.len());
+        let (priority, retries, in_steps) =
+            (task.priority, task.retries, matches!(task.work, Work::Collect { .. }));
+        let spec = Spec { priority, retries, in_steps, reads: task.reads, ..Spec::default() };
+        NewTask { number: 0, id: task.id, slots: task.slots, spec }
+    });
+    let (works, mut start) = (Bytes::from(works), 0);
+    for (task, end) in block.payloads.iter_mut().zip(ends) {
+        task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));
+    }
+    (text.hash(), block)
+}
+
+struct Planner {
+    graph: Graph,
+    placement: Placement,
+    /// The chunk that is being filled for each partition.
+    filling: Vec<Chunk>,
+    full: Vec<Chunk>,
+}
+
+impl Planner {
+    fn new(Layout { job, partitions, .. }: Layout) -> Planner {
+        Planner {
+            graph: Graph::default(),
+            placement: Placement::new(partitions.len(), job.0 as usize),
+            filling: partitions.into_iter().map(|partition| Chunk::new(job, partition, 0)).collect(),
+            full: Vec::new(),
+        }
+    }
+
+    fn run(
+        mut self,
+        mut blocks: impl Iterator<Item = io::Result<(BlockHash, Block<NewTask>)>>,
+    ) -> impl Iterator<Item = Planned> {
+        let mut ended = false;
+        iter::from_fn(move || {
+            let planned = match (!ended).then(|| blocks.next())? {
+                Some(Ok((hash, block))) => {
+                    let tasks = block.tasks.len() as u32;
+                    match self.add(block) {
+                        Ok(chunks) => Planned::Block { hash, tasks, chunks },
+                        Err(flaw) => Planned::Invalid { hash: Some(hash), flaw },
+                    }
+                }
+                Some(Err(error)) => Planned::Unreadable(error),
+                None => match self.graph.finish() {
+                    Ok(tasks) => Planned::End { tasks },
+                    Err(flaw) => Planned::Invalid { hash: None, flaw },
+                },
+            };
+            ended = !matches!(planned, Planned::Block { .. });
+            Some(planned)
+        })
+    }
+
+    fn add(&mut self, mut block: Block<NewTask>) -> Result<Vec<Chunk>, Flaw> {
+        let indexes = self.graph.add(&block)?;
+        let places = self.placement.place(&block, &indexes, self.graph.len());
+        if let Some(last) = block.tasks.last().filter(|_| self.placement.heaviest_load() >= MAX_TASK_NUMBER) {
+            return Err(Flaw::new(last.line, block.name(last.name), Problem::TooManyTasks));
+        }
+        for (mut task, ties) in mem::take(&mut block.payloads).into_iter().zip(&block.tasks) {
+            let (place, after) = (places[ties.name as usize], block.after(ties));
+            let later = self.reference(place);
+            for earlier in after.iter().map(|&earlier| places[earlier as usize]) {
+                self.room(earlier.position, EDGE_BYTES).edges.push((earlier.number, later));
+            }
+            let spec = &mut task.spec;
+            (task.number, spec.after, spec.messages) = (place.number, after.len() as u32, ties.messages);
+            spec.receivers
+                .extend(block.receivers(ties).iter().map(|&to| self.reference(places[to as usize])));
+            let lists = spec.reads.bytes() + spec.work.bytes().len() + spec.receivers.len() * REFERENCE_BYTES;
+            self.room(place.position, TASK_BYTES + task.id.len() + lists).tasks.push(task);
+        }
+        self.full.extend(self.filling.iter_mut().filter(|chunk| chunk.bytes > 0).map(Chunk::cut));
+        Ok(mem::take(&mut self.full))
+    }
+
+    fn reference(&self, place: Place) -> TaskRef {
+        TaskRef { partition: self.filling[place.position as usize].partition, number: place.number }
+    }
+
+    /// A call for this partition, with room for `bytes` more.
+    fn room(&mut self, position: Position, bytes: usize) -> &mut Submit {
+        let chunk = &mut self.filling[position as usize];
+        if chunk.bytes > 0 && chunk.bytes + bytes > CALL_BYTES {
+            self.full.push(chunk.cut());
+        }
+        chunk.bytes += bytes;
+        &mut chunk.call
+    }
+}
+
+impl Chunk {
+    fn new(job: JobId, partition: PartitionId, chunk: u32) -> Chunk {
+        Chunk { partition, bytes: 0, call: Submit { job, chunk, tasks: Vec::new(), edges: Vec::new() } }
+    }
+
+    /// Takes this chunk, and leaves the partition's next in its place.
+    fn cut(&mut self) -> Chunk {
+        mem::replace(self, Chunk::new(self.call.job, self.partition, self.call.chunk + 1))
+    }
+}
