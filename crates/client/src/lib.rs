@@ -14,6 +14,7 @@ pub mod jobs;
 mod link;
 pub mod network;
 mod retry;
+pub mod submit;
 pub mod task;
 
 pub use client::{Client, Options};

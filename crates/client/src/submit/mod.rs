@@ -1,0 +1,176 @@
+//! Submitting a job: from a plan of its file to a sealed job.
+//!
+//! Two stages run side by side. The first pins each block's hash on the map partition, and the second
+//! sends the chunks of pinned blocks. Nothing is said about a block before it is pinned, not even that
+//! it is invalid, so a different file under the name of an existing job can never harm that job.
+
+mod pacing;
+mod window;
+
+pub use pacing::Pace;
+
+use crate::{Client, Error, Result};
+use futures::future::{pending, try_join};
+use futures::{Stream, StreamExt, stream};
+use pacing::Pacer;
+use std::io;
+use std::pin::pin;
+use tablestack_jobfile::Flaw;
+use tablestack_jobfile::plan::{self, Chunk, Layout, Planned};
+use tablestack_protocol::jobs::{GetJob, Job, JobState, OpenJob, PinBlocks, SealJob, StopJob};
+use tablestack_protocol::{PartitionId, Refusal};
+use tokio::sync::mpsc;
+use tokio::time::sleep_until;
+use window::Window;
+
+/// Blocks that are pinned by one call, and pinned blocks that wait to be sent.
+const PINNED_AHEAD: usize = 8;
+
+/// A job that is open, and waits for its file.
+pub struct Submission<'a> {
+    client: &'a Client,
+    job: Job,
+    pace: Pace,
+}
+
+struct Pinned {
+    tasks: u32,
+    chunks: Vec<Chunk>,
+}
+
+/// Why a submission ends before the end of its file.
+enum Halt {
+    Flawed(Flaw),
+    /// Somebody else has ended the job.
+    Stopped,
+    Failed(Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Halt {
+        match error {
+            Error::Refused(Refusal::JobIs(_)) => Halt::Stopped,
+            error => Halt::Failed(error),
+        }
+    }
+}
+
+/// Submits a file that is in memory, planning it on this thread. See [`Submission::send`].
+pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Result<Job> {
+    let submission = Submission::open(client, name, pace).await?;
+    let plan = plan::plan(file, submission.layout());
+    submission.send(stream::iter(plan)).await
+}
+
+impl<'a> Submission<'a> {
+    /// Makes the job, or finds the one that has this name.
+    pub async fn open(client: &'a Client, name: &str, pace: Pace) -> Result<Submission<'a>> {
+        let open = OpenJob { name: name.into(), block_lines: pace.block_lines() };
+        Ok(Submission { client, job: client.call(PartitionId::MAP, open).await?, pace })
+    }
+
+    /// The job as it was when it was opened.
+    pub fn job(&self) -> &Job {
+        &self.job
+    }
+
+    /// What the file must be planned for.
+    pub fn layout(&self) -> Layout {
+        Layout::from(&self.job)
+    }
+
+    /// Returns the job once every line is saved, or once it has ended `invalid` or `cancelled`.
+    /// After an error, the same file may be submitted again, and goes on from where this stopped.
+    pub async fn send(self, plan: impl Stream<Item = Planned>) -> Result<Job> {
+        let job = self.job.id;
+        let (pinned, to_send) = mpsc::channel(PINNED_AHEAD);
+        let outcome = tokio::select! {
+            biased;
+            sent = try_join(self.pin_blocks(plan, pinned), self.send_blocks(to_send)) => sent,
+            () = self.stopped(), if self.takes_tasks() => Err(Halt::Stopped),
+        };
+        let ended = match outcome {
+            Ok((tasks, ())) if self.takes_tasks() => {
+                self.client.call(PartitionId::MAP, SealJob { job, tasks }).await
+            }
+            Err(Halt::Flawed(flaw)) => {
+                self.client.call(PartitionId::MAP, StopJob { job, flaw: Some(flaw.to_string()) }).await
+            }
+            Ok(_) | Err(Halt::Stopped) => Ok(()),
+            Err(Halt::Failed(error)) => Err(error),
+        };
+        match ended {
+            Ok(()) | Err(Error::Refused(Refusal::JobIs(_))) => {}
+            Err(error) => return Err(error),
+        }
+        let found = self.client.jobs().get(&self.job.name).await?;
+        if found.id == job { Ok(found) } else { Err(Error::NoSuchJob(found.name)) }
+    }
+
+    /// If it does not, the file is only compared with the one that made the job.
+    fn takes_tasks(&self) -> bool {
+        self.job.state == JobState::Running && self.job.sealed.is_none()
+    }
+
+    /// Returns the number of tasks in the file.
+    async fn pin_blocks(
+        &self,
+        plan: impl Stream<Item = Planned>,
+        pinned: mpsc::Sender<Pinned>,
+    ) -> Result<u64, Halt> {
+        let (mut batches, mut from) = (pin!(plan.ready_chunks(PINNED_AHEAD)), 0);
+        while let Some(batch) = batches.next().await {
+            let mut pins = PinBlocks { job: self.job.id, from, hashes: Vec::new(), last: false };
+            let (mut blocks, mut ending) = (Vec::new(), None);
+            for planned in batch {
+                match planned {
+                    Planned::Block { hash, tasks, chunks } => {
+                        pins.hashes.push(hash);
+                        blocks.push(Pinned { tasks, chunks });
+                    }
+                    Planned::End { tasks } => (pins.last, ending) = (true, Some(Ok(tasks))),
+                    Planned::Invalid { hash, flaw } => {
+                        pins.hashes.extend(hash);
+                        (pins.last, ending) = (hash.is_none(), Some(Err(Halt::Flawed(flaw))));
+                    }
+                    Planned::Unreadable(error) => return Err(Halt::Failed(error.into())),
+                }
+            }
+            from += pins.hashes.len() as u32;
+            self.client.call(PartitionId::MAP, pins).await?;
+            let tasks = ending.transpose()?;
+            for block in blocks.into_iter().filter(|_| self.takes_tasks()) {
+                pinned.send(block).await.map_err(|_| Halt::Stopped)?;
+            }
+            if let Some(tasks) = tasks {
+                return Ok(tasks);
+            }
+        }
+        Err(Halt::Failed(io::Error::other("the planning of the job file stopped halfway").into()))
+    }
+
+    async fn send_blocks(&self, mut blocks: mpsc::Receiver<Pinned>) -> Result<(), Halt> {
+        let mut window = Window::new(self.client, &self.job);
+        let mut pacer = Pacer::new(self.pace, self.job.progress.tasks);
+        while let Some(block) = window.during(blocks.recv()).await? {
+            if let Some(turn) = pacer.turn(block.tasks) {
+                window.during(sleep_until(turn)).await?;
+            }
+            while let Some(next_look) = pacer.hold(window.backlogs()) {
+                window.ask_for_backlogs();
+                window.during(sleep_until(next_look)).await?;
+            }
+            window.add(block.chunks).await?;
+        }
+        Ok(window.drain().await?)
+    }
+
+    /// Ends if the job is stopped, which would go unnoticed while the file's writer is silent.
+    async fn stopped(&self) {
+        let settled = GetJob { name: self.job.name.clone(), settled: true };
+        match self.client.wait_for(PartitionId::MAP, settled).await {
+            Ok(job) if matches!(job.state, JobState::Cancelled | JobState::Invalid) => {}
+            _ => pending().await,
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! When the next block may go.
+//!
+//! Tasks that are saved long before they can run only cost the stores memory and checkpoints. So a
+//! submitter that is going to wait for its job anyway stays just ahead of the workers. It holds back
+//! only while plenty of tasks are ready and they are seen to be starting, so it can starve no slot, and
+//! cannot end up waiting for tasks that it has not sent.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+use tablestack_jobfile::BLOCK_LINES;
+use tablestack_protocol::tasks::Backlog;
+use tokio::time::Instant;
+
+/// A paced file is cut into this many blocks a second, to keep its bursts small.
+const PACED_BLOCKS: u32 = 64;
+/// A paced submission that was held up makes up for no more than this.
+const CATCH_UP: Duration = Duration::from_millis(500);
+/// A backlog is ample with this many ready tasks, and a quarter as many as are running.
+const AMPLE_TASKS: u32 = 1024;
+const LOOK_EVERY: Duration = Duration::from_millis(15);
+/// A backlog that has not shrunk for this long is not being worked off.
+const STALLED_AFTER: Duration = Duration::from_millis(300);
+/// How long the submitter then goes on regardless.
+const HEEDLESS_FOR: Duration = Duration::from_secs(3);
+
+/// The default is as fast as the stores will take it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace {
+    /// The most tasks a second.
+    pub rate: Option<NonZeroU32>,
+    /// Whether to hold back while the workers have plenty to do.
+    pub follow_workers: bool,
+    /// The lines in a block of a new job, if the choice is not left to the rate.
+    pub block_lines: Option<NonZeroU32>,
+}
+
+impl Pace {
+    pub(super) fn block_lines(&self) -> u32 {
+        let by_rate = self.rate.map_or(BLOCK_LINES, |rate| (rate.get() / PACED_BLOCKS).clamp(1, BLOCK_LINES));
+        self.block_lines.map_or(by_rate, NonZeroU32::get)
+    }
+}
+
+pub(super) struct Pacer {
+    pace: Pace,
+    /// Tasks that an earlier submission has saved. There is no point in pacing their repeats.
+    saved_before: u64,
+    next_turn: Option<Instant>,
+    /// While holding back: how many tasks were ready at the last look, and when that last fell.
+    holding: Option<(u64, Instant)>,
+    heed_from: Instant,
+}
+
+impl Pacer {
+    pub fn new(pace: Pace, saved_before: u64) -> Pacer {
+        Pacer { pace, saved_before, next_turn: None, holding: None, heed_from: Instant::now() }
+    }
+
+    /// When the rate lets a block of so many tasks go, unless that is now.
+    pub fn turn(&mut self, tasks: u32) -> Option<Instant> {
+        let repeats = self.saved_before.min(tasks.into());
+        self.saved_before -= repeats;
+        let duration = Duration::from_secs(u64::from(tasks) - repeats) / self.pace.rate?.get();
+        let now = Instant::now();
+        let turn = self.next_turn.unwrap_or(now).max(now.checked_sub(CATCH_UP).unwrap_or(now));
+        self.next_turn = Some(turn + duration);
+        (turn > now).then_some(turn)
+    }
+
+    /// When to look again, if the submitter should hold back. Workers move to where the backlog is, so
+    /// it is enough that most partitions have one.
+    pub fn hold(&mut self, backlogs: impl Iterator<Item = Backlog>) -> Option<Instant> {
+        let (mut partitions, mut ample, mut ready) = (0, 0, 0);
+        for backlog in backlogs {
+            partitions += 1;
+            ample += u32::from(backlog.ready >= AMPLE_TASKS.max(backlog.running / 4));
+            ready += u64::from(backlog.ready);
+        }
+        let (now, before) = (Instant::now(), self.holding.take());
+        if !self.pace.follow_workers || now < self.heed_from || 2 * ample <= partitions {
+            return None;
+        }
+        let fell_at = before.filter(|&(was_ready, _)| ready >= was_ready).map_or(now, |(_, at)| at);
+        if now >= fell_at + STALLED_AFTER {
+            self.heed_from = now + HEEDLESS_FOR;
+            return None;
+        }
+        self.holding = Some((ready, fell_at));
+        Some(now + LOOK_EVERY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::sleep_until;
+
+    fn backlogs(ready: [u32; 3]) -> impl Iterator<Item = Backlog> {
+        ready.into_iter().map(|ready| Backlog { ready, running: 64 })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_new_tasks_are_paced() {
+        let (mut pacer, start) =
+            (Pacer::new(Pace { rate: NonZeroU32::new(100), ..Pace::default() }, 150), Instant::now());
+        let turns =
+            [100, 100, 100, 100].map(|tasks| pacer.turn(tasks).map(|turn| (turn - start).as_millis()));
+        assert_eq!(turns, [None, None, Some(500), Some(1500)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_holds_back_only_while_an_ample_backlog_shrinks() {
+        let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
+        assert_eq!(pacer.hold(backlogs([9000, 0, 0])), None);
+        for started in 0..100 {
+            sleep_until(pacer.hold(backlogs([9000 - started, 9000, 0])).unwrap()).await;
+        }
+        let stalled_at = Instant::now();
+        while let Some(next_look) = pacer.hold(backlogs([8000, 9000, 0])) {
+            sleep_until(next_look).await;
+        }
+        assert!(stalled_at.elapsed() <= STALLED_AFTER + LOOK_EVERY);
+        assert_eq!(pacer.hold(backlogs([9000; 3])), None);
+    }
+}
