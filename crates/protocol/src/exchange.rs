@@ -116,6 +116,9 @@ pub struct Assignment {
     pub id: Name,
     pub attempt: u32,
     pub slots: u32,
+    /// Several workers have died under this task. A process runs one suspect at a time and abandons
+    /// the others, so that a task that kills its workers takes no bystander down with it.
+    pub suspect: bool,
     pub work: Encoded<Work>,
     pub receivers: TaskRefs,
     /// One for each of the task's reads.

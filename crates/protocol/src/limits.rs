@@ -17,6 +17,8 @@ pub const GRACE_TICKS: u64 = 15;
 /// A worker stops a grant's tasks this long after it *sent* the last exchange that was answered,
 /// which is before the partition can give them away.
 pub const SELF_FENCE: Duration = Duration::from_millis(4_700);
+/// A task is a suspect when this many workers have died under it.
+pub const SUSPECT_LOSSES: u8 = 3;
 /// A task fails when this many workers have died under it.
 pub const MAX_LOSSES: u8 = 6;
 

@@ -38,10 +38,10 @@ pub trait Persist: Sized {
 }
 
 /// Implements [`Persist`] for a struct. Its `values` are small, and written whole every time; its
-/// `tables` implement [`Persist`] themselves.
+/// `tables` implement [`Persist`] themselves; its `scratch` fields are loaded as their defaults.
 #[macro_export]
 macro_rules! persist {
-    ($name:ident { values: $($value:ident),*; tables: $($table:ident),* $(;)? }) => {
+    ($name:ident { values: $($value:ident),*; tables: $($table:ident),* $(; scratch: $($scratch:ident),*)? }) => {
         impl $crate::Persist for $name {
             fn save(&self, sink: &mut dyn $crate::Sink) {
                 $crate::save_value(&($(&self.$value,)*), sink);
@@ -50,7 +50,11 @@ macro_rules! persist {
 
             fn load(source: &mut dyn $crate::Source) -> Result<Self, $crate::LoadError> {
                 let ($($value,)*) = $crate::load_value(source)?;
-                Ok($name { $($value,)* $($table: $crate::Persist::load(source)?,)* })
+                Ok($name {
+                    $($value,)*
+                    $($table: $crate::Persist::load(source)?,)*
+                    $($($scratch: Default::default(),)*)?
+                })
             }
         }
     };
