@@ -1,0 +1,121 @@
+//! A plan says what its file says, is always the same, and is local and even in any order of lines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Cursor;
+use tablestack_jobfile::generate::{Recipe, Shape};
+use tablestack_jobfile::plan::{Chunk, Layout, Planned, plan, plan_in_parallel};
+use tablestack_protocol::limits::CALL_BYTES;
+use tablestack_protocol::{JobId, PartitionId, TaskRef, codec};
+
+fn layout(partitions: u16, block_lines: u32) -> Layout {
+    Layout { job: JobId(3), partitions: (1..=partitions).map(PartitionId).collect(), block_lines }
+}
+
+fn chunks(plan: impl Iterator<Item = Planned>) -> Vec<Chunk> {
+    let chunks = |planned| match planned {
+        Planned::Block { chunks, .. } => chunks,
+        Planned::End { .. } => Vec::new(),
+        other => panic!("{other:?}"),
+    };
+    plan.flat_map(chunks).collect()
+}
+
+fn reversed(file: &[u8]) -> Vec<u8> {
+    file.split_inclusive(|&byte| byte == b'\n').rev().flatten().copied().collect()
+}
+
+/// The share of messages and edges that cross, and the busiest partition's load over the mean.
+fn quality(file: &[u8]) -> (f64, f64) {
+    let (mut loads, mut crossing, mut all) = ([0; 16], 0, 0);
+    for Chunk { partition, call, .. } in chunks(plan(file, layout(16, 4096))) {
+        loads[usize::from(partition.0 - 1)] += call.tasks.len();
+        let receivers = call.tasks.iter().flat_map(|task| &task.spec.receivers);
+        for to in receivers.chain(call.edges.iter().map(|(_, later)| later)) {
+            (crossing, all) = (crossing + u32::from(to.partition != partition), all + 1);
+        }
+    }
+    let busiest = *loads.iter().max().unwrap() as f64 * 16.0 / loads.iter().sum::<usize>() as f64;
+    (f64::from(crossing) / f64::from(all), busiest)
+}
+
+#[test]
+fn chunks_say_what_the_file_says() {
+    for (&shape, block_lines) in Shape::ALL.iter().flat_map(|shape| [(shape, 1), (shape, 37), (shape, 4096)])
+    {
+        let file = Recipe::new(shape, 500, 1).to_vec();
+        let chunks = chunks(plan(&file[..], layout(5, block_lines)));
+        let (mut tasks, mut counts, mut edges) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        for Chunk { partition, call, .. } in &chunks {
+            let (next_chunk, count) = counts.entry(*partition).or_insert((0, 0));
+            assert_eq!(call.chunk, *next_chunk);
+            (*next_chunk, *count) = (call.chunk + 1, *count + call.tasks.len() as u32);
+            let here = |number| TaskRef { partition: *partition, number };
+            assert!(call.tasks.iter().all(|task| tasks.insert(here(task.number), task).is_none()));
+            assert!(call.edges.iter().all(|&(earlier, later)| edges.insert((later, here(earlier)))));
+        }
+        assert!(tasks.keys().all(|task| task.number < counts[&task.partition].1), "numbers are dense");
+
+        let places: BTreeMap<_, _> = tasks.iter().map(|(&place, task)| (task.id.as_str(), place)).collect();
+        let place = |id: &serde_json::Value| places[id.as_str().unwrap()];
+        let list = |list: &serde_json::Value| list.as_array().cloned().unwrap_or_default();
+        for line in serde_json::Deserializer::from_slice(&file).into_iter::<serde_json::Value>() {
+            let line = line.unwrap();
+            let (later, spec) = (place(&line["id"]), &tasks[&place(&line["id"])].spec);
+            assert!(list(&line["after"]).iter().all(|earlier| edges.remove(&(later, place(earlier)))));
+            assert_eq!(spec.after as usize, list(&line["after"]).len());
+            assert_eq!(u64::from(spec.messages), line["messages"].as_u64().unwrap_or(0));
+            assert!(
+                spec.receivers
+                    .iter()
+                    .copied()
+                    .eq(list(&line["sim"]["sends"]).iter().map(|send| place(&send["to"])))
+            );
+            assert!(
+                spec.reads.iter().eq(list(&line["sim"]["reads"]).iter().map(|path| path.as_str().unwrap()))
+            );
+            assert!(spec.work.decode().is_ok() && spec.in_steps == line.get("collect").is_some());
+        }
+        assert!(edges.is_empty());
+    }
+}
+
+#[test]
+fn a_repeated_after_counts_once() {
+    let file = b"{\"id\":\"a\",\"sim\":{}}\n{\"id\":\"b\",\"after\":[\"a\",\"a\"],\"sim\":{}}";
+    let call = chunks(plan(&file[..], layout(1, 10))).remove(0).call;
+    assert_eq!((call.edges.len(), call.tasks[1].spec.after), (1, 1));
+}
+
+#[test]
+fn the_cores_do_not_change_the_plan() {
+    let file = Recipe::new(Shape::Shuffled, 20_000, 2).to_vec();
+    let encoded =
+        |chunks: Vec<Chunk>| chunks.into_iter().map(|chunk| (chunk.partition, codec::encode(&chunk.call)));
+    let alone = encoded(chunks(plan(&file[..], layout(7, 100))));
+    assert!(alone.eq(encoded(chunks(plan_in_parallel(Cursor::new(file), layout(7, 100))))));
+}
+
+#[test]
+fn a_long_after_is_cut_into_calls() {
+    let file = reversed(&Recipe::new(Shape::FanIn, 300_000, 1).to_vec());
+    let chunks = chunks(plan(&file[..], layout(1, 4096)));
+    assert_eq!(chunks.iter().map(|chunk| chunk.call.edges.len()).sum::<usize>(), 299_999);
+    assert!(chunks.iter().all(|chunk| codec::encode(&chunk.call).len() <= CALL_BYTES));
+}
+
+#[test]
+fn placement_is_local_and_even() {
+    let file = |shape| Recipe::new(shape, 200_000, 1).to_vec();
+    let cases = [
+        ("night", file(Shape::Night), 0.25),
+        ("reversed", reversed(&file(Shape::Night)), 0.3),
+        ("shuffled", file(Shape::Shuffled), 0.5),
+        ("giant group", file(Shape::GiantGroup), 0.5),
+        ("chains", file(Shape::Chain), 0.01),
+        ("fan-out", file(Shape::FanOut), 1.0),
+    ];
+    for (name, file, most_crossing) in cases {
+        let (crossing, busiest) = quality(&file);
+        assert!(crossing < most_crossing && busiest < 1.25, "{name}: {crossing} crossing, busiest {busiest}");
+    }
+}
