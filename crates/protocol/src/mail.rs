@@ -13,6 +13,13 @@ pub enum Body<C = Content> {
 }
 
 impl Body {
+    pub fn into_stored(self) -> Option<Content> {
+        match self {
+            Body::Inline(_) => None,
+            Body::Stored(content) => Some(content),
+        }
+    }
+
     pub fn size(&self) -> u64 {
         match self {
             Body::Inline(bytes) => bytes.len() as u64,

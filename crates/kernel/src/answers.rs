@@ -1,0 +1,96 @@
+//! Retried calls take effect once.
+//!
+//! The first answer to each [`CallId`] is a row. Ids sort by the time of their first try, and the
+//! oldest rows are dropped first, so one *horizon* tells a forgotten call from a new one.
+
+use crate::Kernel;
+use crate::procedure::{self, Query, require};
+use serde::Serialize;
+use std::time::Duration;
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::procedures::{Answer, AwaitAnswer, Call, CallId, Invocation};
+use tablestack_protocol::{Refusal, Time};
+use tablestack_tables::Tree;
+
+const KEEP_FOR: Duration = Duration::from_secs(300);
+const MAX_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Default, Serialize)]
+pub(crate) struct Answers {
+    rows: Tree<CallId, Answer>,
+    bytes: u64,
+    /// The newest id that has been forgotten.
+    horizon: Option<CallId>,
+    /// The id of the call that is running.
+    #[serde(skip)]
+    pub current: Option<CallId>,
+}
+
+tablestack_tables::persist!(Answers { values: bytes, horizon; tables: rows; scratch: current });
+
+fn footprint(answer: &Answer) -> u64 {
+    128 + answer.as_ref().map_or(128, |output| output.len() as u64)
+}
+
+impl Answers {
+    fn recall(&self, id: CallId) -> Option<Answer> {
+        let forgotten = || (Some(id) <= self.horizon).then_some(Err(Refusal::Forgotten));
+        self.rows.get(&id).cloned().or_else(forgotten)
+    }
+
+    /// Records a call's answer, in place of `Parked` if that was the first.
+    pub fn remember(&mut self, id: CallId, answer: Answer) {
+        if Some(id) > self.horizon {
+            self.bytes += footprint(&answer);
+            self.bytes -= self.rows.insert(id, answer).as_ref().map_or(0, footprint);
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Time) {
+        while let Some(&(id, _)) = self.rows.first()
+            && (self.bytes > MAX_BYTES || now.since(id.at) > KEEP_FOR)
+        {
+            self.bytes -= self.rows.remove(&id).as_ref().map_or(0, footprint);
+            self.horizon = Some(id);
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn call_once(&mut self, Invocation { id, call }: Invocation) -> Answer {
+        self.answers.current = id;
+        let Some(id) = id else {
+            require(!call.needs_id(), "this call needs an id")?;
+            return procedure::call(self, call);
+        };
+        if let Some(answer) = self.answers.recall(id) {
+            return answer;
+        }
+        require(id.at <= self.now(), "a call's id is dated in the future")?;
+        let looks_only = matches!(&call, Call::Transact(transact) if transact.ops.iter().all(looks_only));
+        let answer = procedure::call(self, call);
+        let worth_keeping = match answer {
+            Err(Refusal::Busy | Refusal::Full(_)) => false,
+            Err(Refusal::Parked) => true,
+            _ => !looks_only,
+        };
+        if worth_keeping {
+            self.answers.remember(id, answer.clone());
+        }
+        answer
+    }
+}
+
+fn looks_only(op: &FileOp) -> bool {
+    matches!(op, FileOp::Stat { .. } | FileOp::Peek { .. })
+}
+
+impl Query for AwaitAnswer {
+    fn answer(&self, kernel: &Kernel) -> Result<Answer, Refusal> {
+        match kernel.answers.recall(self.id) {
+            Some(Err(Refusal::Parked)) => Err(Refusal::NotYet),
+            Some(Err(Refusal::Forgotten)) | None => Err(Refusal::Forgotten),
+            Some(answer) => Ok(answer),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The home's side of a loan. Requests are served by age, and the home's own claims rank among them.
+
+use super::{Age, Demand, Key};
+use crate::Kernel;
+use crate::record::Record;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::files::Node;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lent {
+    pub holders: SmallVec<[PartitionId; 4]>,
+    /// Whether the one holder has the only copy.
+    pub exclusive: bool,
+    /// Oldest first, and at most one for each partition.
+    pub requests: Vec<(PartitionId, Demand)>,
+    /// The age with which the holders were last recalled.
+    pub recalled: Option<Age>,
+    /// The directory has been deleted, so whatever comes back is to be destroyed.
+    pub purged: bool,
+}
+
+impl Lent {
+    fn conflicts_with(&self, exclusive: bool) -> bool {
+        !self.holders.is_empty() && (self.exclusive || exclusive)
+    }
+}
+
+impl Kernel {
+    pub(crate) fn hear_borrow(&mut self, borrower: PartitionId, key: Key, demand: Demand) {
+        if self.redirect_borrower(borrower, &key) {
+            return;
+        }
+        let lent = self.files.lent.get_or_insert_with(&key, Lent::default);
+        // A holder's request crossed with its loan. It will ask again if that is not enough.
+        if !lent.holders.contains(&borrower) {
+            lent.requests.retain(|&(asker, _)| asker != borrower);
+            let position = lent.requests.partition_point(|(_, other)| other.age < demand.age);
+            lent.requests.insert(position, (borrower, demand));
+            self.files.touched.push(key);
+        }
+    }
+
+    pub(crate) fn hear_return(&mut self, borrower: PartitionId, key: Key, node: Option<Node>) {
+        let Some(lent) = self.files.lent.get_mut(&key) else { return };
+        lent.holders.retain(|holder| *holder != borrower);
+        lent.exclusive = false;
+        match node {
+            Some(node) if lent.purged => self.destroy(node),
+            Some(node) => _ = self.files.entries.insert(key.clone(), node),
+            None => {}
+        }
+        self.files.touched.push(key);
+    }
+
+    /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
+    pub(super) fn settle_lending(&mut self, key: &Key, own: Option<Demand>) {
+        while let Some(lent) = self.files.lent.get(key) {
+            let next = lent.requests.first().copied();
+            if next.is_none() && lent.holders.is_empty() {
+                self.files.lent.remove(key);
+                return;
+            }
+            let exists = self.files.entries.contains(key);
+            let own_is_first = own.filter(|own| next.is_none_or(|(_, theirs)| own.age < theirs.age));
+            if let Some(own) = own_is_first.filter(|own| lent.conflicts_with(own.need.is_exclusive(exists))) {
+                return self.recall(key, own.age);
+            }
+            let Some((borrower, demand)) = next else { return };
+            let exclusive = demand.need.is_exclusive(exists);
+            if own_is_first.is_some_and(|own| exclusive || own.need.is_exclusive(exists)) {
+                return;
+            }
+            if lent.conflicts_with(exclusive) {
+                return self.recall(key, demand.age);
+            }
+            self.lend(key, borrower, exclusive);
+        }
+    }
+
+    fn lend(&mut self, key: &Key, borrower: PartitionId, exclusive: bool) {
+        let Some(lent) = self.files.lent.get_mut(key) else { return };
+        lent.requests.remove(0);
+        lent.requests.shrink_to_fit();
+        lent.holders.push(borrower);
+        (lent.exclusive, lent.recalled) = (exclusive, None);
+        let node =
+            if exclusive { self.files.entries.remove(key) } else { self.files.entries.get(key).cloned() };
+        let is_new_name = exclusive && node.is_none();
+        self.post(borrower, Record::Lend { key: key.clone(), exclusive, node });
+        if is_new_name {
+            self.count_visit(key.directory);
+        }
+    }
+
+    fn recall(&mut self, key: &Key, age: Age) {
+        let Some(lent) = self.files.lent.get_mut(key) else { return };
+        if lent.recalled.is_none_or(|earlier| age < earlier) {
+            lent.recalled = Some(age);
+            for holder in lent.holders.clone() {
+                self.post(holder, Record::Recall(key.clone(), age));
+            }
+        }
+    }
+}

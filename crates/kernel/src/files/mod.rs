@@ -1,0 +1,172 @@
+//! The namespace, and how partitions share it.
+//!
+//! A name is a row keyed by (directory, name), so moving a directory changes two rows. The row's
+//! *home* is the partition that made the directory, unless that has [spread](spread).
+//!
+//! A transaction runs on one partition, at one instant: it is [planned](plan) against the rows at hand,
+//! and applied if they were enough. Otherwise it is [parked](parked) with a claim on each row that it
+//! missed. Its partition [borrows](borrow) those, their homes [lend](lend) them, and it is planned again.
+//!
+//! A row is at any moment either readable on several partitions or writable on one, like a cache line,
+//! which makes transactions serializable. They resolve every path from the root, so a move has its
+//! destination's ancestors at hand, and two moves can never make a loop. When two transactions want
+//! one row the older gets it, and the younger has nothing to undo.
+
+mod borrow;
+mod lend;
+mod parked;
+mod plan;
+mod purge;
+mod spread;
+mod transact;
+
+pub use borrow::{Held, Loan, LoanState};
+pub use lend::Lent;
+pub use parked::{Claim, Parked, Purpose};
+pub(crate) use plan::{Plan, Stop};
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tablestack_protocol::files::{Node, Spread};
+use tablestack_protocol::{Inode, Name, PartitionId, Time};
+use tablestack_tables::Tree;
+
+#[derive(Clone, Default, Serialize)]
+pub struct Files {
+    /// The names whose home this is, except those that are lent exclusively.
+    pub entries: Tree<Key, Node>,
+    /// The names whose home this is, and that others hold or have asked for.
+    pub lent: Tree<Key, Lent>,
+    /// The names that this partition holds or has asked for.
+    pub loans: Tree<Key, Loan>,
+    pub parked: Tree<Age, Parked>,
+    pub claims: Tree<(Key, Age), Claim>,
+    pub spreads: Tree<Inode, Arc<Spread>>,
+    /// How many new names other partitions have borrowed in each directory that has not spread.
+    pub visits: Tree<Inode, u32>,
+    inodes_made: u64,
+    transactions_parked: u64,
+    /// Where the search for idle loans goes on.
+    next_to_review: Key,
+    /// The keys whose loans or claims changed in this entry.
+    #[serde(skip)]
+    touched: Vec<Key>,
+}
+
+tablestack_tables::persist!(Files {
+    values: inodes_made, transactions_parked, next_to_review;
+    tables: entries, lent, loans, parked, claims, spreads, visits;
+    scratch: touched
+});
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    pub directory: Inode,
+    pub name: Name,
+}
+
+impl Key {
+    /// Sorts before every name in the directory.
+    pub fn first_in(directory: Inode) -> Key {
+        Key { directory, name: Name::default() }
+    }
+}
+
+/// What a transaction needs of a row, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    Read,
+    /// To read it if the name exists, and otherwise to write it. Its home knows which.
+    Create,
+    Write,
+}
+
+impl Need {
+    fn is_exclusive(self, exists: bool) -> bool {
+        self == Need::Write || (self == Need::Create && !exists)
+    }
+}
+
+/// Identifies a parked transaction, and ranks it: the least is the oldest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Age {
+    pub at: Time,
+    partition: PartitionId,
+    serial: u64,
+}
+
+/// All of one partition's claims on a row: the oldest age, and the greatest need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    age: Age,
+    need: Need,
+}
+
+/// A row that is at hand.
+struct Row<'a> {
+    node: Option<&'a Node>,
+    /// The tick of its loan's last known use, if it is borrowed.
+    used: Option<u64>,
+}
+
+impl Files {
+    pub fn home(&self, key: &Key) -> PartitionId {
+        match self.spreads.get(&key.directory) {
+            Some(spread) => spread.home(key.directory, &key.name),
+            None => key.directory.maker(),
+        }
+    }
+
+    /// The row, if partition `here` may use it as `need` says.
+    fn at_hand(&self, here: PartitionId, key: &Key, need: Need) -> Option<Row<'_>> {
+        let (row, writable) = if self.home(key) == here {
+            let lent = self.lent.get(key).filter(|lent| !lent.holders.is_empty());
+            if lent.is_some_and(|lent| lent.exclusive) {
+                return None;
+            }
+            (Row { node: self.entries.get(key), used: None }, lent.is_none())
+        } else {
+            let held = self.loans.get(key)?.held()?;
+            (Row { node: held.node.as_ref(), used: Some(held.used) }, held.exclusive)
+        };
+        (writable || !need.is_exclusive(row.node.is_some())).then_some(row)
+    }
+
+    pub(crate) fn new_inode(&mut self, here: PartitionId) -> Inode {
+        self.inodes_made += 1;
+        Inode::new(here, self.inodes_made)
+    }
+}
+
+/// The rows of `table` that belong to one directory, from `from` on.
+pub fn in_directory<'a, V: Clone>(
+    table: &'a Tree<Key, V>,
+    from: &Key,
+) -> impl Iterator<Item = &'a (Key, V)> + use<'a, V> {
+    let directory = from.directory;
+    table.iter_from(from).take_while(move |(key, _)| key.directory == directory)
+}
+
+impl crate::Kernel {
+    /// Asks for, lends, recalls and returns what this entry's changes call for. It comes last, so that
+    /// a row which has just arrived is used before it can leave again.
+    pub(crate) fn settle_loans(&mut self) {
+        while !self.files.touched.is_empty() {
+            for key in self.files.take_touched() {
+                let at_home = self.files.home(&key) == self.partition;
+                let demand = self.files.demand(&key);
+                self.settle_lending(&key, demand.filter(|_| at_home));
+                self.settle_borrowing(&key, demand.filter(|_| !at_home));
+            }
+        }
+    }
+}
+
+impl Files {
+    fn take_touched(&mut self) -> Vec<Key> {
+        let mut keys = std::mem::take(&mut self.touched);
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+}

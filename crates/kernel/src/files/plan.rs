@@ -1,0 +1,296 @@
+//! What a transaction means, worked out without changing anything.
+
+use super::{Files, Key, Need};
+use crate::Kernel;
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{FileError, FileOp, Node};
+use tablestack_protocol::{Inode, JobId, Name, PartitionId, Path, TaskRef, Time, path};
+
+/// A loan's last use is noted no more precisely than this many ticks, so that most uses write nothing.
+const USE_PRECISION: u64 = 5;
+
+/// Why a transaction cannot take effect now.
+pub(crate) enum Stop {
+    /// It needs these rows, and perhaps more once it has seen them.
+    Missing(Vec<(Key, Need)>),
+    Refused(FileError),
+}
+
+/// Why one step stopped.
+enum Halt {
+    Missing,
+    Refused(FileError),
+}
+
+impl From<FileError> for Halt {
+    fn from(error: FileError) -> Halt {
+        Halt::Refused(error)
+    }
+}
+
+pub(crate) struct Plan<'a> {
+    files: &'a Files,
+    here: PartitionId,
+    now: Time,
+    ticks: u64,
+    writer: Option<(JobId, TaskRef)>,
+    changes: Changes,
+    missing: Vec<(Key, Need)>,
+    refusal: Option<FileError>,
+    /// The directory that was resolved last. Neighbouring paths mostly share theirs.
+    last_directory: (&'a str, Inode),
+}
+
+/// A plan that can be applied, as long as nothing else has happened since it was made.
+#[derive(Default)]
+pub(crate) struct Changes {
+    rows: BTreeMap<Key, Option<Node>>,
+    deleted: Vec<Node>,
+    inodes_made: u64,
+    loans_used: SmallVec<[Key; 2]>,
+    answers: Vec<Option<Node>>,
+}
+
+pub(crate) struct Applied {
+    /// One for each `Stat` and `Peek`.
+    pub answers: Vec<Option<Node>>,
+    /// Whether it changed a name whose home is elsewhere.
+    pub remote: bool,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(kernel: &'a Kernel, writer: Option<(JobId, TaskRef)>) -> Plan<'a> {
+        Plan {
+            files: &kernel.files,
+            here: kernel.partition,
+            now: kernel.now(),
+            ticks: kernel.ticks,
+            writer,
+            changes: Changes { inodes_made: kernel.files.inodes_made, ..Changes::default() },
+            missing: Vec::new(),
+            refusal: None,
+            last_directory: ("", Inode::ROOT),
+        }
+    }
+
+    /// The file at `path`. With `None`, [`finish`](Plan::finish) says why not.
+    pub fn read(&mut self, path: &'a str) -> Option<(Inode, Content)> {
+        self.step(|plan| {
+            let node = plan.existing(path, Need::Read)?.1;
+            Ok((node.inode, node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?))
+        })
+    }
+
+    pub fn add(&mut self, op: &'a FileOp<Content>) {
+        self.step(|plan| match op {
+            FileOp::Write { path, content, replace } => plan.write(path, content, *replace),
+            FileOp::MakeDirectory { path, existing_ok } => plan.make_directory(path, *existing_ok),
+            FileOp::Rename { from, to, replace } => plan.rename(from, to, *replace),
+            FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
+            FileOp::Stat { path } => plan.stat(path),
+            FileOp::Peek { directory, name } => plan.peek(Key { directory: *directory, name: name.clone() }),
+        });
+    }
+
+    /// Whether rows have been missed, so that nothing seen so far is final.
+    pub fn is_blocked(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
+    pub fn finish(self) -> Result<Changes, Stop> {
+        match self.refusal {
+            Some(error) => Err(Stop::Refused(error)),
+            None if self.missing.is_empty() => Ok(self.changes),
+            None => Err(Stop::Missing(self.missing)),
+        }
+    }
+
+    /// Steps after a miss go on only to find more misses, so that all are fetched at once.
+    fn step<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T, Halt>) -> Option<T> {
+        if self.refusal.is_some() {
+            return None;
+        }
+        match step(self) {
+            Ok(value) => return Some(value),
+            Err(Halt::Refused(error)) if self.missing.is_empty() => self.refusal = Some(error),
+            Err(_) => {}
+        }
+        None
+    }
+
+    fn write(&mut self, path: &'a Path, content: &Content, replace: bool) -> Result<(), Halt> {
+        let key = self.vacate(path, replace)?;
+        let node = self.new_node(Some(content.clone()));
+        self.changes.rows.insert(key, Some(node));
+        Ok(())
+    }
+
+    fn make_directory(&mut self, path: &'a Path, existing_ok: bool) -> Result<(), Halt> {
+        let exists = || FileError::Exists(path.to_string()).into();
+        if *path == Path::root() {
+            return if existing_ok { Ok(()) } else { Err(exists()) };
+        }
+        let key = self.locate(path.as_str(), Need::Create)?;
+        match self.get(&key, Need::Create)? {
+            Some(node) if existing_ok && node.is_directory() => {}
+            Some(_) => return Err(exists()),
+            None => _ = self.new_directory(key),
+        }
+        Ok(())
+    }
+
+    fn rename(&mut self, from: &'a Path, to: &'a Path, replace: bool) -> Result<(), Halt> {
+        let source = self.existing(from.as_str(), Need::Write);
+        if let Err(Halt::Missing) = source {
+            let _ = self.vacate(to, replace);
+        }
+        let (source, node) = source?;
+        if from == to && replace {
+            return Ok(());
+        }
+        if from != to && from.contains(to) && node.is_directory() {
+            return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
+        }
+        let target = self.vacate(to, replace && !node.is_directory())?;
+        self.remove(source);
+        self.changes.rows.insert(target, Some(node));
+        Ok(())
+    }
+
+    fn delete(&mut self, path: &'a Path, recursive: bool) -> Result<(), Halt> {
+        let (key, node) = self.existing(path.as_str(), Need::Write)?;
+        if node.is_directory() && !recursive {
+            return Err(FileError::IsADirectory(path.to_string()).into());
+        }
+        self.remove(key);
+        self.changes.deleted.push(node);
+        Ok(())
+    }
+
+    fn stat(&mut self, path: &'a Path) -> Result<(), Halt> {
+        let node =
+            if path.as_str() == "/" { Node::ROOT } else { self.existing(path.as_str(), Need::Read)?.1 };
+        self.changes.answers.push(Some(node));
+        Ok(())
+    }
+
+    fn peek(&mut self, key: Key) -> Result<(), Halt> {
+        let node = self.get(&key, Need::Read)?;
+        self.changes.answers.push(node);
+        Ok(())
+    }
+
+    /// Frees `path` for a new node, and makes its parents.
+    fn vacate(&mut self, path: &'a Path, replace: bool) -> Result<Key, Halt> {
+        let key = self.locate(path.as_str(), Need::Create)?;
+        match self.get(&key, if replace { Need::Write } else { Need::Create })? {
+            None => {}
+            Some(_) if !replace => return Err(FileError::Exists(path.to_string()).into()),
+            Some(node) if node.is_directory() => return Err(FileError::IsADirectory(path.to_string()).into()),
+            Some(node) => self.changes.deleted.push(node),
+        }
+        Ok(key)
+    }
+
+    fn existing(&mut self, path: &'a str, need: Need) -> Result<(Key, Node), Halt> {
+        let key = self.locate(path, Need::Read)?;
+        let node = self.get(&key, need)?.ok_or_else(|| FileError::NotFound(path.into()))?;
+        Ok((key, node))
+    }
+
+    /// The key of `path`. With [`Need::Create`], parents that are missing are made.
+    fn locate(&mut self, path: &'a str, parents: Need) -> Result<Key, Halt> {
+        let (parent, name) = path::split(path).ok_or(FileError::Root)?;
+        if self.last_directory.0 != parent {
+            let (mut directory, mut end) = (Inode::ROOT, 0);
+            for part in parent.split('/').skip(1) {
+                end += 1 + part.len();
+                let key = Key { directory, name: Name::new(part) };
+                directory = match self.get(&key, parents)? {
+                    Some(node) if node.is_directory() => node.inode,
+                    Some(_) => {
+                        return Err(
+                            FileError::NotADirectory(parent.get(..end).unwrap_or(parent).into()).into()
+                        );
+                    }
+                    None if parents == Need::Create => self.new_directory(key),
+                    None => return Err(FileError::NotFound(path.into()).into()),
+                };
+            }
+            self.last_directory = (parent, directory);
+        }
+        Ok(Key { directory: self.last_directory.1, name: Name::new(name) })
+    }
+
+    fn get(&mut self, key: &Key, need: Need) -> Result<Option<Node>, Halt> {
+        if let Some(changed) = self.changes.rows.get(key) {
+            return Ok(changed.clone());
+        }
+        let Some(row) = self.files.at_hand(self.here, key, need) else {
+            if self.missing.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
+                self.missing.push((key.clone(), need));
+            }
+            return Err(Halt::Missing);
+        };
+        if row.used.is_some_and(|used| self.ticks - used >= USE_PRECISION) {
+            self.changes.loans_used.push(key.clone());
+        }
+        Ok(row.node.cloned())
+    }
+
+    fn remove(&mut self, key: Key) {
+        self.changes.rows.insert(key, None);
+        self.last_directory = ("", Inode::ROOT);
+    }
+
+    fn new_directory(&mut self, key: Key) -> Inode {
+        let node = self.new_node(None);
+        let inode = node.inode;
+        self.changes.rows.insert(key, Some(node));
+        inode
+    }
+
+    fn new_node(&mut self, content: Option<Content>) -> Node {
+        self.changes.inodes_made += 1;
+        Node {
+            inode: Inode::new(self.here, self.changes.inodes_made),
+            content,
+            created_at: self.now,
+            writer: self.writer,
+        }
+    }
+}
+
+impl Kernel {
+    pub(crate) fn apply(&mut self, changes: Changes) -> Applied {
+        let files = &mut self.files;
+        let mut remote = false;
+        files.inodes_made = changes.inodes_made;
+        for (key, node) in changes.rows {
+            if files.home(&key) == self.partition {
+                files.set_entry(key, node);
+            } else if let Some(held) = files.held_mut(&key) {
+                held.node = node;
+                remote = true;
+            }
+        }
+        for key in &changes.loans_used {
+            if let Some(held) = files.held_mut(key) {
+                held.used = self.ticks;
+            }
+        }
+        changes.deleted.into_iter().for_each(|node| self.destroy(node));
+        Applied { answers: changes.answers, remote }
+    }
+}
+
+impl Files {
+    pub(super) fn set_entry(&mut self, key: Key, node: Option<Node>) {
+        match node {
+            Some(node) => self.entries.insert(key, node),
+            None => self.entries.remove(&key),
+        };
+    }
+}

@@ -1,0 +1,252 @@
+//! How an attempt ends. Its result, mail and files take effect together, or not at all.
+//!
+//! The commit checks that each of the task's reads still names the file that it was given. So the task
+//! behaves as if it had run at that instant, and one that lost a race runs again at no cost.
+
+use super::Until;
+use super::grants::{Finished, Lease};
+use super::task::Fate;
+use crate::Kernel;
+use crate::events::EventKind;
+use crate::files::{Plan, Purpose, Stop};
+use crate::record::Record;
+use bytes::Bytes;
+use smol_str::format_smolstr;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::exchange::{Effects, Outcome};
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::ids::stable_hash;
+use tablestack_protocol::jobs::Digest;
+use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_LOSSES, SUSPECT_LOSSES};
+use tablestack_protocol::mail::{Message, Receiver};
+use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{GrantId, JobId, Name, TaskNumber, TaskRef, Ticket};
+
+/// Suspects wait up to this many ticks before they run again, so that they seldom meet.
+const SUSPECT_DELAY_TICKS: u64 = 20;
+
+/// What the names allow.
+enum Verdict {
+    /// The attempt's changes to files have been made.
+    Applied {
+        remote: bool,
+    },
+    Stopped(Stop),
+    InputsChanged,
+}
+
+impl Kernel {
+    /// Acts on all that an attempt has reported so far, or puts that back in its lease to wait.
+    pub(super) fn commit(&mut self, grant: GrantId, ticket: Ticket, mut finished: Finished) {
+        let verdict = match &finished.outcome {
+            None => return self.stage(grant, ticket, finished),
+            Some(Outcome::Abandoned) => Verdict::InputsChanged,
+            Some(Outcome::Failed { .. }) => self.change_files(grant, ticket, &[]),
+            Some(_) => self.change_files(grant, ticket, &finished.effects.files),
+        };
+        if let Verdict::Stopped(Stop::Missing(missing)) = verdict {
+            finished.parked = Some(self.park(finished.parked, Purpose::Commit { grant, ticket }, missing));
+            return self.stage(grant, ticket, finished);
+        }
+        self.files.unpark(finished.parked);
+        let Some(lease) = self.end_lease(grant, ticket) else { return };
+        let Finished { effects, outcome, parked, .. } = finished;
+        let error = match (verdict, outcome) {
+            (Verdict::Applied { remote }, Some(Outcome::Done { result })) => {
+                let remote = self.publish(&lease, effects) | remote;
+                return self.record_result(&lease, result, remote, parked.is_some());
+            }
+            (Verdict::Applied { .. }, Some(Outcome::Stepped { state })) => {
+                self.publish(&lease, effects);
+                return self.record_step(&lease, state);
+            }
+            (Verdict::Applied { .. }, Some(Outcome::Failed { error })) => Some(error),
+            (Verdict::Stopped(Stop::Refused(error)), _) => Some(error.to_string()),
+            _ => None,
+        };
+        self.free_effects(effects);
+        match error {
+            Some(error) => self.fail_attempt(lease.job, lease.task, &error),
+            None => self.run_again(lease.job, lease.task),
+        }
+    }
+
+    pub(crate) fn resume_commit(&mut self, grant: GrantId, ticket: Ticket) {
+        if let Some(finished) =
+            self.scheduler.lease_mut(grant, ticket).and_then(|lease| lease.finished.take())
+        {
+            self.commit(grant, ticket, *finished);
+        }
+    }
+
+    pub(super) fn abandon(&mut self, grant: GrantId, ticket: Ticket) {
+        if let Some(lease) = self.end_lease(grant, ticket) {
+            self.run_again(lease.job, lease.task);
+        }
+    }
+
+    /// The lease's worker has died.
+    pub(super) fn lose(&mut self, grant: GrantId, ticket: Ticket) {
+        let Some(Lease { job, task, .. }) = self.end_lease(grant, ticket) else { return };
+        let Some(history) = self.scheduler.part(job).and_then(|part| part.tasks.edit(task).history_mut())
+        else {
+            return;
+        };
+        history.losses = history.losses.saturating_add(1);
+        if history.losses >= MAX_LOSSES {
+            let error = format_smolstr!("{MAX_LOSSES} workers died while they ran it");
+            self.give_up(job, task, TaskState::Failed, error);
+        } else {
+            self.run_again(job, task);
+        }
+    }
+
+    pub(super) fn fail_attempt(&mut self, job: JobId, number: TaskNumber, error: &str) {
+        let error = Name::new(&error[..error.floor_char_boundary(MAX_ERROR_BYTES)]);
+        let Some(task) = self.scheduler.part(job).map(|part| part.tasks.edit(number)) else { return };
+        let (id, retries) = (task.id.clone(), task.pending().map_or(0, |pending| pending.spec.retries));
+        let Some(history) = task.history_mut() else { return };
+        history.failures = history.failures.saturating_add(1);
+        history.error = Some(error.clone());
+        if history.failures > retries {
+            self.give_up(job, number, TaskState::Failed, error.clone());
+        } else {
+            self.run_again(job, number);
+        }
+        self.log_event(EventKind::AttemptFailed, id, error);
+    }
+
+    fn stage(&mut self, grant: GrantId, ticket: Ticket, finished: Finished) {
+        if let Some(lease) = self.scheduler.lease_mut(grant, ticket) {
+            lease.finished = Some(Box::new(finished));
+        }
+    }
+
+    fn change_files(&mut self, grant: GrantId, ticket: Ticket, ops: &[FileOp<Content>]) -> Verdict {
+        let lease =
+            self.scheduler.grants.get(&grant).and_then(|grant| grant.leases.get(grant.position(ticket)?));
+        let Some((lease, pending)) =
+            lease.and_then(|lease| Some((lease, self.scheduler.task(lease.job, lease.task)?.pending()?)))
+        else {
+            return Verdict::InputsChanged;
+        };
+        let mut plan =
+            Plan::new(self, Some((lease.job, TaskRef { partition: self.partition, number: lease.task })));
+        for (path, (given, _)) in pending.spec.reads.iter().zip(&lease.inputs) {
+            if plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked() {
+                return Verdict::InputsChanged;
+            }
+        }
+        ops.iter().for_each(|op| plan.add(op));
+        match plan.finish() {
+            Ok(changes) => Verdict::Applied { remote: self.apply(changes).remote },
+            Err(stop) => Verdict::Stopped(stop),
+        }
+    }
+
+    /// Removes a lease and frees its slots, with whatever it had staged.
+    fn end_lease(&mut self, id: GrantId, ticket: Ticket) -> Option<Lease> {
+        let grant = self.scheduler.grants.get_mut(&id)?;
+        let mut lease = grant.leases.remove(grant.position(ticket)?);
+        grant.busy -= lease.slots;
+        grant.release_free_slots();
+        if grant.draining {
+            self.scheduler.notices.push((id, grant.next_ticket));
+        }
+        if let Some(finished) = lease.finished.take() {
+            self.files.unpark(finished.parked);
+            self.free_effects(finished.effects);
+        }
+        let part = self.scheduler.part(lease.job)?;
+        part.busy_slots -= u64::from(lease.slots);
+        part.leases -= 1;
+        if part.removed && part.leases == 0 {
+            self.post(self.partition, Record::ContinueRemoval(lease.job));
+        }
+        Some(lease)
+    }
+
+    /// Consumes the lease's mail and posts what it sends. Returns whether any leaves this partition.
+    fn publish(&mut self, lease: &Lease, effects: Effects<Content>) -> bool {
+        let (here, job, number) = (self.partition, lease.job, lease.task);
+        let Some(part) = self.scheduler.part(job) else { return false };
+        let task = part.tasks.edit(number);
+        let sender = task.id.clone();
+        let mut stored = Vec::new();
+        if lease.messages > 0
+            && let Some(pending) = task.pending_mut()
+        {
+            pending.consumed += lease.messages;
+            let end = (number, pending.consumed);
+            part.mail.drain_from(
+                &(number, 0),
+                |&key| key < end,
+                |_, message| stored.extend(message.body.into_stored()),
+            );
+        }
+        let is_remote = |to: &Receiver| match to {
+            Receiver::Task(task) => task.partition != here,
+            Receiver::Mailbox(name) => self.map.mailbox_home(name) != here,
+        };
+        let remote = effects.sends.iter().filter(|send| is_remote(&send.to)).count() as u64;
+        let written = effects
+            .files
+            .iter()
+            .map(|op| if let FileOp::Write { content, .. } = op { content.size() } else { 0 });
+        part.progress.file_bytes = written.fold(part.progress.file_bytes, u64::saturating_add);
+        part.progress.messages += effects.sends.len() as u64;
+        part.progress.remote_messages += remote;
+
+        stored.into_iter().for_each(|content| self.free(content));
+        for (seq, send) in (0..).zip(effects.sends) {
+            let message = Message { sender: sender.clone(), seq, body: send.body };
+            match send.to {
+                Receiver::Task(to) => {
+                    self.post(to.partition, Record::TaskMail { job, task: to.number, message })
+                }
+                Receiver::Mailbox(name) => self.send_to_mailbox(name, message),
+            }
+        }
+        remote > 0
+    }
+
+    fn record_result(&mut self, lease: &Lease, result: [u8; 32], remote: bool, was_parked: bool) {
+        let (here, now, job) = (self.partition, self.now(), lease.job);
+        let Some(part) = self.scheduler.part(job) else { return };
+        let task = part.tasks.edit(lease.task);
+        let Fate::Pending(pending) = std::mem::replace(&mut task.fate, Fate::Done(result)) else { return };
+        (task.state, task.finished_at) = (TaskState::Done, now);
+        part.progress.done += 1;
+        part.progress.digest.add(Digest::of_task(&task.id, &result));
+        part.progress.remote_commits += u64::from(was_parked);
+        part.progress.remote_effects +=
+            u64::from(remote || pending.followers.iter().any(|later| later.partition != here));
+        for later in &pending.followers {
+            self.post(later.partition, Record::Satisfied { job, task: later.number });
+        }
+    }
+
+    fn record_step(&mut self, lease: &Lease, state: Bytes) {
+        let Some(task) = self.scheduler.part(lease.job).map(|part| part.tasks.edit(lease.task)) else {
+            return;
+        };
+        let Some(history) = task.history_mut() else { return };
+        (history.state, history.stepped, history.losses) = (state, true, 0);
+        task.state = TaskState::Waiting;
+        self.reconsider(lease.job, lease.task);
+    }
+
+    fn run_again(&mut self, job: JobId, number: TaskNumber) {
+        let Some(part) = self.scheduler.part(job) else { return };
+        let (is_open, task) = (part.is_open(), part.tasks.edit(number));
+        if !is_open {
+            task.state = TaskState::Cancelled;
+        } else if task.history().is_some_and(|history| history.losses >= SUSPECT_LOSSES) {
+            task.state = TaskState::Ready;
+            let delay = stable_hash(&format!("{}/{}", task.id, task.attempts)) % SUSPECT_DELAY_TICKS;
+            self.scheduler.deferred.insert((Until::Tick(self.ticks + 1 + delay), job, number), ());
+        } else {
+            part.enqueue(number);
+        }
+    }
+}

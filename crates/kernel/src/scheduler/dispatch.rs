@@ -1,0 +1,306 @@
+//! Giving free slots to ready tasks, at the end of every entry.
+//!
+//! The highest priority goes first; within it the job that holds the fewest slots; within that the
+//! task that comes first in its file, which finishes what has been started before starting more.
+//! A task goes to the fullest worker that it fits, so that reports arrive in batches and whole workers
+//! stay free. When a wide task's turn comes and it fits nowhere, the emptiest worker is kept for it.
+
+use super::grants::Lease;
+use super::parts::Part;
+use super::{Scheduler, Until};
+use crate::files::{Age, Plan, Purpose, Stop};
+use crate::{Kernel, mail};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber};
+
+/// How many more tasks may be fetching their inputs than there are free slots.
+const STAGING_AHEAD: u64 = 256;
+/// How many tasks one entry takes from the queues, and from among the deferred.
+const TASKS_AN_ENTRY: usize = 16 << 10;
+
+/// A ready task's place among its job's. Tasks of one priority and width form a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    priority: Reverse<i8>,
+    slots: u32,
+    pub number: TaskNumber,
+}
+
+impl Place {
+    pub fn new(priority: i8, slots: u32, number: TaskNumber) -> Place {
+        Place { priority: Reverse(priority), slots, number }
+    }
+
+    fn is_in_queue_of(&self, other: &Place) -> bool {
+        (self.priority, self.slots) == (other.priority, other.slots)
+    }
+}
+
+/// One queue during one dispatch.
+pub(super) struct Queue {
+    job: JobId,
+    head: Place,
+    /// The job's slots, counting those kept for it.
+    busy_slots: u64,
+    last_lease: u64,
+}
+
+impl Queue {
+    pub fn priority(&self) -> i8 {
+        self.head.priority.0
+    }
+
+    pub fn width(&self) -> u32 {
+        self.head.slots
+    }
+}
+
+/// What a dispatch could not start for lack of slots.
+#[derive(Default)]
+pub(crate) struct Shortage {
+    pub(super) queues: Vec<Queue>,
+    /// The grants that are kept for wide tasks.
+    pub(super) kept: Vec<GrantId>,
+}
+
+/// A grant with free slots. A pool of these is sorted with the emptiest first.
+struct Offer {
+    grant: GrantId,
+    free: u32,
+    capacity: u32,
+}
+
+impl Kernel {
+    pub(crate) fn dispatch(&mut self) -> Shortage {
+        self.release_deferred();
+        if self.header.tick {
+            self.scheduler.staging = 0;
+        }
+        let mut shortage = Shortage::default();
+        let mut queues = self.scheduler.queues();
+        if queues.is_empty() {
+            return shortage;
+        }
+        let mut pool = self.scheduler.pool(self.ticks);
+        let staging_limit = STAGING_AHEAD + pool.iter().map(|offer| u64::from(offer.free)).sum::<u64>();
+        let congested = self.streams.congested();
+        for _ in 0..TASKS_AN_ENTRY {
+            if pool.is_empty() || u64::from(self.scheduler.staging) >= staging_limit {
+                break;
+            }
+            let rank = |queue: &Queue| {
+                (queue.head.priority, queue.busy_slots, queue.last_lease, queue.job, queue.head.number)
+            };
+            let Some(turn) = (0..queues.len()).min_by_key(|&position| rank(&queues[position])) else { break };
+            let Queue { job, head, .. } = queues[turn];
+            let holds_slots = if let Some(fullest) = pool.iter().rposition(|offer| offer.free >= head.slots) {
+                let started = self.start(job, head, pool[fullest].grant, &congested);
+                take_slots(&mut pool, fullest, if started { head.slots } else { 0 });
+                started
+            } else if let Some(emptiest) = pool.iter().position(|offer| offer.capacity >= head.slots) {
+                shortage.kept.push(pool.remove(emptiest).grant);
+                shortage.queues.push(Queue { ..queues[turn] });
+                true
+            } else {
+                shortage.queues.push(queues.swap_remove(turn));
+                continue;
+            };
+            self.scheduler.advance(&mut queues, turn, holds_slots);
+        }
+        if pool.is_empty() {
+            shortage.queues.append(&mut queues);
+        }
+        shortage
+    }
+
+    /// Takes a task from its queue. Returns whether it got a lease, rather than being put aside.
+    fn start(&mut self, job: JobId, place: Place, grant: GrantId, congested: &[PartitionId]) -> bool {
+        let Some(part) = self.scheduler.part(job) else { return false };
+        part.ready.remove(&place);
+        let receivers = part
+            .tasks
+            .get(place.number)
+            .and_then(|task| task.pending())
+            .map(|pending| &pending.spec.receivers);
+        if let Some(to) =
+            receivers.into_iter().flatten().map(|to| to.partition).find(|to| congested.contains(to))
+        {
+            self.scheduler.deferred.insert((Until::Room(to), job, place.number), ());
+            return false;
+        }
+        let inputs = self.find_inputs(None, job, place.number);
+        inputs.and_then(|inputs| self.lease(job, place.number, grant, inputs)).is_some()
+    }
+
+    pub(crate) fn resume_start(&mut self, age: Age, job: JobId, number: TaskNumber) {
+        self.scheduler.staging = self.scheduler.staging.saturating_sub(1);
+        if !self.scheduler.parts.get(&job).is_some_and(Part::is_open) {
+            self.files.unpark(Some(age));
+        } else if self.find_inputs(Some(age), job, number).is_some() {
+            self.scheduler.requeue(job, number);
+        }
+    }
+
+    /// The files that the task reads. Without them it has been parked, or has failed an attempt.
+    fn find_inputs(
+        &mut self,
+        age: Option<Age>,
+        job: JobId,
+        number: TaskNumber,
+    ) -> Option<Box<[(Inode, Content)]>> {
+        let mut plan = Plan::new(self, None);
+        let reads = &self.scheduler.task(job, number)?.pending()?.spec.reads;
+        let inputs = reads.iter().filter_map(|path| plan.read(path)).collect();
+        match plan.finish() {
+            Ok(changes) => {
+                self.apply(changes);
+                self.files.unpark(age);
+                return Some(inputs);
+            }
+            Err(Stop::Missing(missing)) => {
+                self.park(age, Purpose::Start { job, task: number }, missing);
+                self.scheduler.staging += 1;
+            }
+            Err(Stop::Refused(error)) => {
+                self.files.unpark(age);
+                self.scheduler.part(job)?.count_attempt(number);
+                self.fail_attempt(job, number, &error.to_string());
+            }
+        }
+        None
+    }
+
+    fn lease(
+        &mut self,
+        job: JobId,
+        number: TaskNumber,
+        id: GrantId,
+        inputs: Box<[(Inode, Content)]>,
+    ) -> Option<()> {
+        let now = self.now();
+        let Scheduler { parts, grants, visitors, notices, leases_granted, .. } = &mut self.scheduler;
+        let (part, grant) = (parts.get_mut(&job)?, grants.get_mut(&id)?);
+        let pending = part.tasks.get(number)?.pending()?;
+        let unread = || part.mail_of(number, pending.consumed).take(pending.unread() as usize);
+        let messages =
+            if pending.spec.in_steps { mail::page(unread()).count() as u32 } else { pending.unread() };
+        let is_last_step = pending.consumed + messages == pending.spec.messages;
+        if !part.workers.contains(&id.worker) {
+            part.workers.insert(id.worker, visitors.get(&id.worker)?.worker.clone());
+        }
+
+        part.count_attempt(number);
+        let task = part.tasks.edit(number);
+        (task.state, task.worker, task.started_at) = (TaskState::Running, id.worker, now);
+        if task.attempts == 1 && is_last_step {
+            part.progress.waits.record(now.since(task.ready_at));
+        }
+        let (ticket, slots) = (grant.next_ticket, task.slots);
+        *leases_granted += 1;
+        (part.leases, part.busy_slots, part.last_lease) =
+            (part.leases + 1, part.busy_slots + u64::from(slots), *leases_granted);
+        (grant.next_ticket, grant.busy, grant.last_start) = (ticket + 1, grant.busy + slots, now);
+        grant.leases.push(Lease {
+            ticket,
+            job,
+            task: number,
+            slots,
+            inputs,
+            messages,
+            cancelled: false,
+            finished: None,
+        });
+        notices.push((id, ticket));
+        Some(())
+    }
+
+    fn release_deferred(&mut self) {
+        let mut from = Until::Tick(0);
+        let mut released = 0;
+        while released < TASKS_AN_ENTRY
+            && let Some(&(key @ (until, job, number), ())) =
+                { self.scheduler.deferred.iter_from(&(from, JobId(0), 0)).next() }
+        {
+            match until {
+                Until::Tick(tick) if tick > self.ticks => from = Until::Room(PartitionId(0)),
+                Until::Room(to) if self.streams.is_congested(to) => from = Until::Room(PartitionId(to.0 + 1)),
+                _ => {
+                    self.scheduler.deferred.remove(&key);
+                    self.scheduler.requeue(job, number);
+                    released += 1;
+                }
+            }
+        }
+    }
+}
+
+fn take_slots(pool: &mut Vec<Offer>, position: usize, slots: u32) {
+    pool[position].free -= slots;
+    let free = pool[position].free;
+    let emptier = pool[position + 1..].iter().take_while(|offer| offer.free > free).count();
+    pool[position..=position + emptier].rotate_left(1);
+    pool.pop_if(|offer| offer.free == 0);
+}
+
+impl Scheduler {
+    fn requeue(&mut self, job: JobId, number: TaskNumber) {
+        if let Some(part) = self.part(job).filter(|part| part.is_open()) {
+            part.enqueue(number);
+        }
+    }
+
+    fn queues(&self) -> Vec<Queue> {
+        let mut queues = Vec::new();
+        for (&job, part) in self.active.iter().filter_map(|job| Some((job, self.parts.get(job)?))) {
+            let next_head = |head: &Place| {
+                Some(part.ready.iter_from(&Place { number: TaskNumber::MAX, ..*head }).next()?.0)
+            };
+            let heads = std::iter::successors(part.ready.first().map(|row| row.0), next_head);
+            queues.extend(heads.map(|head| Queue {
+                job,
+                head,
+                busy_slots: part.busy_slots,
+                last_lease: part.last_lease,
+            }));
+        }
+        queues
+    }
+
+    fn pool(&self, ticks: u64) -> Vec<Offer> {
+        let available = self.grants.iter().filter(|(_, grant)| grant.is_available(ticks) && grant.free() > 0);
+        let mut pool: Vec<_> = available
+            .map(|(id, grant)| Offer { grant: *id, free: grant.free(), capacity: grant.capacity })
+            .collect();
+        pool.sort_by_key(|offer| Reverse(offer.free));
+        pool
+    }
+
+    /// Moves a queue past its head, which has started, been put aside, or had a worker kept for it.
+    fn advance(&self, queues: &mut Vec<Queue>, turn: usize, holds_slots: bool) {
+        let Queue { job, head, .. } = queues[turn];
+        for queue in queues.iter_mut().filter(|queue| holds_slots && queue.job == job) {
+            (queue.busy_slots, queue.last_lease) =
+                (queue.busy_slots + u64::from(head.slots), self.leases_granted);
+        }
+        let after = Place { number: head.number + 1, ..head };
+        match self.parts.get(&job).and_then(|part| part.ready.iter_from(&after).next()) {
+            Some((next, ())) if next.is_in_queue_of(&head) => queues[turn].head = *next,
+            _ => drop(queues.swap_remove(turn)),
+        }
+    }
+}
+
+impl Part {
+    fn count_attempt(&mut self, number: TaskNumber) {
+        let task = self.tasks.edit(number);
+        if task.history().is_some_and(|history| history.stepped) {
+            task.history_mut().into_iter().for_each(|history| history.stepped = false);
+        } else {
+            self.progress.reruns += u64::from(task.attempts > 0);
+            task.attempts = task.attempts.saturating_add(1);
+        }
+    }
+}

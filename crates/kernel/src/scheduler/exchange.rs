@@ -1,0 +1,125 @@
+//! The one call that a worker makes.
+
+use super::grants::{Finished, Grant, Presence, Visitor};
+use crate::Kernel;
+use crate::mail::require_name;
+use crate::procedure::{Run, require};
+use tablestack_protocol::content::Content;
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report};
+use tablestack_protocol::limits::MAX_STATE_BYTES;
+use tablestack_protocol::mail::{Outgoing, Receiver};
+use tablestack_protocol::{GrantId, Refusal};
+
+impl Run for Exchange {
+    fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
+        if let Some(opening) = self.opening.filter(|_| !kernel.scheduler.grants.contains(&self.grant)) {
+            kernel.open_grant(self.grant, opening)?;
+        }
+        let scheduler = &mut kernel.scheduler;
+        let grant = scheduler.grants.get_mut(&self.grant).ok_or(Refusal::GrantClosed)?;
+        let fits = self.lent.saturating_sub(grant.released) <= grant.capacity.into();
+        require(fits, "a worker cannot lend more slots than it has")?;
+
+        grant.renew(kernel.ticks);
+        grant.lent = grant.lent.max(self.lent);
+        grant.draining |= self.leaving;
+        grant.release_free_slots();
+        scheduler
+            .notices
+            .push((self.grant, self.resend_from.unwrap_or(grant.next_ticket).min(grant.next_ticket)));
+        if self.leaving
+            && let Some(visitor) =
+                scheduler.visitors.get_mut(&self.grant.worker).filter(|row| row.stay == self.grant.stay)
+        {
+            visitor.presence = Presence::Left;
+        }
+        self.reports.into_iter().for_each(|report| kernel.hear_report(self.grant, report));
+        Ok(())
+    }
+}
+
+impl Kernel {
+    fn open_grant(&mut self, id: GrantId, Opening { worker, at }: Opening) -> Result<(), Refusal> {
+        self.require_work_partition()?;
+        require_name(&worker.name)?;
+        require_name(&worker.node)?;
+        let (now, scheduler) = (self.now(), &mut self.scheduler);
+        let is_repeat = match scheduler.visitors.get(&id.worker) {
+            Some(visitor) => id.stay <= visitor.stay,
+            None => at < scheduler.visitor_horizon || (at == scheduler.visitor_horizon && at.0 > 0),
+        };
+        if is_repeat {
+            return Err(Refusal::GrantClosed);
+        }
+        let mut grant = Grant { capacity: worker.slots, opened_at: now, ..Grant::default() };
+        grant.renew(self.ticks);
+        scheduler.grants.insert(id, grant);
+        let visitor =
+            Visitor { worker, stay: id.stay, since: at.min(now), presence: Presence::Active, seen_at: now };
+        scheduler.visitors.insert(id.worker, visitor);
+        Ok(())
+    }
+
+    /// A report without a live lease is a repeat, or comes from an attempt that has been fenced off.
+    fn hear_report(&mut self, grant: GrantId, Report { ticket, part, effects, outcome }: Report) {
+        let Some(lease) = self.scheduler.lease_mut(grant, ticket).filter(|lease| !lease.is_committing())
+        else {
+            return;
+        };
+        if matches!(outcome, Some(Outcome::Abandoned)) || (lease.cancelled && outcome.is_some()) {
+            return self.abandon(grant, ticket);
+        }
+        if part != lease.finished.as_ref().map_or(0, |finished| finished.parts) {
+            return;
+        }
+        let mut finished = lease.finished.take().map_or_else(Finished::default, |staged| *staged);
+        finished.parts += 1;
+        finished.outcome = match self.adopt_effects(effects, outcome.as_ref()) {
+            Ok(effects) if part == 0 => {
+                finished.effects = effects;
+                outcome
+            }
+            Ok(effects) => {
+                finished.effects.files.extend(effects.files);
+                finished.effects.sends.extend(effects.sends);
+                outcome
+            }
+            // Ending the lease now could free slots that the attempt still uses.
+            Err(_) if outcome.is_none() => return self.spoil(grant, ticket, finished),
+            Err(Refusal::UploadExpired) => Some(Outcome::Abandoned),
+            Err(refusal) => Some(Outcome::Failed { error: refusal.to_string() }),
+        };
+        self.commit(grant, ticket, finished);
+    }
+
+    /// Makes sure that an attempt whose effects are incomplete can only be abandoned.
+    fn spoil(&mut self, grant: GrantId, ticket: u64, finished: Finished) {
+        if let Some(lease) = self.scheduler.lease_mut(grant, ticket) {
+            (lease.cancelled, lease.finished) = (true, Some(Box::new(finished)));
+        }
+    }
+
+    fn adopt_effects(
+        &mut self,
+        effects: Effects,
+        outcome: Option<&Outcome>,
+    ) -> Result<Effects<Content>, Refusal> {
+        if let Some(Outcome::Stepped { state }) = outcome {
+            require(state.len() <= MAX_STATE_BYTES, "a step's state is too large")?;
+        }
+        for send in &effects.sends {
+            match &send.to {
+                Receiver::Task(task) => self.require_task_ref(*task)?,
+                Receiver::Mailbox(name) => require_name(name)?,
+            }
+        }
+        self.adopt(|adoption| {
+            let files = adoption.ops(effects.files)?;
+            let sends = effects
+                .sends
+                .into_iter()
+                .map(|send| Ok(Outgoing { to: send.to, body: adoption.body(send.body)? }));
+            Ok(Effects { files, sends: sends.collect::<Result<_, Refusal>>()? })
+        })
+    }
+}

@@ -1,0 +1,204 @@
+//! Capacity rows, their leases, and what happens when a worker falls silent.
+//!
+//! Silence is counted in logged ticks, so time without a leader does not count, and a failover
+//! reruns nothing.
+
+use super::Scheduler;
+use crate::Kernel;
+use crate::events::EventKind;
+use crate::files::Age;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::time::Duration;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::exchange::{Effects, Outcome, Worker};
+use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, QUIET_TICKS};
+use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket, Time};
+
+const REMEMBER_VISITORS: Duration = Duration::from_secs(600);
+const FORGET_EVERY_TICKS: u64 = 100;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Grant {
+    /// All of the worker's slots. Those that are not here yet are on their way.
+    pub capacity: u32,
+    pub lent: u64,
+    pub released: u64,
+    pub busy: u32,
+    /// In order of ticket.
+    pub leases: Vec<Lease>,
+    pub next_ticket: Ticket,
+    /// Whether it takes no more tasks, and releases each slot that comes free.
+    pub draining: bool,
+    pub move_to: Option<PartitionId>,
+    pub opened_at: Time,
+    pub last_start: Time,
+    /// The tick of its last renewal.
+    pub heard: u64,
+    /// The tick at which it expires.
+    pub deadline: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lease {
+    pub ticket: Ticket,
+    pub job: JobId,
+    pub task: TaskNumber,
+    pub slots: u32,
+    /// The files that its reads named when it was granted. These are copies, not references.
+    pub inputs: Box<[(Inode, Content)]>,
+    /// How many messages it consumes.
+    pub messages: u32,
+    pub cancelled: bool,
+    pub finished: Option<Box<Finished>>,
+}
+
+/// What an attempt has reported, and that has not yet taken effect.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Finished {
+    pub parts: u32,
+    pub effects: Effects<Content>,
+    pub outcome: Option<Outcome>,
+    /// Set while its commit waits for names.
+    pub parked: Option<Age>,
+}
+
+/// A worker as this partition last saw it. Of all partitions' rows, the one with the latest stay is true.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visitor {
+    pub worker: Worker,
+    pub stay: u64,
+    /// When that stay began, by the worker's account.
+    pub since: Time,
+    pub presence: Presence,
+    /// When it last opened or closed a grant here.
+    pub seen_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// Here, or sent on to another partition.
+    Active,
+    Left,
+    Lost,
+}
+
+impl Grant {
+    pub fn free(&self) -> u32 {
+        (self.lent - self.released) as u32 - self.busy
+    }
+
+    /// Whether it may be given tasks, or sent on.
+    pub(super) fn is_available(&self, ticks: u64) -> bool {
+        !self.draining && ticks - self.heard < QUIET_TICKS
+    }
+
+    pub(super) fn position(&self, ticket: Ticket) -> Option<usize> {
+        self.leases.binary_search_by_key(&ticket, |lease| lease.ticket).ok()
+    }
+
+    pub(super) fn renew(&mut self, ticks: u64) {
+        (self.heard, self.deadline) = (ticks, ticks + LEASE_TICKS);
+    }
+
+    pub(super) fn release_free_slots(&mut self) {
+        if self.draining {
+            self.released += u64::from(self.free());
+        }
+    }
+}
+
+impl Scheduler {
+    pub(super) fn lease_mut(&mut self, id: GrantId, ticket: Ticket) -> Option<&mut Lease> {
+        let grant = self.grants.get_mut(&id)?;
+        grant.position(ticket).map(|position| &mut grant.leases[position])
+    }
+
+    pub(super) fn grants_where(&self, wanted: impl Fn(&Grant) -> bool) -> SmallVec<[GrantId; 8]> {
+        self.grants.iter().filter(|(_, grant)| wanted(grant)).map(|&(id, _)| id).collect()
+    }
+
+    /// Gives each worker time to find the new leader, but only once, so that repeated elections do not
+    /// keep a dead one alive.
+    pub(crate) fn allow_for_election(&mut self, ticks: u64) {
+        for id in self.grants_where(|grant| grant.deadline == grant.heard + LEASE_TICKS) {
+            if let Some(grant) = self.grants.get_mut(&id) {
+                grant.deadline = grant.deadline.max(ticks + GRACE_TICKS);
+            }
+        }
+    }
+
+    fn close(&mut self, id: GrantId, now: Time) {
+        self.grants.remove(&id);
+        if let Some(visitor) = self.visitors.get_mut(&id.worker) {
+            visitor.seen_at = now;
+        }
+    }
+
+    fn forget_visitors(&mut self, now: Time) {
+        let has_grant = |worker| {
+            self.grants
+                .iter_from(&GrantId { worker, stay: 0 })
+                .next()
+                .is_some_and(|row| row.0.worker == worker)
+        };
+        let gone = self
+            .visitors
+            .iter()
+            .filter(|(id, visitor)| now.since(visitor.seen_at) > REMEMBER_VISITORS && !has_grant(*id));
+        for (id, since) in gone.map(|(id, visitor)| (*id, visitor.since)).collect::<Vec<_>>() {
+            self.visitors.remove(&id);
+            self.visitor_horizon = self.visitor_horizon.max(since);
+        }
+    }
+}
+
+impl Kernel {
+    /// A drained grant outlives the entry that drained it, so that its last orders can be sent.
+    pub(crate) fn close_drained_grants(&mut self) {
+        let now = self.now();
+        for id in self.scheduler.grants_where(|grant| grant.draining && grant.leases.is_empty()) {
+            self.scheduler.close(id, now);
+        }
+        if self.ticks.is_multiple_of(FORGET_EVERY_TICKS) {
+            self.scheduler.forget_visitors(now);
+        }
+    }
+
+    pub(crate) fn expire_grants(&mut self) {
+        for id in self.scheduler.grants_where(|grant| grant.deadline <= self.ticks) {
+            let leases = self.scheduler.grants.get(&id).into_iter().flat_map(|grant| &grant.leases);
+            let tickets: Vec<Ticket> = leases.map(|lease| lease.ticket).collect();
+            tickets.iter().rev().for_each(|&ticket| self.lose(id, ticket));
+            self.scheduler.close(id, self.header.stamp.time);
+            if let Some(visitor) = self.scheduler.visitors.get_mut(&id.worker) {
+                if visitor.stay == id.stay {
+                    visitor.presence = Presence::Lost;
+                }
+                let name = visitor.worker.name.clone();
+                self.log_event(EventKind::WorkerLost, name, format!("{} leases expired", tickets.len()));
+            }
+        }
+    }
+
+    /// Tells workers to stop a job's tasks. Each keeps its slots until its worker says that it has.
+    pub(super) fn cancel_leases(&mut self, job: JobId) {
+        for id in self.scheduler.grants_where(|grant| grant.leases.iter().any(|lease| lease.job == job)) {
+            let Some(grant) = self.scheduler.grants.get_mut(&id) else { continue };
+            let mut committing = Vec::new();
+            for lease in grant.leases.iter_mut().filter(|lease| lease.job == job) {
+                lease.cancelled = true;
+                committing.extend(lease.is_committing().then_some(lease.ticket));
+            }
+            self.scheduler.notices.push((id, grant.next_ticket));
+            committing.into_iter().for_each(|ticket| self.abandon(id, ticket));
+        }
+    }
+}
+
+impl Lease {
+    /// Whether its worker has reported an outcome, and runs it no longer.
+    pub fn is_committing(&self) -> bool {
+        self.finished.as_ref().is_some_and(|finished| finished.outcome.is_some())
+    }
+}

@@ -1,0 +1,79 @@
+//! The scheduler: tasks, and the slots that workers have lent to this partition.
+//!
+//! Follow a task through the modules:
+//!
+//! 1. [`submit`] saves its row in its job's [`Part`].
+//! 2. [`graph`] counts its prerequisites and mail, until it is ready.
+//! 3. [`dispatch`] finds its inputs and gives it a lease, which [`orders`] sends to the worker.
+//! 4. [`exchange`] hears what the attempt did, and [`commit`] makes that one transaction.
+//! 5. [`parts`] reports to the map partition, which ends the job.
+//!
+//! [`grants`] keeps the capacity rows and expires the silent ones, and [`market`] moves workers to the
+//! partitions that have a backlog.
+
+mod commit;
+mod dispatch;
+mod exchange;
+mod grants;
+mod graph;
+mod inspect;
+mod market;
+mod orders;
+mod parts;
+mod submit;
+mod task;
+
+pub use grants::{Finished, Grant, Lease, Presence, Visitor};
+pub use market::Want;
+pub use parts::Part;
+pub use task::{Fate, Pending, Task};
+
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tablestack_protocol::{GrantId, JobId, PartitionId, TaskNumber, Ticket, Time, WorkerId};
+use tablestack_tables::Tree;
+
+#[derive(Clone, Default, Serialize)]
+pub struct Scheduler {
+    pub parts: BTreeMap<JobId, Part>,
+    pub grants: Tree<GrantId, Grant>,
+    /// The workers that are here, or were lately.
+    pub visitors: Tree<WorkerId, Visitor>,
+    /// Ready tasks that are kept out of their queue for a while.
+    pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
+    pub(crate) market: market::Market,
+    /// The newest job that the map partition has announced. An older one without a part was removed.
+    newest_job: JobId,
+    /// The jobs that may have ready tasks, or news for the map partition.
+    active: BTreeSet<JobId>,
+    /// A stay that began no later than this may be one that has been forgotten.
+    visitor_horizon: Time,
+    /// How many tasks were parked for their inputs in this tick, and still are.
+    staging: u32,
+    leases_granted: u64,
+    /// The grants that get orders after this entry, and from which ticket.
+    #[serde(skip)]
+    notices: Vec<(GrantId, Ticket)>,
+}
+
+tablestack_tables::persist!(Scheduler {
+    values: market, newest_job, active, visitor_horizon, staging, leases_granted;
+    tables: parts, grants, visitors, deferred;
+    scratch: notices
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Until {
+    Tick(u64),
+    /// Until the outbox to this partition has room.
+    Room(PartitionId),
+}
+
+impl Scheduler {
+    pub(crate) fn take_notices(&mut self) -> Vec<(GrantId, Ticket)> {
+        let mut notices = std::mem::take(&mut self.notices);
+        notices.sort_unstable();
+        notices.dedup_by_key(|&mut (grant, _)| grant);
+        notices
+    }
+}

@@ -1,0 +1,114 @@
+//! What a worker is told. Orders are made from the rows, on the leader only, so any leader can make
+//! them again.
+
+use super::grants::Lease;
+use super::parts::Part;
+use crate::procedure::Query;
+use crate::{Kernel, mail};
+use tablestack_protocol::exchange::{Assignment, Input, Orders, StepInput};
+use tablestack_protocol::limits::{CALL_BYTES, SUSPECT_LOSSES};
+use tablestack_protocol::mail::{Message, ReadMail};
+use tablestack_protocol::{GrantId, Refusal, TaskNumber, Ticket};
+
+/// About what a message or an input adds to a frame, apart from its bytes.
+const ROW_BYTES: usize = 64;
+
+impl Kernel {
+    /// The grant's orders from ticket `from` on, cut so that each fits a frame.
+    pub fn orders(&self, id: GrantId, from: Ticket) -> Vec<Orders> {
+        let Some(grant) = self.scheduler.grants.get(&id) else { return Vec::new() };
+        let orders_from = |from| Orders {
+            grant: id,
+            from,
+            upto: grant.next_ticket,
+            assignments: Vec::new(),
+            released: grant.released,
+            move_to: grant.move_to,
+            cancelled: grant
+                .leases
+                .iter()
+                .filter(|lease| lease.cancelled)
+                .map(|lease| lease.ticket)
+                .collect(),
+        };
+        let (mut all, mut orders, mut bytes) = (Vec::new(), orders_from(from), 0);
+        let unheard = &grant.leases[grant.leases.partition_point(|lease| lease.ticket < from)..];
+        for assignment in
+            unheard.iter().filter(|lease| !lease.is_committing()).filter_map(|lease| self.assignment(lease))
+        {
+            if bytes >= CALL_BYTES {
+                all.push(Orders {
+                    upto: assignment.ticket,
+                    ..std::mem::replace(&mut orders, orders_from(assignment.ticket))
+                });
+                bytes = 0;
+            }
+            bytes += size_of_assignment(&assignment);
+            orders.assignments.push(assignment);
+        }
+        all.push(orders);
+        all
+    }
+
+    fn assignment(&self, lease: &Lease) -> Option<Assignment> {
+        let part = self.scheduler.parts.get(&lease.job)?;
+        let task = part.tasks.get(lease.task)?;
+        let pending = task.pending()?;
+        let mail = || {
+            mail::page(part.mail_of(lease.task, pending.consumed).take(lease.messages as usize))
+                .cloned()
+                .collect()
+        };
+        Some(Assignment {
+            ticket: lease.ticket,
+            job: lease.job,
+            task: lease.task,
+            id: task.id.clone(),
+            attempt: task.attempts,
+            slots: lease.slots,
+            suspect: task.history().is_some_and(|history| history.losses >= SUSPECT_LOSSES),
+            work: pending.spec.work.clone(),
+            receivers: pending.spec.receivers.clone(),
+            inputs: lease
+                .inputs
+                .iter()
+                .map(|(_, content)| Input { content: content.clone(), bytes: None })
+                .collect(),
+            mail: if lease.messages == 0 { Vec::new() } else { mail() },
+            messages: lease.messages,
+            step: pending.spec.in_steps.then(|| StepInput {
+                state: task.history().map(|history| history.state.clone()).unwrap_or_default(),
+                last: pending.consumed + lease.messages == pending.spec.messages,
+            }),
+        })
+    }
+}
+
+fn size_of_assignment(assignment: &Assignment) -> usize {
+    let rows = assignment.inputs.len() + assignment.receivers.len() + assignment.mail.len();
+    let bodies: u64 = assignment.mail.iter().map(|message| message.body.size()).sum();
+    let state = assignment.step.as_ref().map_or(0, |step| step.state.len());
+    assignment.work.bytes().len() + rows * ROW_BYTES + bodies as usize + state
+}
+
+impl Part {
+    /// A task's unconsumed messages, from the one that arrived `from`th.
+    pub fn mail_of(&self, task: TaskNumber, from: u32) -> impl Iterator<Item = &Message> {
+        self.mail
+            .iter_from(&(task, from))
+            .map_while(move |((to, _), message)| (*to == task).then_some(message))
+    }
+}
+
+impl Query for ReadMail {
+    fn answer(&self, kernel: &Kernel) -> Result<Vec<Message>, Refusal> {
+        let part = kernel.scheduler.parts.get(&self.job).ok_or(Refusal::NoSuchJob)?;
+        let expected = part
+            .tasks
+            .get(self.task)
+            .and_then(|task| task.pending())
+            .map_or(0, |pending| pending.spec.messages);
+        let rest = part.mail_of(self.task, self.from).take(expected.saturating_sub(self.from) as usize);
+        Ok(mail::page(rest).cloned().collect())
+    }
+}

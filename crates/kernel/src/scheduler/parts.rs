@@ -1,0 +1,173 @@
+//! A job's part on one partition, from its first mention to its removal.
+
+use super::Scheduler;
+use super::dispatch::Place;
+use super::task::Task;
+use crate::Kernel;
+use crate::jobs::PartReport;
+use crate::record::Record;
+use serde::Serialize;
+use tablestack_protocol::exchange::Worker;
+use tablestack_protocol::jobs::{JobState, Progress};
+use tablestack_protocol::mail::Message;
+use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{JobId, PartitionId, TaskNumber, WorkerId};
+use tablestack_tables::{Array, Tree};
+
+const ROWS_A_STEP: usize = 4096;
+const REPORT_EVERY_TICKS: u64 = 2;
+
+#[derive(Clone, Default, Serialize)]
+pub struct Part {
+    pub tasks: Array<Task>,
+    /// Unconsumed messages, by receiver and order of arrival.
+    pub mail: Tree<(TaskNumber, u32), Message>,
+    /// The workers that its tasks name.
+    pub workers: Tree<WorkerId, Worker>,
+    /// Finds a task by its id: see [`Part::find`].
+    pub(super) ids: Tree<u64, ()>,
+    pub(crate) ready: Tree<Place, ()>,
+    /// The chunks that have been saved.
+    pub(super) chunks: Tree<u32, ()>,
+    pub progress: Progress,
+    pub busy_slots: u64,
+    pub leases: u32,
+    /// How the job ended, if it was stopped.
+    pub stopped: Option<JobState>,
+    /// The job has been removed, and its rows are being freed.
+    pub removed: bool,
+    pub(super) round: u32,
+    /// The serial number of its latest lease, so that jobs take turns.
+    pub(super) last_lease: u64,
+    pub(super) unreported: bool,
+}
+
+tablestack_tables::persist!(Part {
+    values: progress, busy_slots, leases, stopped, removed, round, last_lease, unreported;
+    tables: tasks, mail, workers, ids, ready, chunks
+});
+
+impl Part {
+    pub(super) fn is_open(&self) -> bool {
+        self.stopped.is_none() && !self.removed
+    }
+
+    fn is_halted(&self) -> bool {
+        self.stopped.is_some() && self.leases == 0
+    }
+}
+
+impl Scheduler {
+    /// The part of a job that has not been removed. Its tasks can get here before its announcement does.
+    pub(super) fn part(&mut self, job: JobId) -> Option<&mut Part> {
+        let part = if job > self.newest_job {
+            self.parts.entry(job).or_default()
+        } else {
+            self.parts.get_mut(&job)?
+        };
+        if !part.unreported {
+            part.unreported = true;
+            self.active.insert(job);
+        }
+        Some(part)
+    }
+
+    pub(crate) fn open_part(&mut self, job: JobId) {
+        self.parts.entry(job).or_default();
+        self.newest_job = job;
+    }
+}
+
+impl Kernel {
+    /// Nothing more starts. Waiting tasks are not rewritten: they read as cancelled.
+    pub(crate) fn stop_part(&mut self, job: JobId, state: JobState) {
+        let Some(part) = self.scheduler.part(job) else { return };
+        part.stopped = Some(state);
+        part.ready = Tree::default();
+        self.cancel_leases(job);
+    }
+
+    pub(crate) fn begin_round(&mut self, job: JobId, round: u32) {
+        if let Some(part) = self.scheduler.part(job).filter(|part| part.round < round) {
+            part.round = round;
+            (part.progress.failed, part.progress.skipped) = (0, 0);
+            self.post(self.partition, Record::ContinueRetry { job, from: 0 });
+        }
+    }
+
+    /// Revives the tasks that failed or were skipped in an earlier round.
+    pub(crate) fn continue_retry(&mut self, job: JobId, from: TaskNumber) {
+        let now = self.now();
+        let Some(part) = self.scheduler.part(job).filter(|part| part.is_open()) else { return };
+        let is_stale = |task: &Task| {
+            matches!(task.state, TaskState::Failed | TaskState::Skipped)
+                && task.history().is_some_and(|history| history.ended_in < part.round)
+        };
+        let mut rows = part.tasks.iter_from(from);
+        let stale: Vec<_> =
+            rows.by_ref().take(ROWS_A_STEP).filter(|(_, task)| is_stale(task)).map(|row| row.0).collect();
+        let next = rows.map(|(number, _)| number).next();
+        for &number in &stale {
+            let task = part.tasks.edit(number);
+            (task.state, task.ready_at, task.finished_at) = (TaskState::Waiting, now, Default::default());
+            if let Some(history) = task.history_mut() {
+                (history.failures, history.losses, history.error) = (0, 0, None);
+            }
+        }
+        stale.into_iter().for_each(|number| self.reconsider(job, number));
+        self.streams.spend(ROWS_A_STEP);
+        if let Some(from) = next {
+            self.post(self.partition, Record::ContinueRetry { job, from });
+        }
+    }
+
+    /// Leases refer to task rows, so freeing begins when the last has ended.
+    pub(crate) fn remove_part(&mut self, job: JobId) {
+        let Some(part) = self.scheduler.part(job) else { return };
+        part.removed = true;
+        if part.leases == 0 {
+            self.post(self.partition, Record::ContinueRemoval(job));
+        }
+    }
+
+    pub(crate) fn continue_removal(&mut self, job: JobId) {
+        let Some(part) = self.scheduler.parts.get_mut(&job) else { return };
+        let (mut seen, mut bodies) = (0, Vec::new());
+        let in_this_step = |_: &_| {
+            seen += 1;
+            seen <= ROWS_A_STEP
+        };
+        part.mail.drain_from(&(0, 0), in_this_step, |_, message| bodies.push(message.body));
+        part.tasks.drop_last(ROWS_A_STEP);
+        if part.mail.is_empty() && part.tasks.end() == 0 {
+            self.scheduler.parts.remove(&job);
+        } else {
+            self.post(self.partition, Record::ContinueRemoval(job));
+        }
+        self.streams.spend(ROWS_A_STEP);
+        bodies.into_iter().for_each(|body| self.free_body(body));
+    }
+
+    /// Reports now and then, and at once when the job may have ended.
+    pub(crate) fn report_progress(&mut self) {
+        let is_due = self.header.tick && self.ticks.is_multiple_of(REPORT_EVERY_TICKS);
+        let is_heard = !self.streams.is_stalled(PartitionId::MAP, self.now());
+        let Scheduler { active, parts, .. } = &mut self.scheduler;
+        let mut reports = Vec::new();
+        active.retain(|job| {
+            let Some(part) = parts.get_mut(job).filter(|part| !part.removed) else { return false };
+            let is_quiet = part.progress.ended() == part.progress.tasks || part.is_halted();
+            if part.unreported && is_heard && (is_due || is_quiet) {
+                part.unreported = false;
+                let report = PartReport {
+                    round: part.round,
+                    halted: part.is_halted(),
+                    progress: part.progress.clone(),
+                };
+                reports.push(Record::Progress(*job, Box::new(report)));
+            }
+            part.unreported || !part.ready.is_empty()
+        });
+        reports.into_iter().for_each(|report| self.post(PartitionId::MAP, report));
+    }
+}

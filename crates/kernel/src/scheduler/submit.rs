@@ -1,0 +1,79 @@
+//! Saving a chunk of a job.
+
+use super::task::Task;
+use crate::Kernel;
+use crate::mail::require_name;
+use crate::procedure::{Run, require};
+use crate::record::Record;
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::limits::MAX_TASK_NUMBER;
+use tablestack_protocol::tasks::{Backlog, NewTask, Submit, TaskState};
+use tablestack_protocol::{JobId, Refusal, TaskNumber, TaskRef};
+
+impl Run for Submit {
+    fn run(self, kernel: &mut Kernel) -> Result<Backlog, Refusal> {
+        kernel.require_work_partition()?;
+        for task in &self.tasks {
+            require_name(&task.id)?;
+            require(
+                task.number < MAX_TASK_NUMBER && task.slots > 0,
+                "a task's number or slots are out of range",
+            )?;
+            task.spec.receivers.iter().try_for_each(|&receiver| kernel.require_task_ref(receiver))?;
+        }
+        for &(earlier, later) in &self.edges {
+            require(earlier < MAX_TASK_NUMBER, "a task's number is out of range")?;
+            kernel.require_task_ref(later)?;
+        }
+        let part = kernel.scheduler.part(self.job).filter(|part| !part.removed).ok_or(Refusal::NoSuchJob)?;
+        let backlog = Backlog { ready: part.ready.len() as u32, running: part.leases };
+        if part.chunks.contains(&self.chunk) {
+            return Ok(backlog);
+        }
+        if let Some(state) = part.stopped {
+            return Err(Refusal::JobIs(state));
+        }
+
+        part.chunks.insert(self.chunk, ());
+        self.edges.into_iter().for_each(|(earlier, later)| kernel.add_follower(self.job, earlier, later));
+        self.tasks.into_iter().for_each(|task| kernel.define(self.job, task));
+        Ok(backlog)
+    }
+}
+
+impl Kernel {
+    pub(super) fn require_task_ref(&self, task: TaskRef) -> Result<(), Refusal> {
+        let exists = task.partition == self.partition || self.is_kind(task.partition, PartitionKind::Work);
+        require(exists && task.number < MAX_TASK_NUMBER, "a reference to a task is out of range")
+    }
+
+    fn define(&mut self, job: JobId, new: NewTask) {
+        let now = self.now();
+        let Some(part) = self.scheduler.part(job) else { return };
+        if part.tasks.get(new.number).is_some_and(Task::is_defined) {
+            return;
+        }
+        part.index(&new.id, new.number);
+        part.progress.tasks += 1;
+        let task = part.tasks.edit(new.number);
+        (task.id, task.slots, task.ready_at) = (new.id, new.slots, now);
+        if let Some(pending) = task.pending_mut() {
+            pending.spec = new.spec;
+        }
+        self.reconsider(job, new.number);
+    }
+
+    /// `earlier` may have ended already, or not have been defined yet.
+    fn add_follower(&mut self, job: JobId, earlier: TaskNumber, later: TaskRef) {
+        let Some(part) = self.scheduler.part(job) else { return };
+        let task = part.tasks.edit(earlier);
+        let Some(pending) = task.pending_mut() else {
+            return self.post(later.partition, Record::Satisfied { job, task: later.number });
+        };
+        pending.followers.push(later);
+        if matches!(task.state, TaskState::Failed | TaskState::Skipped) {
+            let doomed = Record::Doomed { job, task: later.number, round: part.round, cause: task.culprit() };
+            self.post(later.partition, doomed);
+        }
+    }
+}
