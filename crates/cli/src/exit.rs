@@ -28,7 +28,11 @@ impl Exit {
     }
 
     pub fn of(error: &anyhow::Error) -> Exit {
-        error.downcast_ref::<Marked>().map_or(Exit::Failed, |marked| marked.exit)
+        if let Some(marked) = error.downcast_ref::<Marked>() {
+            return marked.exit;
+        }
+        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<tablestack_client::Error>());
+        if causes.any(|cause| cause.is_unavailable()) { Exit::Unavailable } else { Exit::Failed }
     }
 }
 

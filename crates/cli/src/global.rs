@@ -1,10 +1,14 @@
 //! The options that every command takes, and how a command finds its cluster.
 
 use crate::{Exit, OrExit};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use std::env;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
-use tablestack_net::Access;
+use tablestack_client::{Client, Options};
+use tablestack_net::{Access, Connector};
 
 /// The name of the access file in a cluster's folder.
 pub const ACCESS_FILE: &str = "access.toml";
@@ -36,6 +40,19 @@ impl Global {
         }
         Access::load(&path).or_exit(Exit::Usage)
     }
+
+    /// Connects to the cluster that the user means.
+    pub async fn client(&self) -> anyhow::Result<Client> {
+        connect(&self.access()?, self.timeout).await
+    }
+}
+
+/// Connects to the cluster of an access file.
+pub async fn connect(access: &Access, timeout: Duration) -> anyhow::Result<Client> {
+    let connector = Arc::new(Connector::new(access).or_exit(Exit::Usage)?);
+    let addresses: Vec<_> = access.stores.iter().map(Into::into).collect();
+    let options = Options { timeout, seed: OsRng.try_next_u64()? };
+    Ok(Client::connect(connector, &addresses, options).await?)
 }
 
 /// The folder of the default local cluster.

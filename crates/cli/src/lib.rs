@@ -7,6 +7,7 @@ pub mod commands;
 pub mod exit;
 pub mod global;
 pub mod output;
+pub mod report;
 
 pub use exit::{Exit, OrExit};
 pub use global::Global;

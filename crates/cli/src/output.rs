@@ -3,6 +3,7 @@
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
+use tablestack_protocol::Time;
 
 /// Standard output, for streams of data. Wrap it in a `BufWriter` if the writes are small.
 pub struct Stdout;
@@ -31,6 +32,12 @@ pub fn line(text: impl Display) -> anyhow::Result<()> {
 /// Prints a value as one line of JSON.
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     line(serde_json::to_string(value)?)
+}
+
+/// A time of the cluster's, in UTC, to the millisecond.
+pub fn timestamp(time: Time) -> String {
+    let timestamp = jiff::Timestamp::from_microsecond(time.0 as i64).unwrap_or_default();
+    format!("{timestamp:.3}")
 }
 
 /// Prints rows under a heading, in aligned columns.

@@ -24,6 +24,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Orders that a worker has not looked at yet. More are dropped, and it asks for them again.
 const PUSH_QUEUE: usize = 1024;
+/// A connection that has been unused for this long is closed when another is opened.
+const IDLE_LINK: Duration = Duration::from_secs(20);
 /// How long one store is given to tell its status before it is asked again.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 /// How long a leader holds a read that waits. A leader that stalls meanwhile is noticed this much later.
@@ -255,11 +257,20 @@ impl Client {
         lock(&self.shared.ears.directory)
     }
 
+    /// Asks a partition's replicas who leads. Their answers go to the directory.
+    pub(crate) fn survey(&self, partition: PartitionId) {
+        let due = self.directory().due_for_survey(partition);
+        due.iter().for_each(|route| self.link(route).survey());
+    }
+
     pub(crate) fn link(&self, route: &Route) -> Arc<Link> {
         let mut links = lock(&self.shared.links);
         if let Some(link) = links.get(route).filter(|link| !link.is_broken()) {
             return link.clone();
         }
+        // So that a worker which roams over a large cluster does not end up connected to all of it.
+        let idle = |link: &Link| link.heard_at().is_some_and(|at| at.elapsed() > IDLE_LINK);
+        links.retain(|_, link| !link.is_broken() && !idle(link));
         let link = Arc::new(Link::open(&*self.shared.network, &route.address, self.shared.ears.clone()));
         links.insert(route.clone(), link.clone());
         link

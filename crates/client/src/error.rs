@@ -34,6 +34,8 @@ pub enum Error {
     NoSuchTask { job: Name, task: Name },
     #[error("{0} was deleted or replaced while it was being read")]
     FileChanged(Path),
+    #[error("{0} is damaged: no replica has all its bytes intact")]
+    FileDamaged(Path),
     #[error("{what} may have at most {limit} bytes, and this one has {size}")]
     TooLarge { what: &'static str, size: usize, limit: usize },
     /// The caller's own reader or writer failed.

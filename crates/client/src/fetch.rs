@@ -87,8 +87,7 @@ impl Client {
                 Err(_) => {}
             }
             // So that the next fetch does not start with a store that is dead or paused.
-            let due = self.directory().due_for_survey(partition);
-            due.iter().for_each(|route| self.link(route).survey());
+            self.survey(partition);
         }
     }
 

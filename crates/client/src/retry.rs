@@ -5,12 +5,14 @@
 //! partition's replicas who leads, and moves when they name another. Only after a much longer silence,
 //! which doubles each time, does it take the request for lost and send it to the same store again.
 
+use crate::directory::Route;
 use crate::link::{Broken, Link};
 use crate::{Client, Error, Result};
 use bytes::Bytes;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_protocol::limits::MAX_FRAME_BYTES;
 use tablestack_protocol::procedures::{Answer, Class};
 use tablestack_protocol::wire::Ask;
 use tablestack_protocol::{NodeId, PartitionId, Refusal};
@@ -28,6 +30,8 @@ const LOST_GROWTH: Duration = Duration::from_secs(5);
 const DEAF: Duration = Duration::from_secs(2);
 /// The slowest rate, in bytes a second, at which a large request is still given time to arrive.
 const SLOWEST_TRANSFER: f64 = 2e6;
+/// Leaves room in a frame for what surrounds the call.
+const MAX_CALL_BYTES: usize = MAX_FRAME_BYTES - 1024;
 
 pub(crate) fn transfer_time(bytes: usize) -> Duration {
     Duration::from_secs_f64(bytes as f64 / SLOWEST_TRANSFER)
@@ -71,10 +75,11 @@ impl<'a> Errand<'a> {
 
     pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
         let (partition, is_call) = (self.partition, matches!(ask, Ask::Call { .. }));
+        if size(&ask) > MAX_CALL_BYTES {
+            return Err(Error::TooLarge { what: "a call", size: size(&ask), limit: MAX_CALL_BYTES });
+        }
         loop {
-            let Some((node, route)) = self.client.directory().route_to_leader(partition) else {
-                return Err(self.give_up("it is not in the cluster's map".into()));
-            };
+            let (node, route) = self.find_leader().await?;
             let link = self.client.link(&route);
             if link.heard_at().is_none() {
                 hurry(&mut ask);
@@ -106,16 +111,24 @@ impl<'a> Errand<'a> {
                     format!("{} is silent", route.address)
                 }
             };
-            if self.out_of_time() {
-                return Err(self.give_up(cause));
-            }
+            self.pause(cause).await?;
             hurry(&mut ask);
-            sleep(self.backoff.next(self.client.random())).await;
         }
     }
 
-    /// Waits a little before the caller runs this errand again, unless it is time to give up.
-    pub async fn pause(&mut self, cause: Refusal) -> Result<()> {
+    async fn find_leader(&mut self) -> Result<(NodeId, Route)> {
+        loop {
+            if let Some(found) = self.client.directory().route_to_leader(self.partition) {
+                return Ok(found);
+            }
+            // The partition may be newer than our map, and every status brings the latest.
+            self.client.survey(PartitionId::MAP);
+            self.pause("it is not in the cluster's map").await?;
+        }
+    }
+
+    /// Waits a little before the next try, unless it is time to give up.
+    pub async fn pause(&mut self, cause: impl ToString) -> Result<()> {
         if self.out_of_time() {
             return Err(self.give_up(cause.to_string()));
         }
@@ -146,8 +159,7 @@ impl<'a> Errand<'a> {
                 }
                 return Try::Silent;
             }
-            let due = self.client.directory().due_for_survey(self.partition);
-            due.iter().for_each(|route| self.client.link(route).survey());
+            self.client.survey(self.partition);
             check_at = now + RECHECK;
         }
     }
@@ -164,12 +176,19 @@ impl<'a> Errand<'a> {
     }
 }
 
+fn size(ask: &Ask) -> usize {
+    match ask {
+        Ask::Call { invocation, attachment, .. } => invocation.bytes().len() + attachment.len(),
+        _ => 0,
+    }
+}
+
 /// How long the leader is asked to hold a request, and how much longer it takes to count as lost.
 fn patience(ask: &Ask) -> (Duration, Duration) {
     match ask {
-        Ask::Call { class, invocation, attachment, .. } => {
+        Ask::Call { class, .. } => {
             let lost = if *class == Class::Growth { LOST_GROWTH } else { LOST };
-            (Duration::ZERO, lost + transfer_time(invocation.bytes().len() + attachment.len()))
+            (Duration::ZERO, lost + transfer_time(size(ask)))
         }
         Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
         Ask::Fetch { .. } | Ask::Status => (Duration::ZERO, LOST),

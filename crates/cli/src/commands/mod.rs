@@ -19,9 +19,19 @@ macro_rules! commands {
     };
 }
 
+pub mod fs;
 pub mod init;
+pub mod job;
+pub mod mail;
+pub mod task;
+pub mod worker;
 
 // In the order of `--help`, which describes each by the comment on its `Args`.
 commands! {
+    Job => job,
+    Task => task,
+    Fs => fs,
+    Mail => mail,
     Init => init,
+    Worker => worker,
 }

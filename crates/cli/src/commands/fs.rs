@@ -1,0 +1,222 @@
+//! `tablestack fs …`
+
+use crate::output::{self, Stdout};
+use crate::{Global, block_on};
+use anyhow::{Context, bail};
+use futures::TryStreamExt;
+use serde::Serialize;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::pin::pin;
+use tablestack_client::Error;
+use tablestack_client::files::{File, Files, WriteOptions};
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::{Inode, Path, Refusal, path};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Work with the cluster's files
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Copy a local file into the cluster, and make its missing parents
+    Put {
+        /// `-` for standard input
+        local: PathBuf,
+        path: Path,
+        /// Replace a file of that name, atomically
+        #[arg(long, short)]
+        force: bool,
+    },
+    /// Copy a file out of the cluster
+    Get {
+        path: Path,
+        /// `-` for standard output
+        local: PathBuf,
+        /// Start at this byte
+        #[arg(long, default_value = "0")]
+        offset: u64,
+        /// Copy at most this many bytes
+        #[arg(long)]
+        length: Option<u64>,
+    },
+    /// List a directory, in bytewise order
+    Ls {
+        #[arg(default_value = "/")]
+        path: Path,
+        /// Show each name's kind, size and time too
+        #[arg(long, short)]
+        long: bool,
+    },
+    /// Describe a file or directory
+    Stat { path: Path },
+    /// Make a directory, and its missing parents
+    Mkdir {
+        path: Path,
+        /// Succeed if the directory exists already
+        #[arg(long, short = 'p')]
+        existing_ok: bool,
+    },
+    /// Move a file or directory, atomically, and make the missing parents of its new path
+    Mv {
+        from: Path,
+        to: Path,
+        /// Let a file replace another
+        #[arg(long, short)]
+        force: bool,
+    },
+    /// Delete a file or directory, atomically
+    Rm {
+        path: Path,
+        /// Delete a directory, with all that it holds
+        #[arg(long, short)]
+        recursive: bool,
+    },
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    block_on(async {
+        let client = global.client().await?;
+        let files = client.files();
+        match args.verb {
+            Verb::Put { local, path, force } => put(files, &local, &path, force).await,
+            Verb::Get { path, local, offset, length } => {
+                let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
+                get(&files.open(&path).await?, range, &local).await
+            }
+            Verb::Ls { path, long } => list(files, &path, long, global.json).await,
+            Verb::Stat { path } => {
+                Description::new(path.to_string(), &files.stat(&path).await?).print(global)
+            }
+            Verb::Mkdir { path, existing_ok } => Ok(files.make_directory(&path, existing_ok).await?),
+            Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),
+            Verb::Rm { path, recursive } => match files.delete(&path, recursive).await {
+                Err(error @ Error::Refused(Refusal::File(FileError::IsADirectory(_)))) => {
+                    bail!("{error}; --recursive deletes it with all that it holds")
+                }
+                deleted => Ok(deleted?),
+            },
+        }
+    })
+}
+
+async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bool) -> anyhow::Result<()> {
+    let unreadable = || format!("cannot read {}", local.display());
+    let written = if local.as_os_str() == "-" {
+        files.write(path, tokio::io::stdin(), WriteOptions { replace, expected_size: None }).await
+    } else {
+        let source = tokio::fs::File::open(local).await.with_context(unreadable)?;
+        let metadata = source.metadata().await.with_context(unreadable)?;
+        let expected_size = metadata.is_file().then_some(metadata.len());
+        files.write(path, source, WriteOptions { replace, expected_size }).await
+    };
+    match written {
+        Err(error @ Error::Refused(Refusal::File(FileError::Exists(_)))) if !replace => {
+            bail!("{error}; --force replaces a file")
+        }
+        Err(Error::Local(error)) => Err(error).with_context(unreadable),
+        written => Ok(written.map(drop)?),
+    }
+}
+
+/// A regular file is written under another name and then renamed, so that it is whole or absent.
+async fn get(file: &File, range: Range<u64>, local: &std::path::Path) -> anyhow::Result<()> {
+    if local.as_os_str() == "-" {
+        return copy(file, range, Stdout).await;
+    }
+    let unwritable = || format!("cannot write {}", local.display());
+    if local.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return copy(file, range, std::fs::File::create(local).with_context(unwritable)?).await;
+    }
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let target = local.canonicalize().or_else(|_| std::path::absolute(local)).with_context(unwritable)?;
+    let mut partial = tempfile::Builder::new()
+        .prefix(".tablestack-")
+        .permissions(PermissionsExt::from_mode(0o666))
+        .tempfile_in(target.parent().unwrap_or(&target))
+        .with_context(unwritable)?;
+    tokio::select! {
+        copied = copy(file, range, &mut partial) => copied?,
+        _ = terminate.recv() => bail!("stopped; {} was not written", local.display()),
+        _ = interrupt.recv() => bail!("interrupted; {} was not written", local.display()),
+    }
+    partial.persist(target).map(drop).with_context(unwritable)
+}
+
+/// Writing blocks this thread, while the connections go on reading ahead on others.
+async fn copy(file: &File, range: Range<u64>, mut sink: impl Write) -> anyhow::Result<()> {
+    let mut pieces = pin!(file.stream(range));
+    while let Some(piece) = pieces.try_next().await? {
+        sink.write_all(&piece)?;
+    }
+    Ok(sink.flush()?)
+}
+
+async fn list(files: Files<'_>, path: &Path, long: bool, json: bool) -> anyhow::Result<()> {
+    let node = files.stat(path).await?;
+    let (mut out, mut count) = (BufWriter::new(Stdout), 0);
+    let mut print = |entry: Description| {
+        count += 1;
+        if json {
+            write!(out, "{}", if count == 1 { "[" } else { "," })?;
+            Ok(serde_json::to_writer(&mut out, &entry)?)
+        } else if long {
+            writeln!(out, "{:9} {:>13}  {}  {}", entry.kind, entry.size, entry.created_at, entry.name)
+        } else {
+            writeln!(out, "{}", entry.name)
+        }
+    };
+    if node.is_directory() {
+        let directory = path.as_str().trim_end_matches('/');
+        let mut entries = pin!(files.list_directory(node.inode));
+        while let Some(entry) = entries.try_next().await? {
+            print(Description::new(format!("{directory}/{}", entry.name), &entry.node))?;
+        }
+    } else {
+        print(Description::new(path.to_string(), &node))?;
+    }
+    if json {
+        writeln!(out, "{}", if count == 0 { "[]" } else { "]" })?;
+    }
+    Ok(out.flush()?)
+}
+
+#[derive(Serialize)]
+struct Description {
+    name: String,
+    path: String,
+    kind: &'static str,
+    size: u64,
+    inode: Inode,
+    created_at: String,
+}
+
+impl Description {
+    fn new(path: String, node: &Node) -> Description {
+        Description {
+            name: path::split(&path).map_or("/", |(_, name)| name).into(),
+            path,
+            kind: if node.is_directory() { "directory" } else { "file" },
+            size: node.content.as_ref().map_or(0, Content::size),
+            inode: node.inode,
+            created_at: output::timestamp(node.created_at),
+        }
+    }
+
+    fn print(&self, global: &Global) -> anyhow::Result<()> {
+        if global.json {
+            return output::json(self);
+        }
+        let Description { path, kind, size, inode, created_at, .. } = self;
+        output::line(format!(
+            "path     {path}\nkind     {kind}\nsize     {size}\ninode    {inode}\ncreated  {created_at}"
+        ))
+    }
+}

@@ -1,0 +1,96 @@
+//! `tablestack job …`
+
+use crate::report::{self, JobReport};
+use crate::{Global, block_on, output};
+use anyhow::{Context, bail};
+use tablestack_client::Client;
+use tablestack_protocol::jobs::{Job, JobState};
+
+/// Watch and steer jobs
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// List all jobs, oldest first
+    List,
+    /// Report on a job as it is now
+    Show(Named),
+    /// Wait for a job to end, and report on it
+    Wait(Named),
+    /// Stop a running job
+    Cancel(Named),
+    /// Run again the tasks that failed or were skipped
+    Retry(Named),
+    /// Free the rows of a job that has ended; its files stay
+    Rm(Named),
+}
+
+#[derive(clap::Args)]
+struct Named {
+    /// The job's name, or `last` for the newest
+    job: String,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    block_on(async {
+        let client = &global.client().await?;
+        let get = async |named: Named| client.jobs().get(&named.job).await;
+        match args.verb {
+            Verb::List => list(client, global).await,
+            Verb::Show(named) => JobReport::gather(client, &get(named).await?).await?.print(global),
+            Verb::Wait(named) => {
+                let report = report::wait(client, &get(named).await?).await?;
+                report.print(global)?;
+                report.outcome()
+            }
+            Verb::Cancel(named) => cancel(client, &get(named).await?).await?.print(global),
+            Verb::Retry(named) => retry(client, &get(named).await?).await,
+            Verb::Rm(named) => remove(client, &get(named).await?).await,
+        }
+    })
+}
+
+async fn list(client: &Client, global: &Global) -> anyhow::Result<()> {
+    let jobs = client.jobs().list().await?;
+    let reports: Vec<_> = jobs.iter().map(|job| JobReport::new(job, client.stamp().time)).collect();
+    if global.json {
+        return output::json(&reports);
+    }
+    let row = |report: JobReport| {
+        let [tasks, done, failed] = [report.tasks, report.done, report.failed].map(|count| count.to_string());
+        let seconds = format!("{:.1}", report.seconds);
+        [report.job.into(), report.state.to_string(), tasks, done, failed, report.submitted_at, seconds]
+    };
+    output::table(
+        ["JOB", "STATE", "TASKS", "DONE", "FAILED", "SUBMITTED", "SECONDS"],
+        reports.into_iter().map(row),
+    )
+}
+
+/// Returns once the job has settled, so that a script can go on to remove it.
+async fn cancel(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
+    if job.state != JobState::Cancelled {
+        client.jobs().cancel(job.id).await.with_context(|| format!("cannot cancel {}", job.name))?;
+    }
+    report::wait(client, job).await
+}
+
+async fn retry(client: &Client, job: &Job) -> anyhow::Result<()> {
+    if job.state != JobState::Failed {
+        bail!("job {} is {}, and only a failed job can be retried", job.name, job.state);
+    }
+    client.jobs().retry(job.id).await.with_context(|| format!("cannot retry {}", job.name))?;
+    eprintln!("job {0} is running again; `tablestack job wait {0}` follows it", job.name);
+    Ok(())
+}
+
+async fn remove(client: &Client, job: &Job) -> anyhow::Result<()> {
+    if job.state == JobState::Running {
+        bail!("job {0} is running; wait for it, or stop it with `tablestack job cancel {0}`", job.name);
+    }
+    client.jobs().remove(job.id).await.with_context(|| format!("cannot remove {}", job.name))
+}

@@ -1,0 +1,97 @@
+//! `tablestack mail …`
+
+use crate::output::{self, Stdout};
+use crate::{Global, block_on};
+use anyhow::bail;
+use serde::Serialize;
+use std::borrow::Cow;
+use std::io::{Read, Write};
+use tablestack_client::mail::{Letter, Mailbox};
+use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
+
+/// Send to and receive from named mailboxes
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Send one message, and return when it is saved
+    Send {
+        mailbox: String,
+        /// `-` for standard input
+        body: String,
+        /// The sender's name
+        #[arg(long, default_value = "cli")]
+        from: String,
+    },
+    /// Wait for messages, print each on a line, and then consume them
+    Receive {
+        mailbox: String,
+        /// Take up to this many of those that are there
+        #[arg(long, default_value = "1", value_parser = clap::value_parser!(u32).range(1..))]
+        limit: u32,
+        /// Neither wait nor consume
+        #[arg(long)]
+        peek: bool,
+    },
+    /// Delete a mailbox, with its state and messages
+    Rm { mailbox: String },
+}
+
+#[derive(Serialize)]
+struct Printed<'a> {
+    sender: &'a str,
+    seq: u64,
+    body: Cow<'a, str>,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    block_on(async {
+        let client = global.client().await?;
+        match args.verb {
+            Verb::Send { mailbox, body, from } => {
+                Ok(client.mailbox(&mailbox).send(&from, read_body(body)?).await?)
+            }
+            Verb::Receive { mailbox, limit, peek: true } => {
+                print(&client.mailbox(&mailbox).peek(limit).await?.letters, global)
+            }
+            Verb::Receive { mailbox, limit, peek: false } => {
+                receive(&client.mailbox(&mailbox), limit, global).await
+            }
+            Verb::Rm { mailbox } => Ok(client.mailbox(&mailbox).remove().await?),
+        }
+    })
+}
+
+fn read_body(argument: String) -> anyhow::Result<Vec<u8>> {
+    if argument != "-" {
+        return Ok(argument.into());
+    }
+    let mut body = Vec::new();
+    if std::io::stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut body)? > MAX_MESSAGE_BYTES {
+        bail!("a message may have at most {MAX_MESSAGE_BYTES} bytes; put a file, and send its path");
+    }
+    Ok(body)
+}
+
+/// Printing cannot be part of the transaction. It comes first, so that a crash loses no message.
+async fn receive(mailbox: &Mailbox, limit: u32, global: &Global) -> anyhow::Result<()> {
+    let delivery = mailbox.receive(limit).await?;
+    print(&delivery.letters, global)?;
+    Ok(mailbox.commit(delivery.step()).await.map(drop)?)
+}
+
+fn print(letters: &[Letter], global: &Global) -> anyhow::Result<()> {
+    for Letter { sender, seq, body } in letters {
+        if global.json {
+            output::json(&Printed { sender, seq: *seq, body: String::from_utf8_lossy(body) })?;
+        } else {
+            Stdout.write_all(body)?;
+            output::line("")?;
+        }
+    }
+    Ok(Stdout.flush()?)
+}

@@ -1,0 +1,123 @@
+//! `tablestack task …`
+
+use crate::{Global, block_on, output};
+use serde::Serialize;
+use tablestack_client::jobs::Explained;
+use tablestack_protocol::jobs::Digest;
+use tablestack_protocol::tasks::{Explanation, Obstacle, TaskState};
+use tablestack_protocol::{Name, PartitionId};
+
+/// Look at one task
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Say what has become of a task, or what it waits for
+    Explain {
+        /// The job's name, or `last` for the newest
+        job: String,
+        /// The task's id
+        task: String,
+    },
+}
+
+#[derive(Serialize)]
+struct Report {
+    job: Name,
+    id: Name,
+    partition_id: PartitionId,
+    state: TaskState,
+    slots: u32,
+    attempts: u32,
+    worker: Option<Name>,
+    ready_at: Option<String>,
+    started_at: Option<String>,
+    finished_at: Option<String>,
+    result: Option<String>,
+    error: Option<Name>,
+    waits_for: Option<String>,
+    blocked_by: Vec<Blocker>,
+}
+
+#[derive(Serialize)]
+struct Blocker {
+    id: Name,
+    state: TaskState,
+}
+
+pub fn run(Args { verb: Verb::Explain { job, task } }: Args, global: &Global) -> anyhow::Result<()> {
+    let report = block_on(async {
+        let client = global.client().await?;
+        let job = client.jobs().get(&job).await?;
+        Ok(Report::new(job.name.clone(), client.jobs().explain(&job, &task).await?))
+    })?;
+    if global.json { output::json(&report) } else { report.print() }
+}
+
+impl Report {
+    fn new(job: Name, Explained { partition, explanation, blocked_by }: Explained) -> Report {
+        let Explanation { task, worker, obstacle } = explanation;
+        Report {
+            job,
+            id: task.id,
+            partition_id: partition,
+            state: task.state,
+            slots: task.slots,
+            attempts: task.attempts,
+            worker: worker.map(|worker| worker.name),
+            ready_at: task.ready_at.map(output::timestamp),
+            started_at: task.started_at.map(output::timestamp),
+            finished_at: task.finished_at.map(output::timestamp),
+            result: task.result.map(|result| Digest(result).to_string()),
+            error: task.error,
+            waits_for: obstacle.map(|obstacle| describe(&obstacle, task.slots)),
+            blocked_by: blocked_by
+                .into_iter()
+                .map(|task| Blocker { id: task.id, state: task.state })
+                .collect(),
+        }
+    }
+
+    fn print(self) -> anyhow::Result<()> {
+        let facts = [
+            ("task", Some(format!("{} of job {}, on partition {}", self.id, self.job, self.partition_id))),
+            ("state", Some(self.state.as_str().into())),
+            ("slots", Some(self.slots.to_string())),
+            ("attempts", Some(self.attempts.to_string())),
+            ("worker", self.worker.map(Into::into)),
+            ("ready", self.ready_at),
+            ("started", self.started_at),
+            ("finished", self.finished_at),
+            ("result", self.result),
+            ("error", self.error.map(Into::into)),
+            ("waits for", self.waits_for),
+        ];
+        let facts = facts.into_iter().filter_map(|(label, fact)| Some((label, fact?)));
+        let blockers = self
+            .blocked_by
+            .iter()
+            .map(|task| ("blocked by", format!("{} ({})", task.id, task.state.as_str())));
+        facts.chain(blockers).try_for_each(|(label, fact)| output::line(format!("{label:12}{fact}")))
+    }
+}
+
+fn describe(obstacle: &Obstacle, slots: u32) -> String {
+    let count = |count: u32, noun: &str| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
+    match *obstacle {
+        Obstacle::Prerequisites { tasks, messages: 0 } => count(tasks, "earlier task"),
+        Obstacle::Prerequisites { tasks: 0, messages } => count(messages, "message"),
+        Obstacle::Prerequisites { tasks, messages } => {
+            format!("{} and {}", count(tasks, "earlier task"), count(messages, "message"))
+        }
+        Obstacle::Slots => format!("its turn for {}", count(slots, "free slot")),
+        Obstacle::TooWide { widest_worker } => {
+            format!("a worker with {}; the widest has {widest_worker}", count(slots, "slot"))
+        }
+        Obstacle::Names => "the names of its files, which another partition holds".into(),
+        Obstacle::Congestion => "a partition that it sends to, which is not taking mail".into(),
+    }
+}

@@ -1,0 +1,190 @@
+//! How a job is shown: a progress bar while it runs, and a report for people or for scripts.
+
+use crate::{Exit, Global, output};
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use serde::Serialize;
+use std::fmt;
+use tablestack_client::Client;
+use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_protocol::tasks::{TaskFilter, TaskState};
+use tablestack_protocol::{Name, Time};
+
+/// The most failed tasks that a report names.
+const FAILURES_NAMED: usize = 10;
+
+/// Scripts rely on the names of these fields.
+#[derive(Clone, Debug, Serialize)]
+pub struct JobReport {
+    pub job: Name,
+    pub state: JobState,
+    pub tasks: u64,
+    pub done: u64,
+    pub failed: u64,
+    pub skipped: u64,
+    /// Attempts beyond each task's first.
+    pub reruns: u64,
+    pub messages: u64,
+    pub file_bytes: u64,
+    pub submitted_at: String,
+    pub seconds: f64,
+    pub tasks_per_s: f64,
+    pub wait_p99_ms: f64,
+    pub partitions: usize,
+    /// Of messages: those that went to another partition.
+    pub remote_message_share: f64,
+    /// Of done tasks: those with a name, a message or a dependant on another partition.
+    pub remote_effect_share: f64,
+    /// Of done tasks: those whose commit had to wait for a name from another partition.
+    pub remote_commit_share: f64,
+    /// Of the tasks that are done.
+    pub digest: String,
+    /// What makes the job invalid.
+    pub error: Option<String>,
+    /// The first few.
+    pub failures: Vec<Failure>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Failure {
+    pub task: Name,
+    pub error: Name,
+}
+
+impl JobReport {
+    /// The report that the job's own row gives, which names no failed task.
+    pub fn new(job: &Job, now: Time) -> JobReport {
+        let progress = &job.progress;
+        let seconds = job.finished_at.unwrap_or(now).since(job.submitted_at).as_secs_f64();
+        let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        JobReport {
+            job: job.name.clone(),
+            state: job.state,
+            tasks: job.sealed.unwrap_or(progress.tasks),
+            done: progress.done,
+            failed: progress.failed,
+            skipped: progress.skipped,
+            reruns: progress.reruns,
+            messages: progress.messages,
+            file_bytes: progress.file_bytes,
+            submitted_at: output::timestamp(job.submitted_at),
+            seconds,
+            tasks_per_s: if seconds > 0.0 { progress.done as f64 / seconds } else { 0.0 },
+            wait_p99_ms: progress.waits.quantile(0.99).as_secs_f64() * 1e3,
+            partitions: job.partitions.len(),
+            remote_message_share: share(progress.remote_messages, progress.messages),
+            remote_effect_share: share(progress.remote_effects, progress.done),
+            remote_commit_share: share(progress.remote_commits, progress.done),
+            digest: progress.digest.to_string(),
+            error: job.flaw.clone(),
+            failures: Vec::new(),
+        }
+    }
+
+    /// The report, with the first few failed tasks.
+    pub async fn gather(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
+        let mut report = JobReport::new(job, client.stamp().time);
+        if report.failed > 0 {
+            let failed =
+                client.jobs().find(job, TaskFilter::InState(TaskState::Failed), FAILURES_NAMED).await?;
+            let failures = failed.into_iter().map(|task| (task.id, task.error.unwrap_or_default()));
+            report.failures = failures.map(|(task, error)| Failure { task, error }).collect();
+        }
+        Ok(report)
+    }
+
+    pub fn print(&self, global: &Global) -> anyhow::Result<()> {
+        if global.json { output::json(self) } else { output::line(self) }
+    }
+
+    /// An error with the proper exit code, if the job has ended in any other state than `done`.
+    pub fn outcome(&self) -> anyhow::Result<()> {
+        let job = &self.job;
+        match self.state {
+            JobState::Running | JobState::Done => Ok(()),
+            JobState::Failed => Err(Exit::Failed.because(format!(
+                "job {job} failed; `tablestack job retry {job}` reruns what failed or was skipped"
+            ))),
+            JobState::Cancelled => Err(Exit::Failed.because(format!("job {job} was cancelled"))),
+            JobState::Invalid => {
+                let flaw = self.error.as_deref().unwrap_or_default();
+                Err(Exit::Usage.because(format!("job {job} is invalid: {flaw}")))
+            }
+        }
+    }
+}
+
+impl fmt::Display for JobReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = |share: f64| format!("{:.1}%", share * 100.0);
+        writeln!(f, "job       {} ({})", self.job, self.state)?;
+        write!(f, "tasks     {} of {} done", HumanCount(self.done), HumanCount(self.tasks))?;
+        for (count, what) in [(self.failed, "failed"), (self.skipped, "skipped"), (self.reruns, "reruns")] {
+            if count > 0 {
+                write!(f, ", {} {what}", HumanCount(count))?;
+            }
+        }
+        let rate = HumanCount(self.tasks_per_s.round() as u64);
+        writeln!(f, "\ntime      {:.2} s, {rate} tasks a second", self.seconds)?;
+        writeln!(f, "waiting   {:.1} ms from ready to started, at p99", self.wait_p99_ms)?;
+        writeln!(
+            f,
+            "output    {} messages, {} of files",
+            HumanCount(self.messages),
+            HumanBytes(self.file_bytes)
+        )?;
+        let (tasks, messages) = (percent(self.remote_effect_share), percent(self.remote_message_share));
+        writeln!(
+            f,
+            "crossing  {tasks} of tasks and {messages} of messages, among {} partitions",
+            self.partitions
+        )?;
+        write!(f, "digest    {}", self.digest)?;
+        if let Some(error) = &self.error {
+            write!(f, "\ninvalid   {error}")?;
+        }
+        for Failure { task, error } in &self.failures {
+            write!(f, "\nfailed    {task}: {error}")?;
+        }
+        match self.failed.saturating_sub(self.failures.len() as u64) {
+            0 => Ok(()),
+            more => write!(f, "\nfailed    {} more", HumanCount(more)),
+        }
+    }
+}
+
+/// A progress bar on standard error, if that is a terminal. It is wiped when dropped.
+pub struct JobBar(ProgressBar);
+
+impl JobBar {
+    pub fn new(job: &str) -> JobBar {
+        let template = "{prefix} {wide_bar} {human_pos}/{human_len} tasks  {elapsed}  {msg}";
+        let style = ProgressStyle::with_template(template).unwrap_or_else(|_| ProgressStyle::default_bar());
+        JobBar(ProgressBar::new(0).with_style(style).with_prefix(job.to_owned()))
+    }
+
+    pub fn show(&self, job: &Job) {
+        self.0.set_length(job.sealed.unwrap_or(job.progress.tasks));
+        self.0.set_position(job.progress.ended());
+        let mut message = format!("{}/s", HumanCount(self.0.per_sec() as u64));
+        if job.sealed.is_none() {
+            message += "  still being submitted";
+        }
+        if job.progress.failed > 0 {
+            message += &format!("  {} failed", HumanCount(job.progress.failed));
+        }
+        self.0.set_message(message);
+    }
+}
+
+impl Drop for JobBar {
+    fn drop(&mut self) {
+        self.0.finish_and_clear();
+    }
+}
+
+/// Shows a progress bar until the job has settled.
+pub async fn wait(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
+    let bar = JobBar::new(&job.name);
+    let settled = client.jobs().wait(job, |job| bar.show(job)).await?;
+    JobReport::gather(client, &settled).await
+}

@@ -1,0 +1,112 @@
+//! Listing a directory, in bytewise order and in memory that does not depend on its size.
+//!
+//! A busy directory's names are spread over several partitions, so this merges a page from each. A
+//! listing is not a snapshot: it has every name that was there throughout, once, and may or may not have
+//! those that came or went meanwhile.
+
+use super::Files;
+use crate::{Client, Error, Result};
+use futures::future::try_join_all;
+use futures::{Stream, TryStreamExt, stream};
+use tablestack_protocol::files::{FileError, FileOp, List, Node, Transact};
+use tablestack_protocol::limits::PAGE_ROWS;
+use tablestack_protocol::{Inode, Name, PartitionId, Path};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub name: Name,
+    pub node: Node,
+}
+
+impl<'a> Files<'a> {
+    pub async fn list(self, path: &Path) -> Result<impl Stream<Item = Result<Entry>> + use<'a>> {
+        let node = self.stat(path).await?;
+        if !node.is_directory() {
+            return Err(FileError::NotADirectory(path.to_string()).into());
+        }
+        Ok(self.list_directory(node.inode))
+    }
+
+    /// Lists a directory that a [`stat`](Files::stat) or another listing has found.
+    pub fn list_directory(self, directory: Inode) -> impl Stream<Item = Result<Entry>> + use<'a> {
+        let merge = Merge { client: self.0, directory, cursors: vec![Cursor::new(directory.maker(), None)] };
+        let batches = stream::try_unfold(merge, |mut merge| async move {
+            Ok::<_, Error>(merge.next_batch().await?.map(|batch| (batch, merge)))
+        });
+        batches.map_ok(|batch| stream::iter(batch.into_iter().map(Ok))).try_flatten()
+    }
+}
+
+struct Merge<'a> {
+    client: &'a Client,
+    directory: Inode,
+    cursors: Vec<Cursor>,
+}
+
+/// How far one partition's names have been read.
+struct Cursor {
+    partition: PartitionId,
+    after: Option<Name>,
+    more: bool,
+    /// Read, but not yet handed out.
+    entries: Vec<Entry>,
+}
+
+impl Merge<'_> {
+    async fn next_batch(&mut self) -> Result<Option<Vec<Entry>>> {
+        if self.cursors.iter().all(|cursor| !cursor.more && cursor.entries.is_empty()) {
+            return Ok(None);
+        }
+        // The directory may have spread since the last page, and then the others start from there.
+        let handed_out = self.cursors[0].after.clone();
+        let spread = self.refill().await?;
+        if self.cursors.len() == 1 && !spread.is_empty() {
+            let others = spread.into_iter().filter(|&partition| partition != self.directory.maker());
+            self.cursors.extend(others.map(|partition| Cursor::new(partition, handed_out.clone())));
+            self.refill().await?;
+        }
+
+        // Beyond this name, some partition may have names that it has not told yet.
+        let unfinished = self.cursors.iter().filter(|cursor| cursor.more);
+        let horizon = unfinished.map(|cursor| cursor.after.clone().unwrap_or_default()).min();
+        let mut batch = Vec::new();
+        for Cursor { entries, .. } in &mut self.cursors {
+            let known =
+                entries.partition_point(|entry| horizon.as_ref().is_none_or(|last| entry.name <= *last));
+            batch.extend(entries.drain(..known));
+        }
+        batch.sort_by(|one, other| one.name.cmp(&other.name));
+        Ok(Some(batch))
+    }
+
+    /// Reads on wherever a cursor is low. Returns the partitions that the directory is spread over.
+    async fn refill(&mut self) -> Result<Vec<PartitionId>> {
+        let low =
+            self.cursors.iter_mut().filter(|cursor| cursor.more && cursor.entries.len() < PAGE_ROWS / 2);
+        let spreads = try_join_all(low.map(|cursor| cursor.advance(self.client, self.directory))).await?;
+        Ok(spreads.into_iter().flatten().next().unwrap_or_default())
+    }
+}
+
+impl Cursor {
+    fn new(partition: PartitionId, after: Option<Name>) -> Cursor {
+        Cursor { partition, after, more: true, entries: Vec::new() }
+    }
+
+    async fn advance(&mut self, client: &Client, directory: Inode) -> Result<Option<Vec<PartitionId>>> {
+        let list = List { directory, after: self.after.clone(), limit: PAGE_ROWS as u32 };
+        let page = client.read(self.partition, list).await?;
+        self.more = page.more;
+        self.after = page.names.last().map(|(name, _)| name.clone()).or(self.after.take());
+
+        let on_loan = page.names.iter().filter(|(_, node)| node.is_none());
+        let ops: Vec<_> = on_loan.map(|(name, _)| FileOp::Peek { directory, name: name.clone() }).collect();
+        let peeked =
+            if ops.is_empty() { Vec::new() } else { client.call(self.partition, Transact { ops }).await? };
+        let mut peeked = peeked.into_iter();
+        let entry =
+            |(name, node): (Name, Option<Node>)| Some(Entry { name, node: node.or_else(|| peeked.next()?)? });
+        self.entries.extend(page.names.into_iter().filter_map(entry));
+        Ok(page.spread.map(|spread| spread.over.clone()))
+    }
+}

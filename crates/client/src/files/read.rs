@@ -1,0 +1,103 @@
+//! Reading a file. Content is immutable, so a reader gets the bytes that the file had when it was
+//! opened, or an error: never a mixture, and never less.
+
+use super::{Files, WINDOW};
+use crate::content::Blocks;
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use std::ops::Range;
+use std::time::Duration;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::FileError;
+use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::{Path, Refusal};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// How long a read that has failed goes on to find out why.
+const INQUIRY: Duration = Duration::from_secs(3);
+
+/// One version of a file. It stays readable when the file is moved.
+pub struct File {
+    client: Client,
+    path: Path,
+    content: Content,
+    blocks: Option<Blocks>,
+}
+
+impl Files<'_> {
+    pub async fn open(self, path: &Path) -> Result<File> {
+        let content =
+            self.stat(path).await?.content.ok_or_else(|| FileError::IsADirectory(path.to_string()))?;
+        Ok(self.open_content(path, content))
+    }
+
+    /// Opens the file that a [listing](Files::list) or a [`stat`](Files::stat) found at `path`.
+    pub fn open_content(self, path: &Path, content: Content) -> File {
+        let blocks = match &content {
+            Content::Large(striped) => Some(Blocks::new(self.0, striped.clone())),
+            Content::Empty | Content::Small { .. } => None,
+        };
+        File { client: self.0.clone(), path: path.clone(), content, blocks }
+    }
+
+    /// A whole file, in memory.
+    pub async fn read(self, path: &Path) -> Result<Vec<u8>> {
+        self.open(path).await?.read(0..u64::MAX).await
+    }
+}
+
+impl File {
+    pub fn size(&self) -> u64 {
+        self.content.size()
+    }
+
+    /// The part of `range` that lies within the file, in memory.
+    pub async fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let append = |mut all: Vec<u8>, piece: Bytes| async move {
+            all.extend_from_slice(&piece);
+            Ok(all)
+        };
+        self.stream(range).try_fold(Vec::new(), append).await
+    }
+
+    /// The part of `range` that lies within the file, in pieces of at most a block.
+    pub fn stream(&self, range: Range<u64>) -> impl Stream<Item = Result<Bytes>> + '_ {
+        let (start, end) = (range.start, range.end.min(self.size()));
+        let blocks = if start < end { start / BLOCK..end.div_ceil(BLOCK) } else { 0..0 };
+        let piece = move |block: u64| async move {
+            let bytes = match self.block(block).await {
+                Ok(bytes) => bytes,
+                Err(error) => return Err(self.explain(error).await),
+            };
+            let offset = block * BLOCK;
+            Ok(bytes.slice(start.saturating_sub(offset) as usize..(end - offset).min(BLOCK) as usize))
+        };
+        stream::iter(blocks).map(piece).buffered(WINDOW)
+    }
+
+    async fn block(&self, block: u64) -> Result<Bytes> {
+        match (&self.content, &self.blocks) {
+            (_, Some(blocks)) => blocks.read(block).await,
+            (Content::Small { partition, extent }, _) => {
+                let bytes = self.client.fetch(*partition, &[*extent]).await?.swap_remove(0);
+                Ok(bytes.slice((block * BLOCK) as usize..))
+            }
+            _ => Ok(Bytes::new()),
+        }
+    }
+
+    /// Bytes that cannot be had have most likely been freed.
+    async fn explain(&self, error: Error) -> Error {
+        let changed = match self.client.with_timeout(INQUIRY).files().stat(&self.path).await {
+            Ok(node) => node.content.as_ref() != Some(&self.content),
+            Err(Error::Refused(Refusal::File(_))) => true,
+            Err(_) => return error,
+        };
+        match error {
+            _ if changed => Error::FileChanged(self.path.clone()),
+            Error::Refused(Refusal::NoBytes) => Error::FileDamaged(self.path.clone()),
+            error => error,
+        }
+    }
+}

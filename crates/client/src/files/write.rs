@@ -1,0 +1,74 @@
+//! Writing a file. Its bytes are saved first and its name last, so it is whole or absent.
+
+use super::{Files, WINDOW};
+use crate::content::{Attachment, Uploads};
+use crate::{Error, Result};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileError, FileOp};
+use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES};
+use tablestack_protocol::{Path, Refusal};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteOptions {
+    /// Atomically take the place of a file of the same name.
+    pub replace: bool,
+    /// A hint, by which a file of a few blocks is kept from being striped widely.
+    pub expected_size: Option<u64>,
+}
+
+impl Files<'_> {
+    /// Saves all of `source` as a file, and makes its missing parents. Returns its size.
+    pub async fn write(
+        self,
+        path: &Path,
+        mut source: impl AsyncRead + Unpin,
+        options: WriteOptions,
+    ) -> Result<u64> {
+        let partition = self.near(path);
+        let link = |content| FileOp::Write { path: path.clone(), content, replace: options.replace };
+        let first = read_block(&mut source, options.expected_size).await?;
+        if first.len() <= ATTACHED_BYTES {
+            let mut attachment = Attachment::default();
+            self.run(partition, link(attachment.add(&first)), attachment.into_bytes()).await?;
+            return Ok(first.len() as u64);
+        }
+
+        let has_more = first.len() == BLOCK_BYTES;
+        if has_more {
+            self.check_free(path, options.replace).await?;
+        }
+        let expected_size = if has_more { options.expected_size } else { Some(first.len() as u64) };
+        // A short block is the last, even if the source has grown since.
+        let rest = stream::try_unfold(has_more.then_some(source), |source| async move {
+            let Some(mut source) = source else { return Ok(None) };
+            let block = read_block(&mut source, None).await?;
+            let source = (block.len() == BLOCK_BYTES).then_some(source);
+            Ok((!block.is_empty()).then_some((block, source)))
+        });
+        let uploads = Uploads::new(self.0, partition);
+        let content = uploads.write(stream::iter([Ok(first)]).chain(rest), expected_size, WINDOW).await?;
+        self.run(partition, link(content), Bytes::new()).await?;
+        Ok(if let NewContent::Uploaded { size, .. } = content { size } else { 0 })
+    }
+
+    /// Saves a long upload that could only end in a refusal. The transaction that links it checks again.
+    async fn check_free(self, path: &Path, replace: bool) -> Result<()> {
+        match self.stat(path).await {
+            Ok(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
+            Ok(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
+            Ok(_) | Err(Error::Refused(Refusal::File(FileError::NotFound(_)))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// A whole block, or whatever is left.
+async fn read_block(source: &mut (impl AsyncRead + Unpin), expected_size: Option<u64>) -> Result<Bytes> {
+    let limit = BLOCK_BYTES as u64;
+    let mut block = Vec::with_capacity(expected_size.unwrap_or(limit).min(limit) as usize);
+    source.take(limit).read_to_end(&mut block).await?;
+    Ok(block.into())
+}

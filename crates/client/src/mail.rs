@@ -1,0 +1,185 @@
+//! Named mailboxes, for programs outside a task.
+//!
+//! A mailbox is a queue of messages with a piece of state. Receiving consumes nothing. The receiver
+//! works out what the messages mean, and then takes a [`Step`]: it consumes them, replaces the state and
+//! sends further messages, all or nothing. So each message counts exactly once, whoever crashes.
+//!
+//! ```
+//! # async fn count(client: tablestack_client::Client) -> tablestack_client::Result<()> {
+//! let counter = client.mailbox("counter");
+//! loop {
+//!     let delivery = counter.receive(100).await?;
+//!     let before = delivery.state[..].try_into().map_or(0, u64::from_le_bytes);
+//!     let after = before + delivery.letters.len() as u64;
+//!     let step = delivery.step().state(after.to_le_bytes().to_vec()).send("log", format!("{after} so far"));
+//!     counter.commit(step).await?;
+//! }
+//! # }
+//! ```
+
+use crate::content::{Attachment, batch_len};
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
+use tablestack_protocol::mail::{self, Body, Inbox, Message, Receive, RemoveMailbox, SendMail};
+use tablestack_protocol::{Name, PartitionId, Refusal};
+
+/// A mailbox exists from its first use.
+#[derive(Clone)]
+pub struct Mailbox {
+    client: Client,
+    name: Name,
+    home: PartitionId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Letter {
+    pub sender: Name,
+    /// Rises with each message of one sender to this mailbox.
+    pub seq: u64,
+    pub body: Bytes,
+}
+
+/// A mailbox's state and its oldest messages, at one instant.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub version: u64,
+    pub state: Bytes,
+    pub letters: Vec<Letter>,
+    /// All messages in the mailbox, `letters` included.
+    pub waiting: u64,
+}
+
+/// What a receiver does about a [`Delivery`]. Nothing happens until it is [committed](Mailbox::commit).
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Step {
+    version: u64,
+    consume: usize,
+    state: Bytes,
+    sends: Vec<(Name, Bytes)>,
+}
+
+impl Client {
+    pub fn mailbox(&self, name: &str) -> Mailbox {
+        Mailbox { client: self.clone(), name: name.into(), home: self.map().mailbox_home(name) }
+    }
+}
+
+impl Mailbox {
+    /// Returns once the message is saved. A sender's messages arrive in the order of these returns.
+    pub async fn send(&self, sender: &str, body: impl Into<Bytes>) -> Result<()> {
+        self.send_all(sender, &[body.into()]).await
+    }
+
+    /// Sends many messages in order, about a megabyte to a transaction. After an error, those that
+    /// were saved are the first so many.
+    pub async fn send_all(&self, sender: &str, mut bodies: &[Bytes]) -> Result<()> {
+        check_size("a mailbox's name", self.name.len(), MAX_ID_BYTES)?;
+        check_size("a sender's name", sender.len(), MAX_ID_BYTES)?;
+        bodies.iter().try_for_each(|body| check_size("a message", body.len(), MAX_MESSAGE_BYTES))?;
+        while !bodies.is_empty() {
+            let batch;
+            (batch, bodies) = bodies.split_at(batch_len(bodies.iter().map(Bytes::len)));
+            let mut attachment = Attachment::default();
+            let bodies = batch.iter().map(|body| attachment.add_body(body.clone())).collect();
+            let send = SendMail { sender: sender.into(), mailbox: self.name.clone(), bodies };
+            self.client.call_with(self.home, send, attachment.into_bytes()).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until there is a message, however long that takes, and returns up to `limit` of the oldest.
+    pub async fn receive(&self, limit: u32) -> Result<Delivery> {
+        self.deliver(Receive { mailbox: self.name.clone(), limit, wait: true }).await
+    }
+
+    /// Like [`receive`](Mailbox::receive), but returns at once even if there is no message.
+    pub async fn peek(&self, limit: u32) -> Result<Delivery> {
+        self.deliver(Receive { mailbox: self.name.clone(), limit, wait: false }).await
+    }
+
+    /// Takes a step, and returns the mailbox's new version. If another receiver has taken one since the
+    /// delivery, this is refused with [`MailboxChanged`](Refusal::MailboxChanged), and does nothing.
+    pub async fn commit(&self, Step { version, consume, state, sends }: Step) -> Result<u64> {
+        check_size("a mailbox's state", state.len(), MAX_STATE_BYTES)?;
+        sends.iter().try_for_each(|(_, body)| check_size("a message", body.len(), MAX_MESSAGE_BYTES))?;
+        let mut attachment = Attachment::default();
+        let sends = sends.into_iter().map(|(to, body)| (to, attachment.add_body(body))).collect();
+        let step = mail::Step { mailbox: self.name.clone(), version, consume: consume as u32, state, sends };
+        self.client.call_with(self.home, step, attachment.into_bytes()).await
+    }
+
+    /// Deletes the mailbox, with its state and messages.
+    pub async fn remove(&self) -> Result<()> {
+        self.client.call(self.home, RemoveMailbox { mailbox: self.name.clone() }).await
+    }
+
+    async fn deliver(&self, receive: Receive) -> Result<Delivery> {
+        let mut unreadable_version = None;
+        loop {
+            let Inbox { version, state, messages, waiting } =
+                self.client.wait_for(self.home, receive.clone()).await?;
+            match self.open(messages).await {
+                Ok(letters) => return Ok(Delivery { version, state, letters, waiting }),
+                // Another receiver may have consumed them meanwhile, which frees their bytes.
+                Err(Error::Refused(Refusal::NoBytes)) if unreadable_version != Some(version) => {
+                    unreadable_version = Some(version);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn open(&self, messages: Vec<Message>) -> Result<Vec<Letter>> {
+        let stored = messages.iter().filter_map(|message| match message.body {
+            Body::Stored(Content::Small { partition, extent }) => Some((partition, extent)),
+            _ => None,
+        });
+        let mut fetched = self.client.fetch_scattered(&stored.collect::<Vec<_>>()).await?.into_iter();
+        let letter = |Message { sender, seq, body }| {
+            let body = match body {
+                Body::Inline(bytes) => Some(bytes),
+                Body::Stored(Content::Empty) => Some(Bytes::new()),
+                Body::Stored(Content::Small { .. }) => fetched.next(),
+                Body::Stored(Content::Large(_)) => None,
+            };
+            Ok(Letter { sender, seq, body: body.ok_or(Refusal::NoBytes)? })
+        };
+        messages.into_iter().map(letter).collect()
+    }
+}
+
+impl Delivery {
+    /// A step that consumes all these letters, keeps the state and sends nothing.
+    pub fn step(&self) -> Step {
+        Step {
+            version: self.version,
+            consume: self.letters.len(),
+            state: self.state.clone(),
+            sends: Vec::new(),
+        }
+    }
+}
+
+impl Step {
+    /// Consumes only the oldest `count` of the delivery's letters.
+    pub fn consume(self, count: usize) -> Step {
+        Step { consume: count.min(self.consume), ..self }
+    }
+
+    pub fn state(self, state: impl Into<Bytes>) -> Step {
+        Step { state: state.into(), ..self }
+    }
+
+    /// Sends a message, whose sender is the mailbox that takes the step.
+    pub fn send(mut self, mailbox: &str, body: impl Into<Bytes>) -> Step {
+        self.sends.push((mailbox.into(), body.into()));
+        self
+    }
+}
+
+fn check_size(what: &'static str, size: usize, limit: usize) -> Result<()> {
+    if size > limit { Err(Error::TooLarge { what, size, limit }) } else { Ok(()) }
+}

@@ -1,0 +1,153 @@
+//! What an attempt writes: files, changes to names, and messages.
+//!
+//! Effects gather in a draft, which leaves with the outcome. A draft that grows to the size of a call
+//! is sent ahead as a part, and the attempt waits for its answer, so any amount takes bounded memory.
+
+use super::{Attempt, Setback, Turn, WINDOW, WINDOW_BYTES};
+use crate::memory::Room;
+use crate::piece::{Piece, Receipt};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use std::mem;
+use tablestack_client::content::{Attachment, Uploads};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::{Effects, Outcome, Report};
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, CALL_BYTES, INLINE_BODY_BYTES};
+use tablestack_protocol::mail::{Body, Outgoing, Receiver};
+use tablestack_protocol::{Path, Ticket};
+use tokio::sync::oneshot;
+
+/// Roughly what one effect takes when encoded, besides its paths and bytes.
+const EFFECT_BYTES: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Draft {
+    part: u32,
+    effects: Effects,
+    attachment: Attachment,
+    size: usize,
+    room: Room,
+    uploads: Option<Box<Uploads>>,
+    turn: Turn,
+}
+
+impl Draft {
+    fn cut(&mut self, ticket: Ticket, outcome: Option<Outcome>, receipt: Receipt) -> Piece {
+        let report = Report { ticket, part: self.part, effects: mem::take(&mut self.effects), outcome };
+        self.part += 1;
+        Piece {
+            report,
+            attachment: mem::take(&mut self.attachment),
+            size: mem::take(&mut self.size),
+            receipt,
+        }
+    }
+
+    pub fn finish(mut self, ticket: Ticket, outcome: Outcome) -> Piece {
+        let receipt =
+            Receipt { waiter: None, _room: mem::take(&mut self.room), _uploads: self.uploads.take() };
+        self.size += EFFECT_BYTES;
+        self.cut(ticket, Some(outcome), receipt)
+    }
+
+    pub fn discard(&mut self) {
+        *self = Draft { part: self.part, ..Draft::default() };
+    }
+}
+
+impl Attempt {
+    /// Waits for the memory to write files and messages of these sizes. It comes once, after all reading.
+    pub async fn make_room(&mut self, sizes: impl Iterator<Item = u64>) {
+        let (mut attached, mut uploaded) = (0, 0);
+        for size in sizes {
+            if size <= ATTACHED_BYTES as u64 {
+                attached = (attached + size as usize).min(CALL_BYTES);
+            } else {
+                uploaded = size.clamp(uploaded, WINDOW_BYTES);
+            }
+        }
+        self.draft.room = self.workshop.host.budget.reserve(attached + uploaded as usize).await;
+    }
+
+    /// Writes a new file, whose bytes `fill` gives in order.
+    pub async fn write(
+        &mut self,
+        path: Path,
+        size: u64,
+        fill: impl FnMut(&mut [u8]) + Send,
+    ) -> Result<(), Setback> {
+        let (content, attached) = if size <= ATTACHED_BYTES as u64 {
+            (self.draft.attachment.add_with(size as usize, fill), size as usize)
+        } else {
+            (Box::pin(self.upload(size, fill)).await?, 0)
+        };
+        let bytes = path.as_str().len() + attached;
+        self.draft.effects.files.push(FileOp::Write { path, content, replace: false });
+        self.added(bytes).await
+    }
+
+    pub async fn rename(&mut self, from: Path, to: Path) -> Result<(), Setback> {
+        let bytes = from.as_str().len() + to.as_str().len();
+        self.draft.effects.files.push(FileOp::Rename { from, to, replace: false });
+        self.added(bytes).await
+    }
+
+    /// Deletes a file, or a whole directory.
+    pub async fn delete(&mut self, path: Path) -> Result<(), Setback> {
+        let bytes = path.as_str().len();
+        self.draft.effects.files.push(FileOp::Delete { path, recursive: true });
+        self.added(bytes).await
+    }
+
+    pub async fn send(
+        &mut self,
+        to: Receiver,
+        size: usize,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> Result<(), Setback> {
+        let body = if size <= INLINE_BODY_BYTES {
+            Body::Inline(filled(size, fill))
+        } else {
+            Body::Stored(self.draft.attachment.add_with(size, fill))
+        };
+        self.draft.effects.sends.push(Outgoing { to, body });
+        self.added(size).await
+    }
+
+    async fn upload(
+        &mut self,
+        size: u64,
+        mut fill: impl FnMut(&mut [u8]) + Send,
+    ) -> Result<NewContent, Setback> {
+        let begin = || Box::new(Uploads::new(&self.workshop.client, self.partition));
+        let uploads = self.draft.uploads.get_or_insert_with(begin);
+        let blocks = stream::iter((0..size).step_by(BLOCK_BYTES))
+            .then(|offset| async move {
+                tokio::task::yield_now().await;
+                (size - offset).min(BLOCK_BYTES as u64) as usize
+            })
+            .map(|len| Ok(filled(len, &mut fill)));
+        Ok(uploads.write(blocks, Some(size), WINDOW).await?)
+    }
+
+    async fn added(&mut self, bytes: usize) -> Result<(), Setback> {
+        self.draft.size += bytes + EFFECT_BYTES;
+        self.draft.turn.spend(bytes).await;
+        if self.draft.size >= CALL_BYTES { Box::pin(self.send_part()).await } else { Ok(()) }
+    }
+
+    async fn send_part(&mut self) -> Result<(), Setback> {
+        let (waiter, answered) = oneshot::channel();
+        let receipt = Receipt { waiter: Some(waiter), ..Receipt::default() };
+        let piece = self.draft.cut(self.assignment.ticket, None, receipt);
+        let _ = self.workshop.reporter.send((self.grant, piece)).await;
+        answered.await.map_err(|_| Setback::Hindered("a part of its effects was not saved".into()))
+    }
+}
+
+fn filled(len: usize, fill: impl FnOnce(&mut [u8])) -> Bytes {
+    let mut bytes = vec![0; len];
+    fill(&mut bytes);
+    bytes.into()
+}

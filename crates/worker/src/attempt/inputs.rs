@@ -1,0 +1,127 @@
+//! What an attempt reads: its mail and its files.
+//!
+//! Small inputs mostly come with the lease. The rest are taken from the process's cache or fetched:
+//! small ones many to a round trip, and large ones a few blocks ahead of the reader.
+
+use super::{Attempt, Setback, Turn, WINDOW, WINDOW_BYTES, Workshop};
+use crate::memory::{Key, Room};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use tablestack_client::Result;
+use tablestack_client::content::{Blocks, batch_len};
+use tablestack_protocol::content::{Content, Striped};
+use tablestack_protocol::exchange::{Assignment, Input};
+use tablestack_protocol::mail::{Body, Message, ReadMail};
+
+impl Attempt {
+    /// All the messages that this lease consumes, in order of arrival.
+    pub async fn take_mail(&mut self) -> Result<Vec<Message>, Setback> {
+        let mut mail = mem::take(&mut self.assignment.mail);
+        let Assignment { job, task, messages, .. } = self.assignment;
+        while mail.len() < messages as usize {
+            let read = ReadMail { job, task, from: mail.len() as u32 };
+            let page = Box::pin(self.workshop.client.read(self.partition, read)).await?;
+            if page.is_empty() {
+                return Err(Setback::Hindered("its mail is gone, so its lease has ended".into()));
+            }
+            mail.extend(page);
+        }
+        mail.truncate(messages as usize);
+        Ok(mail)
+    }
+
+    /// Reads the body of each of these messages, and then each of the task's files.
+    pub fn reader(&mut self, mail: &[Message]) -> Reader<'_> {
+        let body = |message: &Message| match &message.body {
+            Body::Inline(bytes) => Input { content: Content::Empty, bytes: Some(bytes.clone()) },
+            Body::Stored(content) => Input { content: content.clone(), bytes: None },
+        };
+        let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
+        Reader { workshop: &self.workshop, inputs, room: Room::default(), turn: Turn::default() }
+    }
+}
+
+pub struct Reader<'a> {
+    workshop: &'a Workshop,
+    inputs: VecDeque<Input>,
+    /// For what has been fetched and not yet read.
+    room: Room,
+    turn: Turn,
+}
+
+impl Reader<'_> {
+    pub fn is_done(&self) -> bool {
+        self.inputs.is_empty()
+    }
+
+    /// Passes all of the next input to `sink`, in order.
+    pub async fn read_next(&mut self, mut sink: impl FnMut(&[u8]) + Send) -> Result<()> {
+        if let Some(Input { content: Content::Small { partition, extent }, bytes: bytes @ None }) =
+            self.inputs.front_mut()
+        {
+            *bytes = self.workshop.host.cache.get(&Key::Small(*partition, *extent));
+            if bytes.is_none() {
+                Box::pin(self.fetch_ahead()).await?;
+            }
+        }
+        match self.inputs.pop_front() {
+            Some(Input { bytes: Some(bytes), .. }) => {
+                sink(&bytes);
+                self.turn.spend(bytes.len()).await;
+            }
+            Some(Input { content: Content::Large(striped), .. }) => {
+                Box::pin(self.stream(striped, sink)).await?
+            }
+            _ => self.turn.spend(0).await,
+        }
+        Ok(())
+    }
+
+    /// Gets the bytes of the small inputs that come next, as many as fit in a call.
+    async fn fetch_ahead(&mut self) -> Result<()> {
+        let Workshop { host, client, .. } = self.workshop;
+        let small = self.inputs.iter().take_while(|input| !matches!(input.content, Content::Large(_)));
+        let count = batch_len(small.map(|input| input.content.size() as usize));
+        let (mut wanted, mut gaps) = (Vec::new(), Vec::new());
+        for input in self.inputs.range_mut(..count) {
+            if let Input { content: Content::Small { partition, extent }, bytes: bytes @ None } = input {
+                *bytes = host.cache.get(&Key::Small(*partition, *extent));
+                if bytes.is_none() {
+                    wanted.push((*partition, *extent));
+                    gaps.push(bytes);
+                }
+            }
+        }
+        self.room = Room::default();
+        self.room = host.budget.reserve(wanted.iter().map(|(_, extent)| extent.len as usize).sum()).await;
+        let fetched = client.fetch_scattered(&wanted).await?;
+        for (((partition, extent), gap), bytes) in wanted.into_iter().zip(gaps).zip(fetched) {
+            host.cache.insert(Key::Small(partition, extent), Bytes::copy_from_slice(&bytes));
+            *gap = Some(bytes);
+        }
+        Ok(())
+    }
+
+    async fn stream(&mut self, striped: Arc<Striped>, mut sink: impl FnMut(&[u8]) + Send) -> Result<()> {
+        let Workshop { host, client, .. } = self.workshop;
+        self.room = Room::default();
+        let _room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
+        let (upload, count, blocks) = (striped.upload, striped.blocks(), &Blocks::new(client, striped));
+        let read = |block| async move {
+            let key = Key::Block { upload, block };
+            match host.cache.get(&key) {
+                Some(bytes) => Ok(bytes),
+                None => blocks.read(block).await.inspect(|bytes| host.cache.insert(key, bytes.clone())),
+            }
+        };
+        let mut ahead = stream::iter(0..count).map(read).buffered(WINDOW);
+        while let Some(bytes) = ahead.try_next().await? {
+            sink(&bytes);
+            self.turn.spend(bytes.len()).await;
+        }
+        Ok(())
+    }
+}

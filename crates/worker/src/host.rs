@@ -1,0 +1,84 @@
+//! What the workers of one process share: settings, memory, and what is known about leaders.
+
+use crate::Worker;
+use crate::memory::{Budget, Cache};
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket};
+
+#[derive(Clone)]
+pub struct Settings {
+    /// The process's name, with which its workers' names begin.
+    pub node: Name,
+    /// Of each worker.
+    pub slots: u32,
+    /// For bytes that tasks have read, in case others read them too.
+    pub cache_bytes: usize,
+    /// For the bytes of large inputs and outputs on their way.
+    pub buffer_bytes: usize,
+    /// How long a worker that is told to leave lets its tasks go on.
+    pub drain: Duration,
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+impl Settings {
+    pub fn new(node: &str, slots: u32) -> Settings {
+        let (cache_bytes, buffer_bytes) = (256 << 20, 256 << 20);
+        Settings {
+            node: node.into(),
+            slots,
+            cache_bytes,
+            buffer_bytes,
+            drain: Duration::from_secs(5),
+            observer: None,
+        }
+    }
+}
+
+/// Is told of every task for exactly as long as it occupies slots. Each start is followed by one stop,
+/// also when the worker is dropped.
+pub trait Observer: Send + Sync {
+    fn started(&self, lease: &Lease);
+    fn stopped(&self, lease: &Lease);
+}
+
+/// One attempt at one task, on one worker.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lease {
+    /// The worker's position in its process, which stays the same through all its lives.
+    pub worker_index: usize,
+    pub partition: PartitionId,
+    pub grant: GrantId,
+    pub ticket: Ticket,
+    pub job: JobId,
+    pub task: TaskNumber,
+    pub id: Name,
+    pub attempt: u32,
+    pub slots: u32,
+}
+
+pub struct Host {
+    client: Client,
+    pub(crate) settings: Settings,
+    pub(crate) cache: Cache,
+    pub(crate) budget: Budget,
+    /// Keeps the first workers of all processes from starting at the same partition.
+    offset: usize,
+}
+
+impl Host {
+    pub fn new(client: Client, settings: Settings) -> Arc<Host> {
+        let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
+        Arc::new(Host { offset: client.random() as u32 as usize, client, settings, cache, budget })
+    }
+
+    /// This process's worker number `index`. It does nothing until it is [run](Worker::run).
+    pub fn worker(self: &Arc<Host>, index: usize) -> Worker {
+        let mut partitions: Vec<_> = self.client.map().of_kind(PartitionKind::Work).collect();
+        let first = (self.offset + index) % partitions.len().max(1);
+        partitions.rotate_left(first);
+        Worker::new(self.clone(), &self.client, index, partitions)
+    }
+}

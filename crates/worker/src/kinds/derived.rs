@@ -1,0 +1,65 @@
+//! What `sim` and `collect` have in common: how a message is hashed, and how the bytes of files and
+//! messages are derived from a result. `reference/expected.py` is the definition.
+
+use crate::attempt::{Attempt, Reader, Setback};
+use blake3::{Hasher, OutputReader};
+use std::mem;
+use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
+use tablestack_protocol::mail::{Message, Receiver};
+use tablestack_protocol::tasks::Outputs;
+
+/// A hasher that has taken `id ‖ 0x00`.
+pub fn hasher_of(id: &str) -> Hasher {
+    let mut hasher = Hasher::new();
+    hasher.update(id.as_bytes()).update(&[0]);
+    hasher
+}
+
+/// Adds `sender ‖ 0x00 ‖ u32(length) ‖ body`, with the body from `reader`.
+pub async fn hash_record(
+    hasher: &mut Hasher,
+    message: &Message,
+    reader: &mut Reader<'_>,
+) -> Result<(), Setback> {
+    hasher.update(message.sender.as_bytes()).update(&[0]).update(&(message.body.size() as u32).to_le_bytes());
+    Ok(reader.read_next(|bytes| _ = hasher.update(bytes)).await?)
+}
+
+pub async fn write_outputs(
+    attempt: &mut Attempt,
+    result: &[u8; 32],
+    outputs: Outputs,
+) -> Result<(), Setback> {
+    let Outputs { writes, sends, renames, deletes } = outputs;
+    let receivers = mem::take(&mut attempt.assignment.receivers);
+    if receivers.len() != sends.len() {
+        return Err(Setback::Failed("it was submitted without a receiver for each message".into()));
+    }
+    if sends.iter().any(|&size| size as usize > MAX_MESSAGE_BYTES) {
+        return Err(Setback::Failed(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
+    }
+    let sizes = writes.iter().map(|write| write.1).chain(sends.iter().copied().map(u64::from));
+    attempt.make_room(sizes).await;
+
+    for (index, (path, size)) in (0..).zip(writes) {
+        let mut bytes = derive(result, b'f', index);
+        attempt.write(path, size, |room| bytes.fill(room)).await?;
+    }
+    for (from, to) in renames {
+        attempt.rename(from, to).await?;
+    }
+    for path in deletes {
+        attempt.delete(path).await?;
+    }
+    for (index, (receiver, size)) in (0..).zip(receivers.into_iter().zip(sends)) {
+        attempt
+            .send(Receiver::Task(receiver), size as usize, |room| derive(result, b'm', index).fill(room))
+            .await?;
+    }
+    Ok(())
+}
+
+/// The extended output of `H(result ‖ tag ‖ u32(index))`.
+fn derive(result: &[u8; 32], tag: u8, index: u32) -> OutputReader {
+    Hasher::new().update(result).update(&[tag]).update(&index.to_le_bytes()).finalize_xof()
+}

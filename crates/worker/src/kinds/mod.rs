@@ -1,0 +1,17 @@
+//! The kinds of task. To add one, give it a variant of [`Work`] and a file here.
+
+mod collect;
+mod derived;
+mod sim;
+
+use crate::attempt::{Attempt, Setback};
+use tablestack_protocol::exchange::Outcome;
+use tablestack_protocol::tasks::Work;
+
+pub async fn run(attempt: &mut Attempt) -> Result<Outcome, Setback> {
+    match attempt.assignment.work.decode() {
+        Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
+        Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
+        Err(error) => Err(Setback::Failed(format!("this worker does not know that kind of task ({error})"))),
+    }
+}

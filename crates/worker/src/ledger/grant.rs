@@ -1,0 +1,221 @@
+//! The worker's side of one grant: what it has lent, heard and started, and what it has yet to say.
+
+use crate::piece::{self, Piece, Receipt};
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+use tablestack_client::content::batch_len;
+use tablestack_protocol::exchange::{Assignment, Exchange, Opening, Orders, Outcome};
+use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
+use tablestack_protocol::procedures::Class;
+use tablestack_protocol::{GrantId, PartitionId, Ticket};
+use tokio::time::Instant;
+
+/// How long a fenced grant goes on trying to deliver its reports. A partition that was down has counted
+/// no ticks meanwhile, so it may still take them, and the work is then not done twice.
+const LAST_WORDS: Duration = Duration::from_secs(20);
+
+/// `T` is a running task, which stops when it is dropped.
+pub struct Grant<T> {
+    pub id: GrantId,
+    pub partition: PartitionId,
+    opening: Option<Opening>,
+    lent: u64,
+    released: u64,
+    /// Every ticket below this has been heard.
+    heard: Ticket,
+    /// Every ticket below this is known to have been issued.
+    issued: Ticket,
+    running: BTreeMap<Ticket, T>,
+    unsent: VecDeque<Piece>,
+
+    sent_on: bool,
+    leaving: bool,
+    fenced: bool,
+
+    /// When the latest exchange was sent.
+    sent_at: Instant,
+    /// When the latest exchange that has been answered was sent.
+    renewed_at: Instant,
+    in_flight: Option<Class>,
+    /// Since when there have been reports to send, or slots to lend.
+    news_since: Option<Instant>,
+    urgent: bool,
+}
+
+/// An exchange, ready to go. It replaces any that its grant has in flight.
+pub struct Dispatch {
+    pub partition: PartitionId,
+    pub exchange: Exchange,
+    pub attachment: Bytes,
+    pub class: Class,
+    pub receipts: Vec<Receipt>,
+}
+
+impl<T> Grant<T> {
+    pub fn new(id: GrantId, partition: PartitionId, opening: Opening, now: Instant) -> Grant<T> {
+        Grant {
+            id,
+            partition,
+            opening: Some(opening),
+            lent: 0,
+            released: 0,
+            heard: 0,
+            issued: 0,
+            running: BTreeMap::new(),
+            unsent: VecDeque::new(),
+            sent_on: false,
+            leaving: false,
+            fenced: false,
+            sent_at: now,
+            renewed_at: now,
+            in_flight: None,
+            news_since: None,
+            urgent: true,
+        }
+    }
+
+    /// Whether this is where the worker stays, and lends its free slots.
+    pub fn is_current(&self) -> bool {
+        !self.sent_on && !self.leaving
+    }
+
+    pub fn is_opening(&self) -> bool {
+        self.opening.is_some() && !self.fenced
+    }
+
+    pub fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    /// The slots that a task of this grant does or could yet occupy.
+    pub fn held(&self) -> u64 {
+        if self.fenced { 0 } else { self.lent.saturating_sub(self.released) }
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        let drained = !self.is_current() && self.released >= self.lent && self.running.is_empty();
+        // Only orders show that the partition knows, and a grant that was lent nothing needs none.
+        let told = self.sent_on || (self.in_flight.is_none() && !self.urgent);
+        (drained && told) || (self.fenced && now >= self.deadline())
+    }
+
+    /// When the grant is fenced unless it is renewed, or else when it is given up.
+    pub fn deadline(&self) -> Instant {
+        self.renewed_at + SELF_FENCE + if self.fenced { LAST_WORDS } else { Duration::ZERO }
+    }
+
+    pub fn must_fence(&self, now: Instant) -> bool {
+        !self.fenced && now >= self.deadline()
+    }
+
+    /// Stops every task, and starts none again.
+    pub fn fence(&mut self) {
+        self.leave();
+        self.fenced = true;
+        mem::take(&mut self.running).into_keys().for_each(|ticket| self.abandon(ticket));
+    }
+
+    pub fn leave(&mut self) {
+        self.urgent |= !self.leaving;
+        self.leaving = true;
+    }
+
+    pub fn hurry(&mut self) {
+        self.urgent = true;
+    }
+
+    pub fn has_news(&mut self, now: Instant) {
+        self.news_since.get_or_insert(now);
+    }
+
+    pub fn hear(&mut self, orders: Orders, mut start: impl FnMut(Assignment) -> T) {
+        let Orders { from, upto, assignments, released, move_to, mut cancelled, .. } = orders;
+        self.released = self.released.max(released);
+        self.sent_on |= move_to.is_some();
+        self.issued = self.issued.max(upto);
+        cancelled.sort_unstable();
+        if from > self.heard {
+            self.urgent = true;
+        } else {
+            let heard = self.heard;
+            for assignment in assignments.into_iter().filter(|assignment| assignment.ticket >= heard) {
+                if self.fenced || cancelled.binary_search(&assignment.ticket).is_ok() {
+                    self.abandon(assignment.ticket);
+                } else {
+                    self.running.insert(assignment.ticket, start(assignment));
+                }
+            }
+            self.heard = heard.max(upto);
+            // Orders that were sent again may have been cut short.
+            self.urgent |= heard < self.heard && self.heard < self.issued;
+        }
+        for ticket in cancelled {
+            if self.running.remove(&ticket).is_some() {
+                self.abandon(ticket);
+            }
+        }
+    }
+
+    fn abandon(&mut self, ticket: Ticket) {
+        self.unsent.push_back(Piece::ending(ticket, 0, Outcome::Abandoned));
+        self.urgent = true;
+    }
+
+    pub fn report(&mut self, piece: Piece, now: Instant) {
+        let (ticket, is_last) = (piece.report.ticket, piece.report.outcome.is_some());
+        let was_running =
+            if is_last { self.running.remove(&ticket).is_some() } else { self.running.contains_key(&ticket) };
+        // A task that was stopped has been reported abandoned, whatever it had just sent.
+        if was_running {
+            self.unsent.push_back(piece);
+            self.urgent |= !is_last;
+            self.has_news(now);
+        }
+    }
+
+    /// When the next exchange should go, if news may wait for `linger`.
+    pub fn due(&self, linger: Duration) -> Option<Instant> {
+        let news = if self.urgent { Some(self.sent_at) } else { self.news_since.map(|since| since + linger) };
+        let heartbeat = self.sent_at + HEARTBEAT;
+        match self.in_flight {
+            None => Some(news.map_or(heartbeat, |news| news.min(heartbeat))),
+            // A heartbeat may wait at the leader until the next tick. It says nothing, so news replaces it.
+            Some(Class::Heartbeat) => news,
+            Some(_) => None,
+        }
+    }
+
+    /// The next exchange, which lends `more` slots.
+    pub fn dispatch(&mut self, more: u64, now: Instant) -> Dispatch {
+        let class = if self.urgent || self.news_since.is_some() { Class::Vital } else { Class::Heartbeat };
+        let count = batch_len(self.unsent.iter().map(|piece| piece.size));
+        let packed = piece::pack(self.unsent.drain(..count).collect());
+        self.lent += more;
+        (self.sent_at, self.in_flight) = (now, Some(class));
+        (self.urgent, self.news_since) = (!self.unsent.is_empty(), None);
+        let exchange = Exchange {
+            grant: self.id,
+            opening: self.opening.clone(),
+            lent: self.lent,
+            leaving: self.leaving,
+            resend_from: (self.heard < self.issued).then_some(self.heard),
+            reports: packed.reports,
+        };
+        Dispatch {
+            partition: self.partition,
+            exchange,
+            attachment: packed.attachment,
+            class,
+            receipts: packed.receipts,
+        }
+    }
+
+    pub fn answered(&mut self) {
+        (self.opening, self.in_flight) = (None, None);
+        if !self.fenced {
+            self.renewed_at = self.sent_at;
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! A worker's books: where each of its slots is, and what it must tell whom. There is no I/O here.
+//!
+//! Two rules keep a worker from ever being over its slots, in fact or in the cluster's tables:
+//!
+//! 1. A slot is lent again only once the partition that had it has said that it is released.
+//! 2. When a partition cannot be reached in time, the worker *fences* that grant: it stops its tasks.
+//!    Those slots are now free in fact, but the partition's rows may still count them. So the worker is
+//!    *reborn* under a new id before it lends them again, and the grants of its old life drain.
+
+mod grant;
+#[cfg(test)]
+mod tests;
+
+pub use grant::Dispatch;
+
+use crate::piece::Piece;
+use grant::Grant;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+use tablestack_protocol::exchange::{Assignment, Opening, Orders, Worker};
+use tablestack_protocol::{GrantId, Inode, Name, PartitionId, Time, WorkerId};
+use tokio::time::Instant;
+
+/// How long a crowded worker holds a report back, for others to share its round trip.
+const LINGER: Duration = Duration::from_millis(4);
+/// A worker with fewer running tasks reports at once: another is unlikely to end soon, and the job may
+/// well be waiting for just this one.
+const CROWD: usize = 8;
+/// How long to wait before a new stay, when a partition has refused to open one.
+const REOPEN: Duration = Duration::from_millis(100);
+
+/// What stays the same through all of a worker's lives.
+pub struct Identity {
+    pub node: Name,
+    pub index: usize,
+    pub slots: u32,
+}
+
+/// `T` is a running task, which stops when it is dropped.
+pub struct Ledger<T> {
+    identity: Identity,
+    random: SmallRng,
+    /// The latest stay of the present life.
+    last_stay: GrantId,
+    /// Oldest first. Only the last can be current.
+    grants: Vec<Grant<T>>,
+    partitions: Vec<PartitionId>,
+    /// Where the worker stays, or will next.
+    destination: PartitionId,
+    reopen_at: Option<Instant>,
+    leaving: bool,
+}
+
+impl<T> Ledger<T> {
+    /// The first stay is at the first of `partitions`.
+    pub fn new(identity: Identity, partitions: Vec<PartitionId>, seed: u64) -> Ledger<T> {
+        let mut random = SmallRng::seed_from_u64(seed);
+        Ledger {
+            identity,
+            last_stay: GrantId { worker: WorkerId(random.random()), stay: 0 },
+            random,
+            grants: Vec::new(),
+            destination: partitions.first().copied().unwrap_or(Inode::ROOT.maker()),
+            partitions,
+            reopen_at: None,
+            leaving: false,
+        }
+    }
+
+    /// The name of the present life, such as `node/17.k3f9x`.
+    pub fn name(&self) -> Name {
+        let digit = |place| char::from_digit((self.last_stay.worker.0 / 36u64.pow(place) % 36) as u32, 36);
+        let life: String = (0..5).filter_map(digit).collect();
+        format!("{}/{}.{life}", self.identity.node, self.identity.index).into()
+    }
+
+    pub fn has(&self, grant: GrantId) -> bool {
+        self.grants.iter().any(|other| other.id == grant)
+    }
+
+    pub fn has_grants(&self) -> bool {
+        !self.grants.is_empty()
+    }
+
+    pub fn running(&self) -> usize {
+        self.grants.iter().map(Grant::running).sum()
+    }
+
+    /// Fences the grants that have run out of time. It comes before every other call with a new `now`,
+    /// so that orders which were delayed by a pause start nothing.
+    pub fn advance(&mut self, now: Instant) {
+        while let Some(grant) = self.grants.iter_mut().find(|grant| grant.must_fence(now)) {
+            let (id, partition, stopped) = (grant.id, grant.partition, grant.running());
+            grant.fence();
+            if stopped > 0 {
+                tracing::warn!(worker = %self.name(), %partition, stopped, "cannot renew leases; stopped their tasks");
+            }
+            if id.worker == self.last_stay.worker {
+                self.grants.iter_mut().for_each(Grant::leave);
+                self.last_stay = GrantId { worker: WorkerId(self.random.random()), stay: 0 };
+            }
+            if partition == self.destination {
+                let others = self.partitions.iter().copied().filter(|&other| other != partition);
+                self.destination = others.choose(&mut self.random).unwrap_or(partition);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, orders: Orders, mut start: impl FnMut(PartitionId, Assignment) -> T) {
+        let Some(grant) = self.grants.iter_mut().find(|grant| grant.id == orders.grant) else { return };
+        if let Some(partition) = orders.move_to.filter(|_| grant.is_current()) {
+            self.destination = partition;
+        }
+        let partition = grant.partition;
+        grant.hear(orders, |assignment| start(partition, assignment));
+    }
+
+    pub fn report(&mut self, grant: GrantId, piece: Piece, now: Instant) {
+        if let Some(grant) = self.grant(grant) {
+            grant.report(piece, now);
+        }
+    }
+
+    /// The exchange that was dispatched last for this grant has been answered.
+    pub fn answered(&mut self, grant: GrantId) {
+        if let Some(grant) = self.grant(grant) {
+            grant.answered();
+        }
+    }
+
+    /// The partition has no such grant any more, so its tasks stop and all its slots are back.
+    pub fn closed(&mut self, grant: GrantId, now: Instant) {
+        if self.grant(grant).is_some_and(|grant| grant.is_opening()) {
+            self.reopen_at = Some(now + REOPEN);
+        }
+        self.grants.retain(|other| other.id != grant);
+    }
+
+    /// A connection has broken, and orders may have nowhere to go until the next exchange.
+    pub fn disconnected(&mut self) {
+        self.grants.iter_mut().for_each(Grant::hurry);
+    }
+
+    /// Asks for no more tasks, and opens no more stays.
+    pub fn leave(&mut self) {
+        self.leaving = true;
+        self.grants.iter_mut().for_each(Grant::leave);
+    }
+
+    /// Leaves, and gives back the tasks that still run.
+    pub fn abandon(&mut self) {
+        self.leave();
+        self.grants.iter_mut().for_each(Grant::fence);
+    }
+
+    /// An exchange that is due, if there is one. `time` is the cluster's.
+    pub fn dispatch(&mut self, now: Instant, time: impl FnOnce() -> Time) -> Option<Dispatch> {
+        self.grants.retain(|grant| !grant.is_over(now));
+        self.reopen_at = self.reopen_at.filter(|&at| now < at);
+        if self.may_open() {
+            self.open(now, time());
+        }
+        let held: u64 = self.grants.iter().map(Grant::held).sum();
+        let (free, linger) = (u64::from(self.identity.slots).saturating_sub(held), self.linger());
+        if let Some(current) = self.grants.last_mut().filter(|grant| grant.is_current() && free > 0) {
+            current.has_news(now);
+        }
+        let grant = self.grants.iter_mut().find(|grant| grant.due(linger).is_some_and(|due| due <= now))?;
+        Some(grant.dispatch(if grant.is_current() { free } else { 0 }, now))
+    }
+
+    /// When there is next something to do, if nothing happens before.
+    pub fn wake_at(&self) -> Option<Instant> {
+        let linger = self.linger();
+        let times = self.grants.iter().flat_map(|grant| [Some(grant.deadline()), grant.due(linger)]);
+        times.chain([self.reopen_at]).flatten().min()
+    }
+
+    /// Stays open in order: a partition takes one that is older than another it has seen for a late repeat.
+    fn may_open(&self) -> bool {
+        let in_the_way = |grant: &Grant<T>| {
+            grant.is_current() || (grant.is_opening() && grant.id.worker == self.last_stay.worker)
+        };
+        !self.leaving && self.reopen_at.is_none() && !self.grants.iter().any(in_the_way)
+    }
+
+    fn open(&mut self, now: Instant, at: Time) {
+        self.last_stay.stay += 1;
+        let worker =
+            Worker { name: self.name(), node: self.identity.node.clone(), slots: self.identity.slots };
+        self.grants.push(Grant::new(self.last_stay, self.destination, Opening { worker, at }, now));
+    }
+
+    fn linger(&self) -> Duration {
+        if self.running() >= CROWD { LINGER } else { Duration::ZERO }
+    }
+
+    fn grant(&mut self, id: GrantId) -> Option<&mut Grant<T>> {
+        self.grants.iter_mut().find(|grant| grant.id == id)
+    }
+}
