@@ -6,6 +6,7 @@
 pub mod commands;
 pub mod exit;
 pub mod global;
+pub mod job_file;
 pub mod output;
 pub mod report;
 

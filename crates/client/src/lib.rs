@@ -20,6 +20,7 @@ mod retry;
 pub mod submit;
 pub mod task;
 mod tls;
+pub mod verify;
 
 pub use client::{Client, Options};
 pub use error::{Error, Result};

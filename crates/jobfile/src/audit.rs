@@ -61,6 +61,12 @@ impl Findings {
             self.violations.push(violation);
         }
     }
+
+    pub fn and(mut self, other: Findings) -> Findings {
+        self.count += other.count - other.violations.len() as u64;
+        other.violations.into_iter().for_each(|violation| self.add(violation));
+        self
+    }
 }
 
 pub struct Audit<'a> {

@@ -19,19 +19,29 @@ macro_rules! commands {
     };
 }
 
+pub mod check;
 pub mod fs;
+pub mod generate;
 pub mod init;
 pub mod job;
 pub mod mail;
+pub mod run;
+pub mod submit;
 pub mod task;
+pub mod verify;
 pub mod worker;
 
 // In the order of `--help`, which describes each by the comment on its `Args`.
 commands! {
+    Run => run,
+    Submit => submit,
+    Check => check,
     Job => job,
     Task => task,
     Fs => fs,
     Mail => mail,
+    Generate => generate,
+    Verify => verify,
     Init => init,
     Worker => worker,
 }

@@ -1,0 +1,65 @@
+//! `tablestack submit`
+
+use crate::report::JobReport;
+use crate::{Global, block_on, job_file, output};
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use tablestack_client::Client;
+use tablestack_client::submit::{Pace, Submission};
+use tablestack_protocol::jobs::JobState;
+use tablestack_protocol::limits::MAX_ID_BYTES;
+
+/// Submit a job, and return when it is saved
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job file, or - for standard input
+    pub job: PathBuf,
+    /// The job's name. The same file under the same name resumes [default: a new one, after the file]
+    #[arg(long, value_parser = job_name)]
+    name: Option<String>,
+    /// Submit no faster than this
+    #[arg(long, value_name = "TASKS_PER_S")]
+    rate: Option<NonZeroU32>,
+}
+
+impl Args {
+    pub fn pace(&self) -> Pace {
+        Pace { rate: self.rate, ..Pace::default() }
+    }
+
+    /// A name that is made up is announced at once, since resuming needs it.
+    pub fn name(&self, client: &Client) -> String {
+        self.name.clone().unwrap_or_else(|| {
+            let stem = self.job.file_stem().and_then(|stem| stem.to_str()).filter(|&stem| stem != "-");
+            let name = format!("{:.40}-{:08x}", stem.unwrap_or("job"), client.random() as u32);
+            eprintln!("submitting job {name}");
+            name
+        })
+    }
+}
+
+fn job_name(text: &str) -> Result<String, String> {
+    match (1..=MAX_ID_BYTES).contains(&text.len()) {
+        true => Ok(text.into()),
+        false => Err(format!("a job's name must have 1 to {MAX_ID_BYTES} bytes")),
+    }
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let input = job_file::open(&args.job)?;
+    block_on(async {
+        let client = &global.client().await?;
+        let submission = Submission::open(client, &args.name(client), args.pace()).await?;
+        let job = job_file::send(submission, input).await?;
+        let report = JobReport::new(&job, client.stamp().time);
+        // A job whose tasks have failed already was still saved.
+        let saved = !matches!(job.state, JobState::Invalid | JobState::Cancelled);
+        if global.json {
+            output::json(&report)?;
+        } else if saved {
+            output::line(&job.name)?;
+            eprintln!("saved {} tasks; `tablestack job wait {}` follows them", report.tasks, job.name);
+        }
+        if saved { Ok(()) } else { report.outcome() }
+    })
+}

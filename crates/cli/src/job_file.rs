@@ -1,0 +1,76 @@
+//! A job file as the command line names it, and its way into a cluster.
+
+use crate::report::{self, JobBar, JobReport};
+use crate::{Exit, OrExit};
+use anyhow::Context;
+use futures::stream;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+use std::thread;
+use tablestack_client::submit::{Pace, Submission};
+use tablestack_client::{Client, Error};
+use tablestack_jobfile::plan::plan_in_parallel;
+use tablestack_protocol::Refusal;
+use tablestack_protocol::jobs::Job;
+use tokio::sync::mpsc;
+
+const READ_BYTES: usize = 1 << 20;
+/// Blocks that are planned, and wait to be pinned.
+const PLANNED_AHEAD: usize = 8;
+
+pub type Input = BufReader<Box<dyn Read + Send>>;
+
+/// Opens a job file, or standard input for `-`.
+pub fn open(path: &Path) -> anyhow::Result<Input> {
+    if path == Path::new("-") {
+        return Ok(BufReader::with_capacity(READ_BYTES, Box::new(io::stdin())));
+    }
+    // The first read tells whether this is a folder, before a job is made for it.
+    let open = || {
+        let mut input: Input = BufReader::with_capacity(READ_BYTES, Box::new(File::open(path)?));
+        input.fill_buf()?;
+        io::Result::Ok(input)
+    };
+    open().with_context(|| format!("cannot read {}", path.display())).or_exit(Exit::Usage)
+}
+
+/// Gives an error that was found without a cluster its exit code.
+pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
+    match error {
+        tablestack_jobfile::Error::Invalid(_) => Exit::Usage.because(error),
+        _ => Exit::Failed.because(error),
+    }
+}
+
+/// Returns the job once it is saved, or has ended `invalid` or `cancelled`.
+pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Job> {
+    let (name, layout) = (submission.job().name.clone(), submission.layout());
+    let (planned, mut plan) = mpsc::channel(PLANNED_AHEAD);
+    thread::spawn(move || {
+        plan_in_parallel(input, layout).try_for_each(|next| planned.blocking_send(next).ok())
+    });
+    match submission.send(stream::poll_fn(|context| plan.poll_recv(context))).await {
+        Err(error @ Error::Refused(Refusal::DifferentFile(_))) => Err(Exit::Usage.because(error)),
+        sent => {
+            sent.with_context(|| format!("job {name} is not fully saved; submit it again with --name {name}"))
+        }
+    }
+}
+
+/// Submits, shows progress, and returns when the job has settled.
+pub async fn run(client: &Client, name: &str, input: Input, pace: Pace) -> anyhow::Result<JobReport> {
+    let submission = Submission::open(client, name, Pace { follow_workers: true, ..pace }).await?;
+    let (opened, bar) = (submission.job().clone(), JobBar::new(name));
+    let show_progress = async {
+        // How the job ends is for the submission to say, which may yet find that its file differs.
+        let _ = client.jobs().wait(&opened, |job| bar.show(job)).await;
+        std::future::pending().await
+    };
+    let job = tokio::select! {
+        job = send(submission, input) => job?,
+        never = show_progress => never,
+    };
+    drop(bar);
+    report::wait(client, &job).await
+}
