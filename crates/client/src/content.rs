@@ -87,7 +87,8 @@ impl Uploads {
         window: usize,
     ) -> Result<NewContent> {
         let stripes = &self.choose_stripes(expected_size)?;
-        let upload = self.client.call(self.partition, BeginUpload { stripes: stripes.clone() }).await?;
+        let begin = BeginUpload { stripes: stripes.clone() };
+        let upload = self.client.call(self.partition, begin).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
         let put = |(block, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
@@ -96,7 +97,8 @@ impl Uploads {
             self.client.call_with(stripes[block % stripes.len()], call, bytes).await.map(|()| size)
         };
         let saved = blocks.enumerate().map(put).buffer_unordered(window);
-        let size = saved.try_fold(0, |sum, size| async move { Ok(sum + size) }).await.map_err(unseen)?;
+        let size =
+            saved.try_fold(0, |sum, size| async move { Ok(sum + size) }).await.map_err(Error::harmless)?;
         Ok(NewContent::Uploaded { upload, size })
     }
 
@@ -110,14 +112,6 @@ impl Uploads {
         let worthwhile = expected_size.unwrap_or(u64::MAX).div_ceil(BLOCKS_A_STRIPE * BLOCK_BYTES as u64);
         bulk.truncate(worthwhile.clamp(1, MAX_STRIPES as u64) as usize);
         Ok(bulk)
-    }
-}
-
-/// Nobody sees a block until it is linked, so it does not matter whether one was saved.
-fn unseen(error: Error) -> Error {
-    match error {
-        Error::OutcomeUnknown { partition, cause } => Error::Unavailable { partition, cause },
-        other => other,
     }
 }
 

@@ -54,6 +54,14 @@ impl Error {
                 | Error::OutcomeUnknown { .. }
         )
     }
+
+    /// For a call that changes nothing that anyone can see, so that its outcome does not matter.
+    pub(crate) fn harmless(self) -> Error {
+        match self {
+            Error::OutcomeUnknown { partition, cause } => Error::Unavailable { partition, cause },
+            other => other,
+        }
+    }
 }
 
 impl From<FileError> for Error {

@@ -64,6 +64,8 @@ pub struct Host {
     pub(crate) settings: Settings,
     pub(crate) cache: Cache,
     pub(crate) budget: Budget,
+    /// Held by the one running task that is suspected of killing its workers.
+    pub(crate) quarantine: tokio::sync::Mutex<()>,
     /// Keeps the first workers of all processes from starting at the same partition.
     offset: usize,
 }
@@ -71,7 +73,8 @@ pub struct Host {
 impl Host {
     pub fn new(client: Client, settings: Settings) -> Arc<Host> {
         let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
-        Arc::new(Host { offset: client.random() as u32 as usize, client, settings, cache, budget })
+        let offset = client.random() as u32 as usize;
+        Arc::new(Host { client, settings, cache, budget, quarantine: Default::default(), offset })
     }
 
     /// This process's worker number `index`. It does nothing until it is [run](Worker::run).

@@ -101,8 +101,11 @@ impl Cursor {
 
         let on_loan = page.names.iter().filter(|(_, node)| node.is_none());
         let ops: Vec<_> = on_loan.map(|(name, _)| FileOp::Peek { directory, name: name.clone() }).collect();
-        let peeked =
-            if ops.is_empty() { Vec::new() } else { client.call(self.partition, Transact { ops }).await? };
+        let peeked = if ops.is_empty() {
+            Vec::new()
+        } else {
+            client.call(self.partition, Transact { ops }).await.map_err(Error::harmless)?
+        };
         let mut peeked = peeked.into_iter();
         let entry =
             |(name, node): (Name, Option<Node>)| Some(Entry { name, node: node.or_else(|| peeked.next()?)? });

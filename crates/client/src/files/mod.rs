@@ -11,7 +11,7 @@ pub use list::Entry;
 pub use read::File;
 pub use write::WriteOptions;
 
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 use bytes::Bytes;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
@@ -31,7 +31,8 @@ impl Client {
 
 impl Files<'_> {
     pub async fn stat(self, path: &Path) -> Result<Node> {
-        let nodes = self.run(self.near(path), FileOp::Stat { path: path.clone() }, Bytes::new()).await?;
+        let stat = FileOp::Stat { path: path.clone() };
+        let nodes = self.run(self.near(path), stat, Bytes::new()).await.map_err(Error::harmless)?;
         Ok(nodes.into_iter().flatten().next().ok_or_else(|| FileError::NotFound(path.to_string()))?)
     }
 

@@ -78,7 +78,12 @@ impl Attempt {
     }
 
     pub async fn run(mut self) {
-        let outcome = kinds::run(&mut self).await;
+        let workshop = self.workshop.clone();
+        let quarantine = self.assignment.suspect.then(|| workshop.host.quarantine.try_lock());
+        let outcome = match quarantine {
+            Some(Err(_)) => Ok(Outcome::Abandoned),
+            _ => kinds::run(&mut self).await,
+        };
         if outcome.is_err() {
             self.draft.discard();
         }
@@ -92,7 +97,7 @@ impl Attempt {
             }
         };
         let piece = self.draft.finish(self.assignment.ticket, outcome);
-        let _ = self.workshop.reporter.send((self.grant, piece)).await;
+        let _ = workshop.reporter.send((self.grant, piece)).await;
     }
 }
 
