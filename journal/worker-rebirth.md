@@ -1,0 +1,25 @@
+# A worker that loses a partition is reborn
+
+**Problem.** A worker lends its slots to one partition. If that partition becomes unreachable, the worker
+stops those tasks before their leases can expire, and its slots are then idle. The partition's rows still
+count them, and may for a long time, since a partition without a leader counts no ticks. Lending them to
+another partition would show a worker with more busy slots than it has.
+
+**Options**, judged by reasoning alone:
+
+- *Wait for the partition.* The tables stay true, but a partition that is down keeps its workers idle.
+- *Lend the slots elsewhere after a timeout.* No slot is idle, but the capacity query can be wrong.
+- *Take a new identity.* The old rows describe a worker that has in effect died, which the cluster
+  handles anyway.
+
+**Choice.** A new identity. The new life is lent only slots that are free in fact, so the machine is never
+overfull while the old life's healthy grants drain. The fenced grant goes on trying for 20 s to deliver
+finished results, and to hand back the rest without their counting as losses.
+
+The price is a new name in the `workers` table for each worker after an outage of more than about four
+seconds, and a new one every 4.7 s while the whole cluster is unreachable. Names that never reached a
+partition leave no row.
+
+**A related choice.** A heartbeat waits at the leader for an entry that is written anyway, which can take
+a tick. With strictly one exchange in flight, a result could wait behind it for up to 100 ms. A heartbeat
+says nothing and every counter is cumulative, so a report simply replaces it.
