@@ -1,0 +1,112 @@
+//! One partition's checkpoint: a manifest that lists its pages, most of them in earlier packs.
+//!
+//! A new checkpoint writes the pages that have changed, replaces the manifest, and only then deletes
+//! the packs that it no longer needs. A crash at any point leaves one whole checkpoint.
+
+use super::packs::{self, PackReader, PackWriter, Place};
+use super::sealed;
+use crate::error::{At, Result, StoreError};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::path::PathBuf;
+use tablestack_net::private;
+use tablestack_replica::Mark;
+use tablestack_tables::{PageId, Persist};
+
+const MANIFEST: &str = "manifest";
+/// A pack with fewer live bytes is merged into the next, so that packs stay few.
+const SMALLEST_PACK_BYTES: u64 = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    mark: Mark,
+    pages: Vec<Place>,
+}
+
+pub struct Checkpoints {
+    folder: PathBuf,
+    latest: Option<Manifest>,
+    next_pack: u32,
+}
+
+impl Checkpoints {
+    /// Opens the folder, and loads its checkpoint if it has one.
+    pub fn open<T: Persist>(folder: PathBuf) -> Result<(Checkpoints, Option<(Mark, T)>)> {
+        private::create_folder(&folder).at(&folder)?;
+        // A killed store may have replaced the manifest without syncing its name.
+        private::sync_folder(&folder).at(&folder)?;
+        let latest = sealed::read::<Manifest>(&folder.join(MANIFEST))?;
+        let load = |manifest: &Manifest| {
+            let tables = T::load(&mut PackReader::open(&folder, manifest.pages.clone())?);
+            Ok::<_, StoreError>((manifest.mark.clone(), tables.map_err(|error| StoreError::damaged(&folder, error))?))
+        };
+        let loaded = latest.as_ref().map(load).transpose()?;
+        let mut checkpoints = Checkpoints { folder, latest, next_pack: 0 };
+        checkpoints.next_pack = checkpoints.live_bytes().keys().last().map_or(0, |last| last + 1);
+        checkpoints.delete_unused_packs()?;
+        Ok((checkpoints, loaded))
+    }
+
+    pub fn write(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {
+        self.write_keeping(mark, tables, self.keepable()?)
+    }
+
+    /// Writes the latest checkpoint again, trusting none of its packs. Any other is left alone.
+    pub fn repair(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {
+        match &self.latest {
+            Some(latest) if latest.mark == *mark => self.write_keeping(mark, tables, HashMap::new()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The pages of a checkpoint, if it is the latest.
+    pub fn pages(&self, mark: &Mark) -> Result<Option<PackReader>> {
+        let latest = self.latest.as_ref().filter(|latest| latest.mark == *mark);
+        latest.map(|latest| PackReader::open(&self.folder, latest.pages.clone())).transpose()
+    }
+
+    fn write_keeping(&mut self, mark: &Mark, tables: &impl Persist, keepable: HashMap<PageId, Place>) -> Result<()> {
+        let mut writer = PackWriter::new(&self.folder, self.next_pack, keepable);
+        tables.save(&mut writer);
+        let (pages, next_pack) = writer.close()?;
+        private::sync_folder(&self.folder).at(&self.folder)?;
+        let manifest = Manifest { mark: mark.clone(), pages };
+        sealed::write(&self.folder.join(MANIFEST), &manifest)?;
+        (self.latest, self.next_pack) = (Some(manifest), next_pack);
+        self.delete_unused_packs()
+    }
+
+    fn latest_pages(&self) -> impl Iterator<Item = &Place> {
+        self.latest.iter().flat_map(|latest| &latest.pages)
+    }
+
+    /// How much of each pack the latest checkpoint uses.
+    fn live_bytes(&self) -> BTreeMap<u32, u64> {
+        let mut live = BTreeMap::new();
+        self.latest_pages().for_each(|page| *live.entry(page.pack).or_default() += u64::from(page.len));
+        live
+    }
+
+    /// The pages of packs that are at least half live. The rest are written again, which frees their packs.
+    fn keepable(&self) -> Result<HashMap<PageId, Place>> {
+        let live = self.live_bytes();
+        let mut dense = Vec::new();
+        for (pack, path) in super::list(&self.folder, packs::parse_name)? {
+            let size = path.metadata().at(&path)?.len();
+            if live.get(&pack).is_some_and(|&live| live >= SMALLEST_PACK_BYTES.max(size / 2)) {
+                dense.push(pack);
+            }
+        }
+        dense.sort_unstable();
+        let pages = self.latest_pages().filter(|page| dense.binary_search(&page.pack).is_ok());
+        Ok(pages.map(|&page| (page.id(), page)).collect())
+    }
+
+    fn delete_unused_packs(&self) -> Result<()> {
+        let live = self.live_bytes();
+        let mut packs = super::list(&self.folder, packs::parse_name)?;
+        packs.retain(|(pack, _)| !live.contains_key(pack));
+        packs.iter().try_for_each(|(_, path)| fs::remove_file(path).at(path))
+    }
+}

@@ -1,0 +1,124 @@
+//! The data folder as a whole: one store at a time, and only ever the same store.
+
+use super::sealed;
+use crate::error::{At, Result, StoreError};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use tablestack_net::private;
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::{NodeId, PartitionId};
+
+const IDENTITY: &str = "identity";
+const LOGS: &str = "logs";
+const CHECKPOINTS: &str = "checkpoints";
+const TAPES: &str = "tapes";
+
+/// Which shard runs each of a store's partitions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Each shard's partitions. None is empty, and none mixes bulk partitions with others.
+    pub shards: Vec<Vec<PartitionId>>,
+}
+
+impl Layout {
+    /// Goes by partition number alone, so that a shard's batch of messages is for one shard of its peer.
+    pub fn new(map: &ClusterMap, node: NodeId, shards: usize) -> Layout {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for (&id, partition) in map.partitions.iter().filter(|(_, partition)| partition.replicas.contains(&node)) {
+            let bulk = partition.kind == PartitionKind::Bulk;
+            let count = if bulk { shards / 2 } else { shards }.max(1);
+            // Leaders go round the stores. Skipping a shard whenever the two rounds meet keeps one
+            // store's leaders from all falling on the same shard.
+            let meeting = (1..).map(|rounds| rounds * map.stores.len()).find(|step| step % count == 0);
+            let number = usize::from(id.0);
+            by_shard.entry((bulk, (number + number / meeting.unwrap_or(1)) % count)).or_default().push(id);
+        }
+        Layout { shards: by_shard.into_values().collect() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    cluster: String,
+    node: NodeId,
+    layout: Layout,
+}
+
+/// A data folder, locked for as long as this lives.
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Makes the folder if it is missing.
+    pub fn lock(path: &Path) -> Result<Folder> {
+        private::create_folder(path).at(path)?;
+        let lock = File::open(path).at(path)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(path.into())),
+            Err(TryLockError::Error(error)) => Err(error).at(path),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn is_unused(&self) -> bool {
+        [IDENTITY, LOGS, CHECKPOINTS, TAPES].iter().all(|name| !self.path.join(name).exists())
+    }
+
+    /// Checks that the folder is this store's, and returns its layout. An unused one gets `fresh`.
+    pub fn claim(&self, cluster: &str, node: NodeId, fresh: Layout, has_peers: bool) -> Result<Layout> {
+        let path = self.path.join(IDENTITY);
+        let foreign = |owner| Err(StoreError::ForeignFolder { path: self.path.clone(), owner });
+        let damage = match sealed::read::<Identity>(&path) {
+            Ok(Some(found)) if found.cluster != cluster => return foreign("another cluster".into()),
+            Ok(Some(found)) if found.node != node => return foreign(format!("store {}", found.node)),
+            Ok(Some(found)) => return Ok(found.layout),
+            Ok(None) => (!self.is_unused()).then(|| StoreError::damaged(&path, "it is missing")),
+            Err(error) => Some(error),
+        };
+        if let Some(damage) = damage {
+            if !has_peers || !damage.is_damage() {
+                return Err(damage);
+            }
+            tracing::error!("{damage}; setting everything aside, to rejoin as an empty disk");
+            [LOGS, CHECKPOINTS, TAPES].iter().try_for_each(|name| self.set_aside(&self.path.join(name)))?;
+        }
+        sealed::write(&path, &Identity { cluster: cluster.into(), node, layout: fresh.clone() })?;
+        Ok(fresh)
+    }
+
+    pub fn log(&self, shard: usize) -> PathBuf {
+        self.path.join(LOGS).join(shard.to_string())
+    }
+
+    pub fn checkpoints(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(CHECKPOINTS).join(partition.to_string())
+    }
+
+    pub fn tape(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(TAPES).join(partition.to_string())
+    }
+
+    /// Moves a folder out of the store's sight, in place of any earlier one of its name.
+    pub fn set_aside(&self, part: &Path) -> Result<()> {
+        if !part.exists() {
+            return Ok(());
+        }
+        let name = part.strip_prefix(&self.path).unwrap_or(part).to_string_lossy().replace('/', "-");
+        let damaged = self.path.join("damaged");
+        let target = damaged.join(name);
+        private::create_folder(&damaged).at(&damaged)?;
+        if target.exists() {
+            fs::remove_dir_all(&target).at(&target)?;
+        }
+        fs::rename(part, &target).at(part)?;
+        private::sync_folder(part.parent().unwrap_or(&self.path)).at(part)
+    }
+}

@@ -1,0 +1,208 @@
+//! The logs of one shard's partitions, in one `raft-engine`, so that one sync serves them all.
+//!
+//! An entry's attachments take one of two ways. Large ones are synced on the tape before the record is
+//! written, and the record has only their checksum, so they reach the disk once. Small ones are not
+//! worth a second sync: they ride in the record, and reach the tape unsynced.
+
+use super::{Span, Tape};
+use crate::error::{At, Result, StoreError};
+use bytes::Bytes;
+use raft::eraftpb::Entry as Record;
+use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use tablestack_net::private;
+use tablestack_protocol::{FORMAT_VERSION, PartitionId, codec};
+use tablestack_replica::{Entry, LogState, Write};
+
+/// An entry's attachments are large from this size on.
+pub const LARGE_ATTACHMENTS_BYTES: usize = 256 << 10;
+const FILE_BYTES: u64 = 32 << 20;
+/// Beyond this size, the log's oldest files are reused. Writing over old files needs no change to
+/// their metadata, which makes syncs cheaper.
+const PURGE_BYTES: u64 = 512 << 20;
+/// The most entries in one read.
+const READ_ENTRIES: u64 = 4096;
+
+const STATE_KEY: &[u8] = b"state";
+const FORMAT_KEY: &[u8] = b"format";
+/// The group for what belongs to no partition.
+const OWN_GROUP: u64 = 1 << 32;
+
+/// What a record holds besides the entry's body.
+#[derive(Serialize, Deserialize)]
+enum Attachments<'a> {
+    Here(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    OnTape { checksum: u32 },
+}
+
+/// Serde would otherwise encode a slice one byte at a time.
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+struct Records;
+
+impl MessageExt for Records {
+    type Entry = Record;
+
+    fn index(record: &Record) -> u64 {
+        record.index
+    }
+}
+
+/// An entry as the log has it.
+pub struct Logged {
+    pub entry: Entry,
+    /// Where its attachments are, and their checksum, if they are on the tape alone.
+    pub apart: Option<(Span, u32)>,
+}
+
+pub struct Log {
+    folder: PathBuf,
+    engine: Engine,
+}
+
+impl Log {
+    /// Cuts off a torn tail. Damage elsewhere is an error, now or when it is read.
+    pub fn open(folder: PathBuf) -> Result<Log> {
+        private::create_folder(&folder).at(&folder)?;
+        let config = raft_engine::Config {
+            dir: folder.to_string_lossy().into(),
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(FILE_BYTES),
+            purge_threshold: ReadableSize(PURGE_BYTES),
+            ..Default::default()
+        };
+        let log = Log { engine: Engine::open(config).map_err(|error| translate(error, &folder))?, folder };
+        if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
+            return Err(StoreError::OtherFormat { path: log.folder, found });
+        }
+        // This also syncs whatever a killed store had written, before anything is made of it.
+        log.commit(|batch| batch.put(OWN_GROUP, FORMAT_KEY.into(), codec::encode(&FORMAT_VERSION).into()))?;
+        Ok(log)
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn state(&self, partition: PartitionId) -> Result<Option<LogState>> {
+        self.get(group(partition), STATE_KEY)
+    }
+
+    /// Makes the writes durable, all or none.
+    pub fn append<'a>(&self, writes: &[Write], tape_of: impl Fn(PartitionId) -> &'a Tape) -> Result<()> {
+        let mut must_sync = Vec::new();
+        for write in writes {
+            for entry in &write.entries {
+                if let Some((address, _)) = entry.placement() {
+                    tape_of(write.partition).write(address, &entry.attachments)?;
+                }
+                if is_large(entry) && !must_sync.contains(&write.partition) {
+                    must_sync.push(write.partition);
+                }
+            }
+        }
+        must_sync.into_iter().try_for_each(|partition| tape_of(partition).sync())?;
+        self.commit(|batch| writes.iter().try_for_each(|write| self.add(write, batch)))
+    }
+
+    /// Deletes all that the log has of a partition.
+    pub fn forget(&self, partition: PartitionId) -> Result<()> {
+        self.commit(|batch| {
+            batch.add_command(group(partition), Command::Clean);
+            Ok(())
+        })
+    }
+
+    /// Reads entries from the start of `range`, or none if they have been deleted.
+    ///
+    /// A thread must read only one log: the engine caches blocks by thread, and by position alone.
+    pub fn read(&self, partition: PartitionId, range: Range<u64>, max_bytes: usize) -> Result<Vec<Logged>> {
+        use raft_engine::Error::{EntryCompacted, EntryNotFound};
+        let end = range.end.min(range.start + READ_ENTRIES).max(range.start);
+        let fetch = || {
+            let (engine, mut records) = (&self.engine, Vec::new());
+            engine.fetch_entries_to::<Records>(group(partition), range.start, end, Some(max_bytes), &mut records)?;
+            Ok(records)
+        };
+        // A purge can move entries from under a read, and the second try finds them.
+        match fetch().or_else(|_| fetch()) {
+            Ok(records) => records.into_iter().map(|record| self.unpack(record)).collect(),
+            Err(EntryCompacted | EntryNotFound) => Ok(Vec::new()),
+            Err(error) => Err(translate(error, &self.folder)),
+        }
+    }
+
+    /// Frees old files, and names the partitions whose entries keep it from freeing more.
+    pub fn purge(&self) -> Result<Vec<PartitionId>> {
+        let groups = self.engine.purge_expired_files().map_err(|error| translate(error, &self.folder))?;
+        Ok(groups.into_iter().filter_map(|group| group.try_into().ok()).map(PartitionId).collect())
+    }
+
+    fn add(&self, write: &Write, batch: &mut LogBatch) -> raft_engine::Result<()> {
+        let group = group(write.partition);
+        if write.clear {
+            batch.add_command(group, Command::Clean);
+        }
+        batch.add_entries::<Records>(group, &write.entries.iter().map(pack).collect::<Vec<_>>())?;
+        let index = write.state.range().start;
+        if self.engine.first_index(group).is_some_and(|first| first < index) {
+            batch.add_command(group, Command::Compact { index });
+        }
+        batch.put(group, STATE_KEY.into(), codec::encode(&write.state).into())
+    }
+
+    fn commit(&self, fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>) -> Result<()> {
+        let mut batch = LogBatch::default();
+        let written = fill(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
+        written.map(drop).map_err(std::io::Error::other).at(&self.folder)
+    }
+
+    fn get<T: serde::de::DeserializeOwned>(&self, group: u64, key: &[u8]) -> Result<Option<T>> {
+        let value = self.engine.get(group, key).map(|bytes| codec::decode(&bytes)).transpose();
+        value.map_err(|error| StoreError::damaged(&self.folder, error))
+    }
+
+    fn unpack(&self, record: Record) -> Result<Logged> {
+        let Record { index, term, data: body, context, .. } = record;
+        let mut entry = Entry { index, term, body, attachments: Bytes::new() };
+        let mut apart = None;
+        match codec::decode(&context).map_err(|error| StoreError::damaged(&self.folder, error))? {
+            Attachments::Here(bytes) => entry.attachments = context.slice_ref(bytes),
+            Attachments::OnTape { checksum } => {
+                apart = entry.placement().map(|(address, len)| (Span { address, len }, checksum));
+            }
+        }
+        Ok(Logged { entry, apart })
+    }
+}
+
+fn group(partition: PartitionId) -> u64 {
+    partition.0.into()
+}
+
+fn is_large(entry: &Entry) -> bool {
+    entry.attachments.len() >= LARGE_ATTACHMENTS_BYTES
+}
+
+fn pack(entry: &Entry) -> Record {
+    let attachments = match is_large(entry) {
+        true => Attachments::OnTape { checksum: codec::checksum(&entry.attachments) },
+        false => Attachments::Here(&entry.attachments),
+    };
+    let context = codec::encode(&attachments);
+    Record { index: entry.index, term: entry.term, data: entry.body.clone(), context, ..Record::default() }
+}
+
+fn translate(error: raft_engine::Error, folder: &Path) -> StoreError {
+    match error {
+        raft_engine::Error::Io(cause) => StoreError::Disk { path: folder.into(), cause },
+        error @ (raft_engine::Error::TryAgain(_) | raft_engine::Error::Other(_)) => {
+            StoreError::Disk { path: folder.into(), cause: std::io::Error::other(error) }
+        }
+        error => StoreError::damaged(folder, error),
+    }
+}

@@ -1,0 +1,39 @@
+//! The data folder.
+//!
+//! ```text
+//! identity                     whose folder it is, and which shard runs each partition
+//! logs/SHARD/                  the logs of one shard's partitions, interleaved
+//! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
+//! tapes/PARTITION/             one file for each segment
+//! damaged/                     what was found damaged, kept for whoever wants to know why
+//! ```
+
+mod checkpoints;
+mod folder;
+mod log;
+mod packs;
+mod recovery;
+mod sealed;
+mod tape;
+#[cfg(test)]
+mod tests;
+
+pub use checkpoints::Checkpoints;
+pub use folder::{Folder, Layout};
+pub use log::Log;
+pub use recovery::{Partition, ShardDisk};
+pub use tape::{Span, Tape};
+
+use crate::error::{At, Result};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The files in a folder whose names `parse` understands.
+fn list<T>(folder: &Path, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<(T, PathBuf)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder).at(folder)? {
+        let entry = entry.at(folder)?;
+        found.extend(entry.file_name().to_str().and_then(&parse).map(|name| (name, entry.path())));
+    }
+    Ok(found)
+}

@@ -1,0 +1,178 @@
+//! One shard's files, and what its replicas start from.
+//!
+//! Every byte that a replica will start from is checked first. What is damaged is set aside, and the
+//! replica starts as if from an old or empty disk, which it must assume at every start anyway.
+//!
+//! Only a log that holds the *founding token* starts replicas that trust an empty disk. The token is
+//! put there once, by hand, and is gone before anything that the log holds has been acknowledged.
+
+use super::{Checkpoints, Folder, Log, Span, Tape};
+use crate::error::{At, Result, StoreError};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+use tablestack_net::private;
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::content::Address;
+use tablestack_protocol::{PartitionId, codec};
+use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, LogState, Start};
+
+const FOUNDING_TOKEN: &str = "founding";
+/// How much of a log is in memory at once while it is checked.
+const CHECK_BYTES: usize = 4 << 20;
+
+/// The files that a partition has to itself.
+pub struct Partition {
+    pub tape: Tape,
+    pub checkpoints: Mutex<Checkpoints>,
+    /// Held while a checkpoint is received, so that at most one extra kernel is in memory.
+    pub receiving: Mutex<()>,
+    /// No tape has been released from here on.
+    whole_from: Mutex<Address>,
+}
+
+impl Partition {
+    pub fn release_tape(&self, below: Address, live: &[Span]) -> Result<()> {
+        let mut whole_from = self.whole_from.lock();
+        *whole_from = below.max(*whole_from);
+        drop(whole_from);
+        self.tape.release(below, live)
+    }
+}
+
+pub struct ShardDisk {
+    pub log: Log,
+    pub partitions: BTreeMap<PartitionId, Partition>,
+}
+
+impl ShardDisk {
+    pub fn found(folder: &Folder, shard: usize) -> Result<()> {
+        let log = folder.log(shard);
+        private::create_folder(&log).and_then(|()| private::write(&log.join(FOUNDING_TOKEN), &[])).at(&log)
+    }
+
+    /// Must be done before the first write is reported.
+    pub fn spend_founding_token(&self) -> Result<()> {
+        let token = self.log.folder().join(FOUNDING_TOKEN);
+        if token.try_exists().at(&token)? {
+            fs::remove_file(&token).at(&token)?;
+        }
+        private::sync_folder(self.log.folder()).at(&token)
+    }
+
+    /// `cache_bytes` is for each bulk partition.
+    pub fn recover(
+        folder: &Folder,
+        shard: usize,
+        partitions: &[PartitionId],
+        map: &ClusterMap,
+        cache_bytes: u64,
+    ) -> Result<(ShardDisk, Vec<(PartitionId, Start)>)> {
+        let log = Log::open(folder.log(shard)).or_else(|error| {
+            tolerate(error, partitions, map)?;
+            folder.set_aside(&folder.log(shard))?;
+            Log::open(folder.log(shard))
+        })?;
+        let founding = log.folder().join(FOUNDING_TOKEN).exists();
+        let mut disk = ShardDisk { log, partitions: BTreeMap::new() };
+        let mut starts = Vec::new();
+        for &id in partitions {
+            let bulk = map.partitions.get(&id).is_some_and(|partition| partition.kind == PartitionKind::Bulk);
+            let start = match disk.recover_partition(folder, id, map, bulk.then_some(cache_bytes))? {
+                Start::Restart { log: None, checkpoint: None } if founding => Start::Founding,
+                start => start,
+            };
+            starts.push((id, start));
+        }
+        Ok((disk, starts))
+    }
+
+    /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog).
+    pub fn read_log(&self, read: &LogRead) -> Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for logged in self.log.read(read.partition, read.range.clone(), read.max_bytes)? {
+            let mut entry = logged.entry;
+            let apart = logged.apart.filter(|_| read.follower.is_some());
+            bytes += entry.body.len() + entry.attachments.len() + apart.map_or(0, |(span, _)| span.len as usize);
+            if bytes > read.max_bytes && !entries.is_empty() {
+                break;
+            }
+            if let Some((span, checksum)) = apart {
+                entry.attachments = self.read_attachments(read.partition, span, checksum)?.into();
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    fn read_attachments(&self, id: PartitionId, span: Span, checksum: u32) -> Result<Vec<u8>> {
+        let partition = &self.partitions[&id];
+        let bytes = partition.tape.read(span)?;
+        if codec::checksum(&bytes) != checksum && span.address >= *partition.whole_from.lock() {
+            return Err(StoreError::damaged(partition.tape.folder(), "an entry's attachments have changed"));
+        }
+        Ok(bytes)
+    }
+
+    fn recover_partition(
+        &mut self,
+        folder: &Folder,
+        id: PartitionId,
+        map: &ClusterMap,
+        cache_bytes: Option<u64>,
+    ) -> Result<Start> {
+        let (checkpoints, loaded) = Checkpoints::open::<Kernel>(folder.checkpoints(id)).or_else(|error| {
+            tolerate(error, &[id], map)?;
+            folder.set_aside(&folder.checkpoints(id))?;
+            Checkpoints::open(folder.checkpoints(id))
+        })?;
+        let checkpoint = loaded.map(|(mark, kernel)| Checkpoint { mark, kernel: Arc::new(kernel) });
+        let (saved, whole_from) =
+            checkpoint.as_ref().map(|checkpoint| (checkpoint.mark.index, checkpoint.mark.tape)).unwrap_or_default();
+        let tape = Tape::open(folder.tape(id), cache_bytes)?;
+        let (checkpoints, whole_from) = (checkpoints.into(), whole_from.into());
+        self.partitions.insert(id, Partition { tape, checkpoints, receiving: Mutex::default(), whole_from });
+        let log = self.check_log(id, saved).or_else(|error| {
+            tolerate(error, &[id], map)?;
+            self.log.forget(id).map(|()| None)
+        })?;
+        Ok(Start::Restart { log, checkpoint })
+    }
+
+    /// Reads a partition's whole log. The tape is known to be synced only up to entry `saved`, so the
+    /// small attachments of later ones are written again.
+    fn check_log(&self, id: PartitionId, saved: u64) -> Result<Option<LogState>> {
+        let Some(state) = self.log.state(id)? else { return Ok(None) };
+        let mut unread = state.range();
+        while !unread.is_empty() {
+            let batch = self.log.read(id, unread.clone(), CHECK_BYTES)?;
+            if batch.is_empty() {
+                let why = format!("entry {} of partition {id} is missing", unread.start);
+                return Err(StoreError::damaged(self.log.folder(), why));
+            }
+            unread.start += batch.len() as u64;
+            for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
+                if let Some((span, checksum)) = logged.apart {
+                    self.read_attachments(id, span, checksum)?;
+                } else if let Some((address, _)) = logged.entry.placement() {
+                    self.partitions[&id].tape.write(address, &logged.entry.attachments)?;
+                }
+            }
+        }
+        Ok(Some(state))
+    }
+}
+
+/// Lets a store start without what is damaged, if other replicas can make up for it.
+fn tolerate(error: StoreError, partitions: &[PartitionId], map: &ClusterMap) -> Result<()> {
+    if !error.is_damage() {
+        return Err(error);
+    }
+    let alone = |id: &&PartitionId| map.partitions.get(id).is_none_or(|partition| partition.replicas.len() < 2);
+    if let Some(&partition) = partitions.iter().find(alone) {
+        return Err(StoreError::LastCopy { partition, damage: error.to_string() });
+    }
+    tracing::error!(?partitions, "{error}; setting it aside, to catch up from other replicas");
+    Ok(())
+}

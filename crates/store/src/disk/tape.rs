@@ -1,0 +1,233 @@
+//! One partition's tape: a sparse file for each segment, with every byte at its address.
+//!
+//! The tape knows nothing of what it holds. Rows have the checksums, and the kernel says what is live.
+//! Any thread may use it; none holds a lock that a reader needs while it waits for the disk.
+
+use crate::error::{At, Result};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::io::ReadWriteFlags;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, IoSliceMut};
+use std::mem;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tablestack_net::private;
+use tablestack_protocol::content::{Address, Segment};
+use tablestack_replica::Kernel;
+
+/// The most segments of one tape that are kept open for reading.
+const OPEN_SEGMENTS: usize = 64;
+const DISK_BLOCK_BYTES: u64 = 4 << 10;
+/// A smaller hole would cost the file system more than it gives back.
+const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
+/// The page cache drops only whole pages, and its largest are this big.
+const CACHE_PAGE_BYTES: u64 = 2 << 20;
+
+/// A range of one segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Span {
+    pub address: Address,
+    pub len: u32,
+}
+
+impl Span {
+    fn range(self) -> Range<u64> {
+        let start = u64::from(self.address.offset);
+        start..start + u64::from(self.len)
+    }
+
+    /// All the tape that a kernel's rows refer to, [merged](Span::merge).
+    pub fn live_in(kernel: &Kernel) -> Vec<Span> {
+        Span::merge(kernel.extents().map(|(address, len)| Span { address, len }))
+    }
+
+    /// Sorts spans, and joins those that touch.
+    pub fn merge(spans: impl Iterator<Item = Span>) -> Vec<Span> {
+        let mut spans: Vec<Span> = spans.filter(|span| span.len > 0).collect();
+        spans.sort_unstable();
+        spans.dedup_by(|next, kept| {
+            let touches = next.address.segment == kept.address.segment && next.range().start <= kept.range().end;
+            if touches {
+                kept.len = kept.len.max((next.range().end - kept.range().start) as u32);
+            }
+            touches
+        });
+        spans
+    }
+}
+
+pub struct Tape {
+    folder: PathBuf,
+    /// How much may stay in the page cache. `None` leaves that to the operating system.
+    cache_bytes: Option<u64>,
+    state: Mutex<State>,
+    /// Held through a sync, so that a second one cannot return before the first has finished.
+    syncing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    open: BTreeMap<Segment, Arc<File>>,
+    unsynced: BTreeMap<Segment, Arc<File>>,
+    unsynced_bytes: u64,
+    /// Whether a file may have been made since the folder was last synced.
+    new_names: bool,
+    /// What has passed through the page cache, oldest first.
+    cached: VecDeque<Span>,
+    cached_bytes: u64,
+}
+
+impl Tape {
+    pub fn open(folder: PathBuf, cache_bytes: Option<u64>) -> Result<Tape> {
+        private::create_folder(&folder).at(&folder)?;
+        Ok(Tape { folder, cache_bytes, state: Mutex::default(), syncing: Mutex::default() })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
+    pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
+        let file = self.file(address.segment, true).at(&self.folder)?;
+        file.write_all_at(bytes, address.offset.into()).at(&self.folder)?;
+        let mut state = self.state.lock();
+        state.unsynced.insert(address.segment, file);
+        state.unsynced_bytes += bytes.len() as u64;
+        drop(state);
+        self.note_cached(Span { address, len: bytes.len() as u32 });
+        Ok(())
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.state.lock().unsynced_bytes
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        let syncing = self.syncing.lock();
+        let mut state = self.state.lock();
+        state.unsynced_bytes = 0;
+        let (files, new_names) = (mem::take(&mut state.unsynced), mem::take(&mut state.new_names));
+        drop(state);
+        let synced = files.values().try_for_each(|file| file.sync_data());
+        let synced = synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
+        if synced.is_err() {
+            // The system reports a lost write only once, so a later sync would seem to succeed.
+            // None may return, in the moment before this error stops the store.
+            mem::forget(syncing);
+        }
+        synced.at(&self.folder)
+    }
+
+    /// Whatever was released or never written reads as zeros.
+    pub fn read(&self, span: Span) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; span.len as usize];
+        let file = match self.file(span.address.segment, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
+            file => file.at(&self.folder)?,
+        };
+        match file.read_exact_at(&mut bytes, span.range().start) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            read => read.at(&self.folder)?,
+        }
+        self.note_cached(span);
+        Ok(bytes)
+    }
+
+    /// Reads only if that needs no wait for the disk.
+    pub fn read_cached(&self, span: Span) -> Option<Vec<u8>> {
+        let file = self.state.lock().open.get(&span.address.segment)?.clone();
+        let mut bytes = vec![0; span.len as usize];
+        let buffers = &mut [IoSliceMut::new(&mut bytes)];
+        let read = rustix::io::preadv2(file, buffers, span.range().start, ReadWriteFlags::NOWAIT).ok()?;
+        (read == bytes.len()).then_some(bytes)
+    }
+
+    /// Gives back the disk under all that is `below` and not `live`, which has been [merged](Span::merge).
+    pub fn release(&self, below: Address, live: &[Span]) -> Result<()> {
+        for (segment, path) in super::list(&self.folder, parse_name)? {
+            let first = live.partition_point(|span| span.address.segment < segment);
+            let live = &live[first..live.partition_point(|span| span.address.segment <= segment)];
+            if segment < below.segment && live.is_empty() {
+                fs::remove_file(&path).at(&path)?;
+                let _closed_outside_the_lock = self.state.lock().open.remove(&segment);
+            } else if segment <= below.segment {
+                let file = self.file(segment, false).at(&path)?;
+                let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
+                let end = if segment == below.segment { below.offset.into() } else { size };
+                let starts = [0].into_iter().chain(live.iter().map(|span| span.range().end));
+                let ends = live.iter().map(|span| span.range().start.min(end)).chain([end]);
+                starts.zip(ends).try_for_each(|(start, end)| punch(&file, start..end)).at(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn file(&self, segment: Segment, create: bool) -> io::Result<Arc<File>> {
+        if let Some(file) = self.state.lock().open.get(&segment) {
+            return Ok(file.clone());
+        }
+        let path = self.folder.join(format!("{}-{}.segment", segment.term, segment.number));
+        let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
+        if self.cache_bytes.is_some() {
+            // Reading ahead would fill the cache with bytes that nobody counts.
+            let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        }
+        let mut state = self.state.lock();
+        // Whoever made the file, another thread or a store that was killed, may not have synced its name.
+        state.new_names = true;
+        if state.open.len() >= OPEN_SEGMENTS {
+            state.open.pop_first();
+        }
+        Ok(state.open.entry(segment).or_insert(file.into()).clone())
+    }
+
+    /// Counts a span against the cache's bound, and drops the oldest that are beyond it.
+    fn note_cached(&self, span: Span) {
+        let Some(bound) = self.cache_bytes else { return };
+        let cost = |span: Span| u64::from(span.len).max(DISK_BLOCK_BYTES);
+        let mut state = self.state.lock();
+        state.cached.push_back(span);
+        state.cached_bytes += cost(span);
+        // Unsynced pages cannot be dropped, so they come on top.
+        while state.cached_bytes > bound + state.unsynced_bytes
+            && let Some(oldest) = state.cached.pop_front()
+        {
+            state.cached_bytes -= cost(oldest);
+            drop(state);
+            if let Ok(file) = self.file(oldest.address.segment, false) {
+                let start = oldest.range().start / CACHE_PAGE_BYTES * CACHE_PAGE_BYTES;
+                let len = NonZeroU64::new(oldest.range().end.next_multiple_of(CACHE_PAGE_BYTES) - start);
+                let _ = rustix::fs::fadvise(file, start, len, Advice::DontNeed);
+            }
+            state = self.state.lock();
+        }
+    }
+}
+
+fn parse_name(name: &str) -> Option<Segment> {
+    let (term, number) = name.strip_suffix(".segment")?.split_once('-')?;
+    Some(Segment { term: term.parse().ok()?, number: number.parse().ok()? })
+}
+
+/// Frees the whole disk blocks within a range, if it is worth it and has not been done.
+fn punch(file: &File, range: Range<u64>) -> io::Result<()> {
+    let start = range.start.next_multiple_of(DISK_BLOCK_BYTES);
+    let end = range.end / DISK_BLOCK_BYTES * DISK_BLOCK_BYTES;
+    if end < start + SMALLEST_HOLE_BYTES
+        || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end)
+    {
+        return Ok(());
+    }
+    match rustix::fs::fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start) {
+        // Such a file system gets its space back only when the whole segment dies.
+        Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+        punched => Ok(punched?),
+    }
+}

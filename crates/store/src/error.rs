@@ -1,0 +1,65 @@
+//! Why a store will not start, or has stopped.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use tablestack_net::AccessError;
+use tablestack_protocol::{FORMAT_VERSION, NodeId, PartitionId};
+
+pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the cluster has no store {0}; stores are numbered from 1")]
+    NoSuchNode(NodeId),
+    #[error(transparent)]
+    Credentials(#[from] AccessError),
+    #[error("the address {0} is in use; stop whatever listens there, or choose another")]
+    AddressInUse(String),
+    #[error("cannot listen on {address}: {cause}")]
+    CannotListen { address: String, cause: io::Error },
+    #[error("the data folder {0} is in use by another store; stop that one, or choose another folder")]
+    FolderInUse(PathBuf),
+    #[error("the data folder {path} belongs to {owner}; give each store a folder of its own")]
+    ForeignFolder { path: PathBuf, owner: String },
+    #[error("the data folder {0} has been used; only an empty one can found a cluster")]
+    AlreadyFounded(PathBuf),
+    #[error("{path} is in format {found}, and this release reads format {FORMAT_VERSION}")]
+    OtherFormat { path: PathBuf, found: u32 },
+    #[error("{path} is damaged: {why}")]
+    Damaged { path: PathBuf, why: String },
+    #[error("{damage}; partition {partition} has no other replica, so restore the folder from a backup")]
+    LastCopy { partition: PartitionId, damage: String },
+    #[error("the disk failed at {path}: {cause}; free or replace it, then start the store again")]
+    Disk { path: PathBuf, cause: io::Error },
+    #[error("cannot start a thread: {0}")]
+    NoThread(io::Error),
+    #[error("the thread {0} crashed; start the store again")]
+    Crashed(String),
+}
+
+impl StoreError {
+    pub(crate) fn damaged(path: &Path, why: impl ToString) -> StoreError {
+        StoreError::Damaged { path: path.into(), why: why.to_string() }
+    }
+
+    /// Whether bytes that should be there are wrong or missing, on a disk that otherwise works.
+    pub(crate) fn is_damage(&self) -> bool {
+        use io::ErrorKind::{NotFound, UnexpectedEof};
+        match self {
+            StoreError::Damaged { .. } => true,
+            StoreError::Disk { cause, .. } => matches!(cause.kind(), NotFound | UnexpectedEof),
+            _ => false,
+        }
+    }
+}
+
+/// Says where a disk operation failed.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| StoreError::Disk { path: path.into(), cause: cause.into() })
+    }
+}

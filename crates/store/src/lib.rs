@@ -1,0 +1,23 @@
+//! The store process: the sockets, threads and files around the replicas.
+//!
+//! All decisions are made in `tablestack_replica`. This crate carries them out, in three layers:
+//!
+//! - `sockets`: one port, served by an asynchronous runtime. It turns frames into shards' inputs.
+//! - `shard`: a thread that runs several replicas and never waits for a socket or a disk, with the
+//!   threads that do its disk work.
+//! - `disk`: the data folder, with its logs, checkpoints and tapes.
+//!
+//! A store has no orderly way to stop. It is killed, and [`serve`] recovers from that every time.
+
+mod disk;
+mod error;
+mod node;
+mod pressure;
+mod settings;
+mod shard;
+mod sockets;
+
+pub use error::StoreError;
+pub use node::{found, serve};
+pub use pressure::machine_memory;
+pub use settings::Settings;

@@ -1,0 +1,159 @@
+//! A store as a whole: what its threads share, and how it starts and stops.
+
+use crate::disk::{Folder, Layout, Partition, ShardDisk};
+use crate::error::{Result, StoreError};
+use crate::shard::{self, Inbox};
+use crate::{Settings, pressure, sockets};
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+use tablestack_net::{Acceptor, Connector};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::cluster::PartitionKind;
+use tokio::net::TcpListener;
+use tokio::runtime::{self, Handle, Runtime};
+
+/// A store that has just been killed holds its folder and its port until its memory has been freed.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Node {
+    pub settings: Settings,
+    pub folder: Folder,
+    pub layout: Layout,
+    pub shards: Vec<Port>,
+    pub connector: Connector,
+    pub runtime: Handle,
+    shard_of: BTreeMap<PartitionId, usize>,
+    stop: mpsc::SyncSender<StoreError>,
+}
+
+/// How other threads reach one shard.
+#[derive(Default)]
+pub struct Port {
+    pub inbox: Inbox,
+    /// Set once it has been recovered.
+    pub disk: OnceLock<ShardDisk>,
+}
+
+/// Prepares an unused data folder to be part of a new cluster. This is done once for each founding
+/// store, and never again: a folder that was lost or emptied just starts, and catches up.
+pub fn found(settings: &Settings) -> Result<()> {
+    let folder = Folder::lock(&settings.data)?;
+    if !folder.is_unused() {
+        return Err(StoreError::AlreadyFounded(settings.data.clone()));
+    }
+    (0..claim(&folder, settings)?.shards.len()).try_for_each(|shard| ShardDisk::found(&folder, shard))
+}
+
+/// Runs a store until something fails. The process must then end, which stops the other threads.
+pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
+    let acceptor = Acceptor::new(&settings.access)?;
+    let address = address(&settings)?;
+    let folder = patiently(|| Folder::lock(&settings.data))?;
+    let layout = claim(&folder, &settings)?;
+    let runtime = socket_threads(layout.shards.len())?;
+    let listener = patiently(|| runtime.block_on(listen(&address)))?;
+    let (stop, stopped) = mpsc::sync_channel(1);
+    let placed = layout.shards.iter().enumerate().flat_map(|(shard, ids)| ids.iter().map(move |&id| (id, shard)));
+    let node = Arc::new(Node {
+        shard_of: placed.collect(),
+        shards: layout.shards.iter().map(|_| Port::default()).collect(),
+        connector: Connector::new(&settings.access)?,
+        runtime: runtime.handle().clone(),
+        settings,
+        folder,
+        layout,
+        stop,
+    });
+    for number in 0..node.shards.len() {
+        node.spawn(format!("shard-{number}"), move |node| shard::run(node, number));
+    }
+    runtime.spawn(sockets::accept(node.clone(), listener, acceptor));
+    runtime.spawn(pressure::watch(node.clone()));
+    tracing::info!(node = %node.settings.node, address, shards = node.shards.len(), "listening");
+
+    let error = stopped.recv().expect("the node holds a sender");
+    runtime.shutdown_background();
+    Err(error)
+}
+
+impl Node {
+    /// Starts a thread without which the store cannot go on.
+    pub fn spawn(self: &Arc<Self>, name: String, work: impl FnOnce(&Arc<Node>) -> Result<()> + Send + 'static) {
+        let node = self.clone();
+        let spawned = thread::Builder::new().name(name.clone()).spawn(move || {
+            let outcome = catch_unwind(AssertUnwindSafe(|| work(&node)));
+            outcome.unwrap_or(Err(StoreError::Crashed(name))).unwrap_or_else(|error| node.stop(error));
+        });
+        if let Err(error) = spawned {
+            self.stop(StoreError::NoThread(error));
+        }
+    }
+
+    /// Makes [`serve`] return. Of several errors, the first is the cause.
+    pub fn stop(&self, error: StoreError) {
+        let _ = self.stop.try_send(error);
+    }
+
+    /// The shard that runs a partition. For one that is not here, any shard will give the refusal.
+    pub fn shard_of(&self, partition: PartitionId) -> usize {
+        self.shard_of.get(&partition).copied().unwrap_or(0)
+    }
+
+    pub fn inbox_of(&self, partition: PartitionId) -> &Inbox {
+        &self.shards[self.shard_of(partition)].inbox
+    }
+
+    pub fn inboxes(&self) -> impl Iterator<Item = &Inbox> {
+        self.shards.iter().map(|shard| &shard.inbox)
+    }
+
+    /// A partition's files, if it is here and they have been recovered.
+    pub fn files(&self, partition: PartitionId) -> Option<&Partition> {
+        self.shards[self.shard_of(partition)].disk.get()?.partitions.get(&partition)
+    }
+
+    /// Each bulk partition's share of the cache.
+    pub fn cache_share(&self) -> u64 {
+        let here = self.settings.map.of_kind(PartitionKind::Bulk).filter(|id| self.shard_of.contains_key(id));
+        self.settings.cache_bytes / here.count().max(1) as u64
+    }
+}
+
+fn address(settings: &Settings) -> Result<String> {
+    let store = settings.map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;
+    Ok(settings.listen.clone().unwrap_or_else(|| store.address.to_string()))
+}
+
+fn claim(folder: &Folder, settings: &Settings) -> Result<Layout> {
+    let Settings { access, map, node, shards, .. } = settings;
+    address(settings)?;
+    let has_peers = map.partitions.values().all(|partition| partition.replicas.len() > 1);
+    folder.claim(&access.cluster, *node, Layout::new(map, *node, *shards), has_peers)
+}
+
+fn socket_threads(count: usize) -> Result<Runtime> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(count).max_blocking_threads(64).thread_name("sockets");
+    builder.enable_all().build().map_err(StoreError::NoThread)
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    sockets::listen(address).await.map_err(|cause| match cause.kind() {
+        io::ErrorKind::AddrInUse => StoreError::AddressInUse(address.into()),
+        _ => StoreError::CannotListen { address: address.into(), cause },
+    })
+}
+
+fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match take() {
+            Err(StoreError::FolderInUse(_) | StoreError::AddressInUse(_))
+                if started.elapsed() < PREDECESSOR_PATIENCE => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The four threads that wait for the disk on a shard's behalf.
+//!
+//! - The *writer* takes every write that has gathered during its last sync, and syncs them as one.
+//! - The *saver* writes checkpoints and releases tape. Its work passes through the writer, so that it
+//!   begins only when all earlier entries have their attachments on the tape.
+//! - The *reader* reads old entries.
+//! - The *sweeper* frees old log files, and syncs tapes a little at a time.
+//!
+//! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
+
+use super::{Inbox, Input};
+use crate::disk::{ShardDisk, Span};
+use crate::error::Result;
+use crate::node::Node;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+use std::{mem, thread};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::content::Address;
+use tablestack_replica::{Checkpoint, Kernel, LogRead, Write};
+
+/// A batch takes no more writes once it is this large.
+const BATCH_BYTES: usize = 16 << 20;
+/// A tape is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
+const UNSYNCED_TAPE_BYTES: u64 = 2 << 20;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// The engine copies the entries that outlast ten purges, so purges leave time for a checkpoint.
+const SWEEPS_PER_PURGE: usize = 6;
+
+pub enum DiskWork {
+    Write(Write),
+    Save(Save),
+}
+
+pub enum Save {
+    Checkpoint(Checkpoint),
+    ReleaseTape { partition: PartitionId, below: Address, keep: Arc<Kernel> },
+}
+
+impl DiskWork {
+    pub fn checkpoint(checkpoint: Checkpoint) -> DiskWork {
+        DiskWork::Save(Save::Checkpoint(checkpoint))
+    }
+
+    pub fn release_tape(partition: PartitionId, below: Address, keep: Arc<Kernel>) -> DiskWork {
+        DiskWork::Save(Save::ReleaseTape { partition, below, keep })
+    }
+}
+
+/// A send fails only if a thread has failed, and that is stopping the store.
+pub struct Crew {
+    writer: Sender<Vec<DiskWork>>,
+    reader: Sender<LogRead>,
+}
+
+impl Crew {
+    pub fn start(node: &Arc<Node>, number: usize) -> Crew {
+        let (writer, work) = channel();
+        let (saver, saves) = channel();
+        let (reader, reads) = channel();
+        let spawn = |role: &str, work: Box<dyn FnOnce(&ShardDisk, &Inbox) -> Result<()> + Send>| {
+            node.spawn(format!("{role}-{number}"), move |node| {
+                work(node.shards[number].disk.wait(), &node.shards[number].inbox)
+            });
+        };
+        spawn("writer", Box::new(|disk, inbox| write(disk, inbox, work, saver)));
+        spawn("saver", Box::new(|disk, inbox| saves.into_iter().try_for_each(|work| save(disk, inbox, work))));
+        spawn("reader", Box::new(|disk, inbox| read(disk, inbox, reads)));
+        spawn("sweeper", Box::new(sweep));
+        Crew { writer, reader }
+    }
+
+    pub fn hand_over(&self, work: &mut Vec<DiskWork>) {
+        if !work.is_empty() {
+            let _ = self.writer.send(mem::take(work));
+        }
+    }
+
+    pub fn read_log(&self, read: LogRead) {
+        let _ = self.reader.send(read);
+    }
+}
+
+fn write(disk: &ShardDisk, inbox: &Inbox, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
+    let (mut writes, mut saves) = (Vec::new(), Vec::new());
+    let mut first_write = true;
+    while let Ok(first) = work.recv() {
+        let mut bytes = 0;
+        for piece in [first].into_iter().chain(work.try_iter()) {
+            for item in piece {
+                match item {
+                    DiskWork::Write(write) => {
+                        bytes += write.entries.iter().map(|entry| entry.body.len() + entry.attachments.len()).sum::<usize>();
+                        writes.push(write);
+                    }
+                    DiskWork::Save(save) => saves.push(save),
+                }
+            }
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        if let Some(last) = writes.last() {
+            disk.log.append(&writes, |partition| &disk.partitions[&partition].tape)?;
+            if mem::take(&mut first_write) {
+                disk.spend_founding_token()?;
+            }
+            inbox.push(Input::Written(last.number));
+            writes.clear();
+        }
+        saves.drain(..).for_each(|save| drop(saver.send(save)));
+    }
+    Ok(())
+}
+
+fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
+    match work {
+        Save::Checkpoint(Checkpoint { mark, kernel }) => {
+            let files = &disk.partitions[&mark.partition];
+            files.tape.sync()?;
+            files.checkpoints.lock().write(&mark, &*kernel)?;
+            tracing::debug!(partition = %mark.partition, mark.index, "wrote a checkpoint");
+            inbox.push(Input::CheckpointWritten(mark.partition));
+            Ok(())
+        }
+        Save::ReleaseTape { partition, below, keep } => {
+            let files = &disk.partitions[&partition];
+            let live = Span::live_in(&keep);
+            drop(keep);
+            files.release_tape(below, &live)
+        }
+    }
+}
+
+fn read(disk: &ShardDisk, inbox: &Inbox, reads: Receiver<LogRead>) -> Result<()> {
+    for read in reads {
+        let entries = disk.read_log(&read)?;
+        inbox.push(Input::LogRead(read, entries));
+    }
+    Ok(())
+}
+
+fn sweep(disk: &ShardDisk, _inbox: &Inbox) -> Result<()> {
+    loop {
+        for _ in 0..SWEEPS_PER_PURGE {
+            thread::sleep(SWEEP_INTERVAL);
+            let tapes = disk.partitions.values().map(|files| &files.tape);
+            tapes.filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES).try_for_each(|tape| tape.sync())?;
+        }
+        disk.log.purge()?;
+    }
+}

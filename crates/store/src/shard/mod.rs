@@ -1,0 +1,124 @@
+//! A shard's thread: it feeds inputs to the replicas, and hands their effects to whoever can wait.
+//!
+//! It takes all that has arrived at once, so the busier it is, the larger its batches.
+
+mod crew;
+mod inbox;
+
+pub use inbox::{Inbox, Input, Payer};
+
+use crate::disk::ShardDisk;
+use crate::error::Result;
+use crate::node::Node;
+use crate::sockets::{Links, Outbox};
+use crew::{Crew, DiskWork};
+use rustix::rand::{GetRandomFlags, getrandom};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use tablestack_protocol::{Stamp, Time};
+use tablestack_replica::{ConnectionId, Effect, Shard};
+
+/// The longest sleep, which keeps a deadline of "never" within what a clock can count.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+struct Host<'a> {
+    node: &'a Arc<Node>,
+    shard: Shard,
+    clients: HashMap<ConnectionId, Arc<Outbox>>,
+    links: Links,
+    crew: Crew,
+    /// What one poll has for the disk. It is handed over in one piece, and so synced in one.
+    disk_work: Vec<DiskWork>,
+    /// The outboxes that one poll has filled. Each is woken once, at the end.
+    filled: Vec<Arc<Outbox>>,
+}
+
+pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
+    let (settings, port) = (&node.settings, &node.shards[number]);
+    let partitions = &node.layout.shards[number];
+    let (disk, starts) = ShardDisk::recover(&node.folder, number, partitions, &settings.map, node.cache_share())?;
+    port.disk.get_or_init(|| disk);
+
+    let origin = Instant::now();
+    let mut shard = Shard::new(settings.replica.clone(), settings.node, random(), settings.map.clone());
+    shard.hear(Duration::ZERO, wall_clock());
+    starts.into_iter().for_each(|(partition, start)| shard.start(origin.elapsed(), partition, start));
+    let mut host = Host {
+        node,
+        shard,
+        clients: HashMap::new(),
+        links: Links::new(node.clone()),
+        crew: Crew::start(node, number),
+        disk_work: Vec::new(),
+        filled: Vec::new(),
+    };
+
+    let (mut inputs, mut effects) = (Vec::new(), Vec::new());
+    loop {
+        let now = origin.elapsed();
+        inputs.drain(..).for_each(|input| host.give(now, input));
+        host.shard.poll(origin.elapsed(), &mut effects);
+        effects.drain(..).for_each(|effect| host.carry_out(effect));
+        host.crew.hand_over(&mut host.disk_work);
+        host.filled.drain(..).for_each(|outbox| outbox.wake());
+        port.inbox.take(&mut inputs, origin + host.shard.next_poll().min(now + LONGEST_SLEEP));
+    }
+}
+
+impl Host<'_> {
+    fn give(&mut self, now: Duration, input: Input) {
+        let shard = &mut self.shard;
+        match input {
+            Input::Opened(connection, outbox) => drop(self.clients.insert(connection, outbox)),
+            Input::Request(connection, request) => shard.request(now, connection, request),
+            Input::Closed(connection) => {
+                self.clients.remove(&connection);
+                shard.connection_closed(connection);
+            }
+            Input::Peer(message) => shard.receive(now, message),
+            Input::PeerLost(peer) => shard.peer_lost(peer),
+            Input::Written(number) => shard.written(number),
+            Input::LogRead(read, entries) => shard.log_read(read, entries),
+            Input::CheckpointWritten(partition) => shard.checkpoint_written(partition),
+            Input::CheckpointSent(partition, to) => shard.checkpoint_sent(partition, to),
+            Input::CheckpointReceived(checkpoint) => shard.checkpoint_received(checkpoint),
+            Input::Full(reason) => shard.set_full(reason),
+            Input::Status(reply) => drop(reply.send((shard.stamp(now), shard.status()))),
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Respond { to, response } => {
+                if let Some(outbox) = self.clients.get(&to) {
+                    outbox.put(&response, &mut self.filled);
+                }
+            }
+            Effect::Send { to, message } if to == self.node.settings.node => {
+                self.node.inbox_of(message.partition).offer(message);
+            }
+            Effect::Send { to, message } => self.links.to(to).put(&message, &mut self.filled),
+            Effect::Write(write) => self.disk_work.push(DiskWork::Write(write)),
+            Effect::ReadLog(read) => self.crew.read_log(read),
+            Effect::Checkpoint(checkpoint) => self.disk_work.push(DiskWork::checkpoint(checkpoint)),
+            Effect::ReleaseTape { partition, below, keep } => {
+                self.disk_work.push(DiskWork::release_tape(partition, below, keep));
+            }
+            Effect::SendCheckpoint { to, checkpoint } => crate::sockets::send_checkpoint(self.node, to, checkpoint),
+            // Nothing in this process asks for an image.
+            Effect::Image { .. } => {}
+        }
+    }
+}
+
+fn random() -> u64 {
+    let mut bytes = [0; 8];
+    getrandom(&mut bytes, GetRandomFlags::empty()).expect("TLS has drawn from the same source");
+    u64::from_le_bytes(bytes)
+}
+
+fn wall_clock() -> Stamp {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Stamp { time: Time(since_1970.as_micros() as u64), ..Stamp::default() }
+}

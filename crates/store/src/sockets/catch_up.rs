@@ -1,0 +1,155 @@
+//! Catching up by a checkpoint, on a connection and two threads of its own.
+//!
+//! The sender streams the checkpoint's pages from its packs, and then the tape that its rows refer to.
+//! The receiver builds the kernel as the pages come, and writes the tape in place. That is harmless
+//! if the stream breaks, since an address has the same bytes on every replica. Nothing counts until
+//! the replica has taken the kernel and written it as a checkpoint of its own.
+
+use super::{Purpose, dial};
+use crate::disk::{Partition, Span};
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::shard::Input;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_net::{Connection, FrameError};
+use tablestack_protocol::NodeId;
+use tablestack_protocol::content::Address;
+use tablestack_replica::{Checkpoint, Kernel, Mark};
+use tablestack_tables::{LoadError, PageId, Persist, Source};
+
+/// A stream that makes no progress for this long is given up.
+const STALL: Duration = Duration::from_secs(20);
+const PIECE_BYTES: u32 = 1 << 20;
+/// The receiver syncs its tape this often, so that a log's sync never queues behind more.
+const UNSYNCED_BYTES: u64 = 4 << 20;
+/// No pack here has a received page, so the first checkpoint writes them all.
+const FOREIGN_PAGE: PageId = PageId(u64::MAX - 1);
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Page(Bytes),
+    Tape(Address, Bytes),
+    /// The receiver says it back, once its replica has the checkpoint.
+    End,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("{0}")]
+    Stream(String),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    #[error(transparent)]
+    Disk(#[from] StoreError),
+}
+
+/// A connection for a thread that may block.
+struct Stream<'a> {
+    node: &'a Node,
+    connection: Connection,
+    page: Bytes,
+}
+
+pub fn send_checkpoint(node: &Arc<Node>, to: NodeId, checkpoint: Checkpoint) {
+    let partition = checkpoint.mark.partition;
+    node.spawn(format!("send-{partition}"), move |node| {
+        if let Some(files) = node.files(partition)
+            && let Err(failure) = send(node, files, to, &checkpoint)
+        {
+            tracing::warn!(%partition, "cannot send a checkpoint to store {to}: {failure}");
+            if matches!(failure, Failure::Disk(error) if error.is_damage()) {
+                files.checkpoints.lock().repair(&checkpoint.mark, &*checkpoint.kernel)?;
+            }
+        }
+        node.inbox_of(partition).push(Input::CheckpointSent(partition, to));
+        Ok(())
+    });
+}
+
+fn send(node: &Node, files: &Partition, to: NodeId, checkpoint: &Checkpoint) -> Result<(), Failure> {
+    let pages = files.checkpoints.lock().pages(&checkpoint.mark)?;
+    let mut pages = pages.ok_or_else(|| Failure::Stream("it has been replaced".into()))?;
+    let dialing = dial(node, to, Purpose::CatchUp(checkpoint.mark.clone()));
+    let mut stream = Stream::new(node, node.runtime.block_on(dialing).map_err(Failure::Stream)?);
+    while let Some((_, page)) = pages.next()? {
+        stream.send(Piece::Page(Bytes::copy_from_slice(page)))?;
+    }
+    for Span { address, len } in Span::live_in(&checkpoint.kernel) {
+        for done in (0..len).step_by(PIECE_BYTES as usize) {
+            let address = Address { offset: address.offset + done, ..address };
+            let bytes = files.tape.read(Span { address, len: PIECE_BYTES.min(len - done) })?;
+            stream.send(Piece::Tape(address, bytes.into()))?;
+        }
+    }
+    stream.send(Piece::End)?;
+    stream.receive().map(drop)
+}
+
+pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, mark: Mark, connection: Connection) {
+    let (partition, index) = (mark.partition, mark.index);
+    node.spawn(format!("receive-{partition}"), move |node| {
+        let Some(files) = node.files(partition) else { return Ok(()) };
+        let Some(_alone) = files.receiving.try_lock() else { return Ok(()) };
+        match receive(Stream::new(node, connection), files, mark) {
+            Ok(()) => tracing::info!(%partition, index, "received a checkpoint from store {from}"),
+            Err(Failure::Disk(error)) => return Err(error),
+            Err(failure) => tracing::warn!(%partition, "cannot receive a checkpoint from store {from}: {failure}"),
+        }
+        Ok(())
+    });
+}
+
+fn receive(mut stream: Stream, files: &Partition, mark: Mark) -> Result<(), Failure> {
+    let kernel = Arc::new(Kernel::load(&mut stream)?);
+    loop {
+        match stream.receive()? {
+            Piece::Tape(address, bytes) => files.tape.write(address, &bytes)?,
+            Piece::Page(_) => return Err(Failure::Stream("it has too many pages".into())),
+            Piece::End => break,
+        }
+        if files.tape.unsynced_bytes() >= UNSYNCED_BYTES {
+            files.tape.sync()?;
+        }
+    }
+    stream.node.inbox_of(mark.partition).push(Input::CheckpointReceived(Checkpoint { mark, kernel }));
+    stream.send(Piece::End)
+}
+
+impl<'a> Stream<'a> {
+    fn new(node: &'a Node, connection: Connection) -> Self {
+        Stream { node, connection, page: Bytes::new() }
+    }
+
+    fn send(&mut self, piece: Piece) -> Result<(), Failure> {
+        let writer = &mut self.connection.writer;
+        writer.push(&piece)?;
+        if matches!(piece, Piece::End) || writer.pending() >= PIECE_BYTES as usize {
+            wait(self.node, writer.flush())?;
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self) -> Result<Piece, Failure> {
+        wait(self.node, self.connection.reader.receive())
+    }
+}
+
+impl Source for Stream<'_> {
+    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+        match self.receive().map_err(|failure| LoadError::Damaged(failure.to_string()))? {
+            Piece::Page(page) => self.page = page,
+            _ => return Err(LoadError::Damaged("it ends early".into())),
+        }
+        Ok((FOREIGN_PAGE, &self.page))
+    }
+}
+
+fn wait<T>(node: &Node, step: impl Future<Output = Result<T, FrameError>>) -> Result<T, Failure> {
+    let outcome = node.runtime.block_on(async { tokio::time::timeout(STALL, step).await });
+    Ok(outcome.map_err(|_| Failure::Stream("it has stalled".into()))??)
+}

@@ -1,0 +1,73 @@
+//! Reads of the tape. Extents are immutable and carry their checksums, so no shard is involved.
+//!
+//! A few small extents that the page cache has are answered on the spot. Anything else goes to a
+//! thread that may wait for the disk.
+
+use super::Outbox;
+use crate::disk::Span;
+use crate::node::Node;
+use bytes::Bytes;
+use std::sync::Arc;
+use tablestack_protocol::content::Extent;
+use tablestack_protocol::procedures::Answer;
+use tablestack_protocol::wire::{Response, Tell};
+use tablestack_protocol::{PartitionId, Refusal, Stamp, codec};
+use tokio::sync::Semaphore;
+
+/// The most that one fetch may ask for.
+const FETCH_BYTES: u64 = 64 << 20;
+/// How much is being read for one connection. A larger fetch runs alone.
+const READING_BYTES: u64 = 16 << 20;
+const ON_THE_SPOT_BYTES: u64 = 128 << 10;
+/// What an extent costs beyond its bytes.
+const EXTENT_BYTES: u64 = 512;
+
+pub struct Fetcher {
+    node: Arc<Node>,
+    outbox: Arc<Outbox>,
+    reading: Arc<Semaphore>,
+}
+
+impl Fetcher {
+    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>) -> Fetcher {
+        Fetcher { node, outbox, reading: Arc::new(Semaphore::new(READING_BYTES as usize)) }
+    }
+
+    /// Returns once the read has begun.
+    pub async fn fetch(&self, id: u64, partition: PartitionId, extents: Vec<Extent>) {
+        let cost: u64 = extents.iter().map(|extent| u64::from(extent.len) + EXTENT_BYTES).sum();
+        if cost > FETCH_BYTES {
+            let refusal = Refusal::malformed(format!("a fetch may ask for {FETCH_BYTES} bytes at most"));
+            return respond(&self.outbox, id, Err(refusal));
+        }
+        if cost <= ON_THE_SPOT_BYTES
+            && let Some(files) = self.node.files(partition)
+            && let Some(answer) = gather(&extents, |span| files.tape.read_cached(span))
+        {
+            return respond(&self.outbox, id, Ok(answer));
+        }
+        let permit = self.reading.clone().acquire_many_owned(cost.clamp(1, READING_BYTES) as u32).await;
+        let (node, outbox) = (self.node.clone(), self.outbox.clone());
+        tokio::task::spawn_blocking(move || {
+            let read = |span| {
+                let read = node.files(partition)?.tape.read(span);
+                read.inspect_err(|error| tracing::warn!("{error}")).ok()
+            };
+            respond(&outbox, id, gather(&extents, read).ok_or(Refusal::NoBytes));
+            drop(permit);
+        });
+    }
+}
+
+/// The encoded answer, if every extent can be read and matches its checksum.
+fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Option<Bytes> {
+    let checked = |&Extent { address, len, checksum }| {
+        read(Span { address, len }).filter(|bytes| codec::checksum(bytes) == checksum).map(Bytes::from)
+    };
+    Some(codec::encode(&extents.iter().map(checked).collect::<Option<Vec<Bytes>>>()?))
+}
+
+/// The bytes are no newer than the row that named them, so the answer needs no time or epoch.
+fn respond(outbox: &Outbox, id: u64, answer: Answer) {
+    outbox.send(&Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } });
+}

@@ -1,0 +1,70 @@
+//! The links between stores. Each shard has its own to each peer, opened when it first has something
+//! to say, and a link carries messages one way. Whatever waits when a link fails is dropped.
+
+use super::{Outbox, Purpose, dial};
+use crate::node::Node;
+use crate::shard::{Input, Payer};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_net::Connection;
+use tablestack_protocol::{NodeId, codec};
+use tablestack_replica::PeerMessage;
+
+const REDIAL: Duration = Duration::from_millis(50);
+/// Links are few and busy, so they keep large buffers.
+const IDLE_BYTES: usize = 4 << 20;
+
+pub struct Links {
+    node: Arc<Node>,
+    outboxes: BTreeMap<NodeId, Arc<Outbox>>,
+}
+
+impl Links {
+    pub fn new(node: Arc<Node>) -> Links {
+        Links { node, outboxes: BTreeMap::new() }
+    }
+
+    pub fn to(&mut self, peer: NodeId) -> &Arc<Outbox> {
+        self.outboxes.entry(peer).or_insert_with(|| {
+            let outbox = Outbox::new(IDLE_BYTES);
+            self.node.runtime.spawn(keep_open(self.node.clone(), peer, outbox.clone()));
+            outbox
+        })
+    }
+}
+
+async fn keep_open(node: Arc<Node>, peer: NodeId, outbox: Arc<Outbox>) {
+    let mut last_error = None;
+    loop {
+        outbox.wanted().await;
+        match dial(&node, peer, Purpose::Link).await {
+            Ok(Connection { mut reader, mut writer, .. }) => {
+                last_error = None;
+                tokio::select! {
+                    biased;
+                    () = outbox.drain_into(&mut writer) => {}
+                    // The peer never writes, so this returns only when it has gone.
+                    _ = reader.receive_bytes() => {}
+                }
+            }
+            Err(error) if last_error.as_ref() == Some(&error) => {}
+            Err(error) => tracing::info!("cannot reach store {peer}: {}", last_error.insert(error)),
+        }
+        outbox.reset();
+        tokio::time::sleep(REDIAL).await;
+    }
+}
+
+pub async fn receive(node: &Node, peer: NodeId, mut connection: Connection) {
+    while let Ok(frame) = connection.reader.receive_bytes().await {
+        match codec::decode::<PeerMessage>(frame) {
+            Ok(message) => node.inbox_of(message.partition).send(Input::Peer(message), Payer::Peer, frame.len()).await,
+            Err(error) => {
+                tracing::warn!(%error, "store {peer} sent a message that cannot be decoded");
+                break;
+            }
+        }
+    }
+    node.inboxes().for_each(|inbox| inbox.push(Input::PeerLost(peer)));
+}

@@ -1,0 +1,120 @@
+//! The frames that wait for one socket.
+//!
+//! A shard encodes into an outbox and goes on. The socket's task takes all that has gathered, and
+//! sends it in one write. An outbox that is full *overflows*, and its connection is closed: Raft
+//! repeats what a peer has missed, and a client asks again.
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::mem;
+use std::sync::Arc;
+use tablestack_net::{Writer, append_frame};
+use tokio::sync::Notify;
+
+/// An outbox that holds this much takes no further frame.
+const OUTBOX_BYTES: usize = 128 << 20;
+/// A client's requests are not read while this much waits for it.
+const BACKLOG_BYTES: usize = 4 << 20;
+
+pub struct Outbox {
+    state: Mutex<State>,
+    /// An empty buffer that is larger than this is given back.
+    idle_bytes: usize,
+    filled: Notify,
+    emptied: Notify,
+    overflowed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    frames: Vec<u8>,
+    overflowed: bool,
+}
+
+impl Outbox {
+    pub fn new(idle_bytes: usize) -> Arc<Outbox> {
+        let (filled, emptied, overflowed) = Default::default();
+        Arc::new(Outbox { state: Mutex::default(), idle_bytes, filled, emptied, overflowed })
+    }
+
+    /// Adds a frame. If it is the first that waits, this is added to `to_wake`.
+    pub fn put(self: &Arc<Self>, value: &impl Serialize, to_wake: &mut Vec<Arc<Outbox>>) {
+        if self.append(value) {
+            to_wake.push(self.clone());
+        }
+    }
+
+    pub fn wake(&self) {
+        self.filled.notify_one();
+    }
+
+    pub fn send(&self, value: &impl Serialize) {
+        if self.append(value) {
+            self.wake();
+        }
+    }
+
+    /// Waits until little enough waits for the socket.
+    pub async fn room(&self) {
+        while self.state.lock().frames.len() > BACKLOG_BYTES {
+            self.emptied.notified().await;
+        }
+    }
+
+    /// Waits until there is a frame.
+    pub async fn wanted(&self) {
+        while self.state.lock().frames.is_empty() {
+            self.filled.notified().await;
+        }
+    }
+
+    /// Forgets all that waits, to start afresh on another connection.
+    pub fn reset(&self) {
+        *self.state.lock() = State::default();
+    }
+
+    /// Sends frames as they come, until the socket fails or the outbox overflows.
+    pub async fn drain_into(&self, writer: &mut Writer) {
+        let overflow = async {
+            while !self.state.lock().overflowed {
+                self.overflowed.notified().await;
+            }
+            tracing::warn!("closing a connection whose other end does not keep up");
+        };
+        tokio::select! {
+            biased;
+            () = self.write(writer) => {}
+            () = overflow => {}
+        }
+    }
+
+    async fn write(&self, writer: &mut Writer) {
+        let mut frames = Vec::new();
+        loop {
+            self.wanted().await;
+            mem::swap(&mut self.state.lock().frames, &mut frames);
+            if frames.len() > BACKLOG_BYTES {
+                self.emptied.notify_one();
+            }
+            if writer.send_framed(&frames).await.is_err() {
+                return;
+            }
+            frames.clear();
+            if frames.capacity() > self.idle_bytes {
+                frames = Vec::new();
+            }
+        }
+    }
+
+    /// Returns whether the outbox was empty. Nothing follows a frame that was lost, so a connection
+    /// has no gaps.
+    fn append(&self, value: &impl Serialize) -> bool {
+        let mut state = self.state.lock();
+        let waiting = state.frames.len();
+        if state.overflowed || waiting >= OUTBOX_BYTES || append_frame(value, &mut state.frames).is_err() {
+            state.overflowed = true;
+            self.overflowed.notify_one();
+        }
+        waiting == 0
+    }
+}
