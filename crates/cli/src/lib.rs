@@ -5,10 +5,13 @@
 
 pub mod commands;
 pub mod exit;
+pub mod founding;
 pub mod global;
 pub mod job_file;
+pub mod local;
 pub mod output;
 pub mod report;
+pub mod survey;
 
 pub use exit::{Exit, OrExit};
 pub use global::Global;

@@ -21,7 +21,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is probed after this much silence, so that one to a vanished machine ends.
-const KEEPALIVE: Duration = Duration::from_secs(10);
+const KEEPALIVE: Duration = Duration::from_secs(5);
+/// A connection ends when its bytes go unacknowledged for this long. Otherwise TCP's growing pauses
+/// between tries would keep it silent long after a cut had healed.
+const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
 /// TLS reads 4 KiB at a time. A buffer beneath it saves most of those system calls.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 
@@ -134,6 +137,7 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 5);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
     Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
 }
 

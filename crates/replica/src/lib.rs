@@ -22,7 +22,4 @@ pub use entry::Entry;
 pub use log::LogState;
 pub use peer::PeerMessage;
 pub use shard::Shard;
-
-/// Stands for `tablestack_kernel::Kernel`, which this becomes a re-export of.
-#[derive(Clone, Debug)]
-pub struct Kernel;
+pub use tablestack_kernel::Kernel;

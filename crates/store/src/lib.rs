@@ -21,3 +21,4 @@ pub use error::StoreError;
 pub use node::{found, serve};
 pub use pressure::machine_memory;
 pub use settings::Settings;
+pub use tablestack_replica::Config;

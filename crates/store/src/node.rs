@@ -2,8 +2,9 @@
 
 use crate::disk::{Folder, Layout, Partition, ShardDisk};
 use crate::error::{Result, StoreError};
-use crate::shard::{self, Inbox};
+use crate::shard::{self, Inbox, Report};
 use crate::{Settings, pressure, sockets};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -33,6 +34,7 @@ pub struct Node {
 #[derive(Default)]
 pub struct Port {
     pub inbox: Inbox,
+    pub report: Mutex<Report>,
     /// Set once it has been recovered.
     pub disk: OnceLock<ShardDisk>,
 }

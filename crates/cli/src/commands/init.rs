@@ -1,22 +1,49 @@
 //! `tablestack init`
 
-use crate::Global;
+use crate::founding::{Partitioning, STORE_FILE, write_credentials};
 use crate::global::ACCESS_FILE;
+use crate::{Exit, Global, output};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
-use tablestack_net::{Authority, Role, private};
 
-/// Make a new cluster's credentials
+/// Make the credentials of a new cluster on machines of your choice
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write them to
     #[arg(long)]
     pub dir: PathBuf,
-    /// The address of a store; repeat it for each
-    #[arg(long = "store", value_name = "HOST:PORT", required = true)]
+    /// The address of a store; repeat it for each. Stores are numbered from 1, in this order
+    #[arg(long = "store", value_name = "HOST:PORT", required = true, value_parser = address)]
     pub stores: Vec<String>,
+    #[command(flatten)]
+    pub partitioning: Partitioning,
 }
 
-pub fn run(args: Args, _: &Global) -> anyhow::Result<()> {
-    private::create_folder(&args.dir)?;
-    Ok(Authority::generate()?.issue(Role::Admin, args.stores)?.save(&args.dir.join(ACCESS_FILE))?)
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let (access, store) = (args.dir.join(ACCESS_FILE), args.dir.join(STORE_FILE));
+    if access.exists() {
+        let folder = args.dir.display();
+        return Err(Exit::Usage.because(format!("{folder} has a cluster's credentials; choose another folder")));
+    }
+    if args.stores.iter().collect::<BTreeSet<_>>().len() < args.stores.len() {
+        return Err(Exit::Usage.because("each store needs an address of its own"));
+    }
+    write_credentials(&args.dir, args.stores, args.partitioning)?;
+    if global.json {
+        return output::json(&serde_json::json!({ "access": access, "store": store }));
+    }
+    let (access, store) = (access.display(), store.display());
+    output::line(format!(
+        "Copy {store} to each store's machine. There, with N as the store's number:
+  tablestack store --config {STORE_FILE} --node N --data FOLDER --found    once, and never again
+  tablestack store --config {STORE_FILE} --node N --data FOLDER
+Workers and clients need only --cluster {access}"
+    ))
+}
+
+fn address(text: &str) -> Result<String, String> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) => Ok(text.into()),
+        _ => Err("expected HOST:PORT".into()),
+    }
 }

@@ -20,19 +20,26 @@ macro_rules! commands {
 }
 
 pub mod check;
+pub mod down;
 pub mod fs;
 pub mod generate;
 pub mod init;
 pub mod job;
 pub mod mail;
 pub mod run;
+pub mod status;
+pub mod store;
 pub mod submit;
 pub mod task;
+pub mod up;
 pub mod verify;
 pub mod worker;
 
 // In the order of `--help`, which describes each by the comment on its `Args`.
 commands! {
+    Up => up,
+    Down => down,
+    Status => status,
     Run => run,
     Submit => submit,
     Check => check,
@@ -43,5 +50,6 @@ commands! {
     Generate => generate,
     Verify => verify,
     Init => init,
+    Store => store,
     Worker => worker,
 }

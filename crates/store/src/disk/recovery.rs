@@ -33,11 +33,11 @@ pub struct Partition {
 }
 
 impl Partition {
-    pub fn release_tape(&self, below: Address, live: &[Span]) -> Result<()> {
+    pub fn release_tape(&self, below: Address, keep: &Kernel) -> Result<()> {
         let mut whole_from = self.whole_from.lock();
         *whole_from = below.max(*whole_from);
         drop(whole_from);
-        self.tape.release(below, live)
+        self.tape.release(below, keep.extents().map(Span::from))
     }
 }
 

@@ -7,7 +7,6 @@ use crate::error::{At, Result};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSliceMut};
@@ -18,8 +17,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tablestack_net::private;
-use tablestack_protocol::content::{Address, Segment};
-use tablestack_replica::Kernel;
+use tablestack_protocol::content::{Address, Extent, Segment};
 
 /// The most segments of one tape that are kept open for reading.
 const OPEN_SEGMENTS: usize = 64;
@@ -30,35 +28,22 @@ const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
 const CACHE_PAGE_BYTES: u64 = 2 << 20;
 
 /// A range of one segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
     pub address: Address,
     pub len: u32,
 }
 
 impl Span {
-    fn range(self) -> Range<u64> {
+    pub fn range(self) -> Range<u64> {
         let start = u64::from(self.address.offset);
         start..start + u64::from(self.len)
     }
+}
 
-    /// All the tape that a kernel's rows refer to, [merged](Span::merge).
-    pub fn live_in(kernel: &Kernel) -> Vec<Span> {
-        Span::merge(kernel.extents().map(|(address, len)| Span { address, len }))
-    }
-
-    /// Sorts spans, and joins those that touch.
-    pub fn merge(spans: impl Iterator<Item = Span>) -> Vec<Span> {
-        let mut spans: Vec<Span> = spans.filter(|span| span.len > 0).collect();
-        spans.sort_unstable();
-        spans.dedup_by(|next, kept| {
-            let touches = next.address.segment == kept.address.segment && next.range().start <= kept.range().end;
-            if touches {
-                kept.len = kept.len.max((next.range().end - kept.range().start) as u32);
-            }
-            touches
-        });
-        spans
+impl From<Extent> for Span {
+    fn from(Extent { address, len, .. }: Extent) -> Span {
+        Span { address, len }
     }
 }
 
@@ -149,22 +134,28 @@ impl Tape {
         (read == bytes.len()).then_some(bytes)
     }
 
-    /// Gives back the disk under all that is `below` and not `live`, which has been [merged](Span::merge).
-    pub fn release(&self, below: Address, live: &[Span]) -> Result<()> {
-        for (segment, path) in super::list(&self.folder, parse_name)? {
-            let first = live.partition_point(|span| span.address.segment < segment);
-            let live = &live[first..live.partition_point(|span| span.address.segment <= segment)];
-            if segment < below.segment && live.is_empty() {
+    /// Gives back the disk under all that is `below` and not `live`, which is in order of address.
+    pub fn release(&self, below: Address, live: impl Iterator<Item = Span>) -> Result<()> {
+        let mut segments = super::list(&self.folder, parse_name)?;
+        segments.retain(|&(segment, _)| segment <= below.segment);
+        segments.sort_unstable();
+        let mut live = live.peekable();
+        for (segment, path) in segments {
+            while live.next_if(|span| span.address.segment < segment).is_some() {}
+            if segment < below.segment && live.peek().is_none_or(|span| span.address.segment > segment) {
                 fs::remove_file(&path).at(&path)?;
                 let _closed_outside_the_lock = self.state.lock().open.remove(&segment);
-            } else if segment <= below.segment {
-                let file = self.file(segment, false).at(&path)?;
-                let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
-                let end = if segment == below.segment { below.offset.into() } else { size };
-                let starts = [0].into_iter().chain(live.iter().map(|span| span.range().end));
-                let ends = live.iter().map(|span| span.range().start.min(end)).chain([end]);
-                starts.zip(ends).try_for_each(|(start, end)| punch(&file, start..end)).at(&path)?;
+                continue;
             }
+            let file = self.file(segment, false).at(&path)?;
+            let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
+            let end = if segment == below.segment { below.offset.into() } else { size };
+            let mut dead_from = 0;
+            while let Some(span) = live.next_if(|span| span.address.segment == segment) {
+                punch(&file, dead_from..span.range().start.min(end)).at(&path)?;
+                dead_from = dead_from.max(span.range().end);
+            }
+            punch(&file, dead_from..end).at(&path)?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
 use super::{Inbox, Input};
-use crate::disk::{ShardDisk, Span};
+use crate::disk::ShardDisk;
 use crate::error::Result;
 use crate::node::Node;
 use std::sync::Arc;
@@ -124,12 +124,7 @@ fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
             inbox.push(Input::CheckpointWritten(mark.partition));
             Ok(())
         }
-        Save::ReleaseTape { partition, below, keep } => {
-            let files = &disk.partitions[&partition];
-            let live = Span::live_in(&keep);
-            drop(keep);
-            files.release_tape(below, &live)
-        }
+        Save::ReleaseTape { partition, below, keep } => disk.partitions[&partition].release_tape(below, &keep),
     }
 }
 

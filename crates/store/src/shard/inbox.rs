@@ -9,11 +9,10 @@ use parking_lot::{Condvar, Mutex};
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
-use tablestack_protocol::cluster::ReplicaStatus;
 use tablestack_protocol::wire::Request;
-use tablestack_protocol::{NodeId, PartitionId, Stamp};
+use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::{Checkpoint, ConnectionId, Entry, LogRead, PeerMessage};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
 /// The size of each allowance.
 const INBOX_BYTES: usize = 32 << 20;
@@ -33,7 +32,6 @@ pub enum Input {
     CheckpointSent(PartitionId, NodeId),
     CheckpointReceived(Checkpoint),
     Full(Option<String>),
-    Status(oneshot::Sender<(Stamp, Vec<ReplicaStatus>)>),
 }
 
 #[derive(Clone, Copy)]

@@ -16,11 +16,20 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
+use tablestack_protocol::cluster::ReplicaStatus;
 use tablestack_protocol::{Stamp, Time};
 use tablestack_replica::{ConnectionId, Effect, Shard};
 
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_millis(5);
+
+/// What a shard last said of itself. With it, a store gives its status without troubling any shard.
+#[derive(Default)]
+pub struct Report {
+    pub stamp: Stamp,
+    pub replicas: Vec<ReplicaStatus>,
+}
 
 struct Host<'a> {
     node: &'a Arc<Node>,
@@ -37,12 +46,13 @@ struct Host<'a> {
 pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let (settings, port) = (&node.settings, &node.shards[number]);
     let partitions = &node.layout.shards[number];
+    let (origin, stamp) = (Instant::now(), wall_clock());
+    port.report.lock().stamp = stamp;
     let (disk, starts) = ShardDisk::recover(&node.folder, number, partitions, &settings.map, node.cache_share())?;
     port.disk.get_or_init(|| disk);
 
-    let origin = Instant::now();
     let mut shard = Shard::new(settings.replica.clone(), settings.node, random(), settings.map.clone());
-    shard.hear(Duration::ZERO, wall_clock());
+    shard.hear(Duration::ZERO, stamp);
     starts.into_iter().for_each(|(partition, start)| shard.start(origin.elapsed(), partition, start));
     let mut host = Host {
         node,
@@ -55,6 +65,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     };
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
+    let mut reported = Duration::ZERO;
     loop {
         let now = origin.elapsed();
         inputs.drain(..).for_each(|input| host.give(now, input));
@@ -62,6 +73,10 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
         effects.drain(..).for_each(|effect| host.carry_out(effect));
         host.crew.hand_over(&mut host.disk_work);
         host.filled.drain(..).for_each(|outbox| outbox.wake());
+        if now >= reported + REPORT_INTERVAL {
+            reported = now;
+            *port.report.lock() = Report { stamp: host.shard.stamp(now), replicas: host.shard.status() };
+        }
         port.inbox.take(&mut inputs, origin + host.shard.next_poll().min(now + LONGEST_SLEEP));
     }
 }
@@ -84,7 +99,6 @@ impl Host<'_> {
             Input::CheckpointSent(partition, to) => shard.checkpoint_sent(partition, to),
             Input::CheckpointReceived(checkpoint) => shard.checkpoint_received(checkpoint),
             Input::Full(reason) => shard.set_full(reason),
-            Input::Status(reply) => drop(reply.send((shard.stamp(now), shard.status()))),
         }
     }
 

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_net::{Connection, FrameError};
-use tablestack_protocol::NodeId;
-use tablestack_protocol::content::Address;
+use tablestack_protocol::{NodeId, codec};
+use tablestack_protocol::content::{Address, Extent};
 use tablestack_replica::{Checkpoint, Kernel, Mark};
 use tablestack_tables::{LoadError, PageId, Persist, Source};
 
@@ -79,15 +79,45 @@ fn send(node: &Node, files: &Partition, to: NodeId, checkpoint: &Checkpoint) -> 
     while let Some((_, page)) = pages.next()? {
         stream.send(Piece::Page(Bytes::copy_from_slice(page)))?;
     }
-    for Span { address, len } in Span::live_in(&checkpoint.kernel) {
-        for done in (0..len).step_by(PIECE_BYTES as usize) {
-            let address = Address { offset: address.offset + done, ..address };
-            let bytes = files.tape.read(Span { address, len: PIECE_BYTES.min(len - done) })?;
-            stream.send(Piece::Tape(address, bytes.into()))?;
+    let mut run: Vec<Extent> = Vec::new();
+    for extent in checkpoint.kernel.extents() {
+        if let Some((first, last)) = run.first().zip(run.last())
+            && !continues(first, last, &extent)
+        {
+            send_run(&mut stream, files, &run)?;
+            run.clear();
         }
+        run.push(extent);
     }
+    send_run(&mut stream, files, &run)?;
     stream.send(Piece::End)?;
     stream.receive().map(drop)
+}
+
+/// Whether `next` can join the run of extents from `first` to `last`, to be read and written with them.
+fn continues(first: &Extent, last: &Extent, next: &Extent) -> bool {
+    next.address.segment == last.address.segment
+        && u64::from(next.address.offset) == Span::from(*last).range().end
+        && next.address.offset - first.address.offset < PIECE_BYTES
+}
+
+/// Leaves out an extent that fails its checksum. The receiver may have it intact, and if not, one lost
+/// file is no reason to keep a whole replica away.
+fn send_run(stream: &mut Stream, files: &Partition, run: &[Extent]) -> Result<(), Failure> {
+    let Some(&Extent { address, .. }) = run.first() else { return Ok(()) };
+    let bytes = files.tape.read(Span { address, len: run.iter().map(|extent| extent.len).sum() })?;
+    let intact = |extent: &Extent| {
+        let start = (extent.address.offset - address.offset) as usize;
+        codec::checksum(&bytes[start..][..extent.len as usize]) == extent.checksum
+    };
+    if run.iter().all(intact) {
+        return stream.send(Piece::Tape(address, bytes.into()));
+    }
+    if run.len() == 1 {
+        tracing::error!(?address, "{} lacks an extent, which is not sent", files.tape.folder().display());
+        return Ok(());
+    }
+    run.chunks(1).try_for_each(|one| send_run(stream, files, one))
 }
 
 pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, mark: Mark, connection: Connection) {

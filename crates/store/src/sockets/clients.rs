@@ -10,7 +10,6 @@ use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{Stamp, codec};
 use tablestack_replica::ConnectionId;
-use tokio::sync::oneshot;
 
 /// There are thousands of these connections, so they keep only small buffers.
 const IDLE_BYTES: usize = 16 << 10;
@@ -53,20 +52,17 @@ impl Client {
                     inbox.send(Input::Request(self.id, request), Payer::Client, frame.len()).await;
                 }
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
-                Ask::Status => self.outbox.send(&status(&self.node, request.id).await),
+                Ask::Status => self.outbox.send(&status(&self.node, request.id)),
             }
         }
     }
 }
 
-async fn status(node: &Node, id: u64) -> Response {
+fn status(node: &Node, id: u64) -> Response {
     let (mut stamp, mut replicas) = (Stamp::default(), Vec::new());
-    for inbox in node.inboxes() {
-        let (reply, answer) = oneshot::channel();
-        inbox.send(Input::Status(reply), Payer::Client, 0).await;
-        let (theirs, statuses) = answer.await.unwrap_or_default();
-        stamp = Stamp { time: stamp.time.max(theirs.time), epoch: stamp.epoch.max(theirs.epoch) };
-        replicas.extend(statuses);
+    for report in node.shards.iter().map(|shard| shard.report.lock()) {
+        stamp = Stamp { time: stamp.time.max(report.stamp.time), epoch: stamp.epoch.max(report.stamp.epoch) };
+        replicas.extend_from_slice(&report.replicas);
     }
     replicas.sort_by_key(|replica| replica.partition);
     let status = StoreStatus { node: node.settings.node, map: node.settings.map.clone(), replicas };

@@ -1,0 +1,51 @@
+//! `tablestack status`
+
+use crate::survey::{Health, Survey};
+use crate::{Exit, Global, block_on, output};
+
+/// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader and
+/// all its replicas vote; with 3 if some partition has no leader
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
+    let survey = block_on(Survey::take(&global.access()?, global.timeout))?;
+    if global.json { output::json(&survey)? } else { print(&survey)? }
+    match survey.health {
+        Health::Healthy => Ok(()),
+        Health::Degraded => Err(Exit::Failed.because(survey.summary())),
+        Health::Unavailable => Err(Exit::Unavailable.because(survey.summary())),
+    }
+}
+
+fn print(survey: &Survey) -> anyhow::Result<()> {
+    let stores = survey.nodes.iter().map(|store| {
+        let state = store.error.as_ref().map_or("up".into(), |error| format!("unreachable: {error}"));
+        [store.node.clone(), store.address.clone(), store.leads.to_string(), state]
+    });
+    output::table(["store", "address", "leads", "state"], stores)?;
+    if survey.partitions.is_empty() {
+        return Ok(());
+    }
+    let partitions = survey.partitions.iter().map(|partition| {
+        let others = partition.replicas.iter().filter(|replica| Some(&replica.node) != partition.leader.as_ref());
+        let others = others.map(|replica| match replica.lag {
+            Some(lag) => format!("{} {} (lag {lag})", replica.node, replica.role),
+            None => format!("{} {}", replica.node, replica.role),
+        });
+        [
+            partition.partition_id.to_string(),
+            partition.kind.into(),
+            partition.leader.clone().unwrap_or("none".into()),
+            partition.term.to_string(),
+            format!("{}{}", partition.committed, if partition.stale { " (may be stale)" } else { "" }),
+            others.collect::<Vec<_>>().join(", "),
+        ]
+    });
+    output::line("")?;
+    output::table(["partition", "kind", "leader", "term", "committed", "other replicas"], partitions)?;
+    match survey.health {
+        Health::Healthy => output::line(format!("\n{}", survey.summary())),
+        _ => Ok(()),
+    }
+}

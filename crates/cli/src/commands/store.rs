@@ -1,0 +1,128 @@
+//! `tablestack store`
+
+use crate::founding::StoreFile;
+use crate::global::seconds;
+use crate::{Exit, Global, OrExit};
+use clap::value_parser;
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tablestack_protocol::NodeId;
+use tablestack_store::{Config, Settings, StoreError, machine_memory};
+
+/// Run one store in the foreground
+#[derive(clap::Args)]
+pub struct Args {
+    /// The store.toml that `tablestack init` wrote
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// This store's number, from 1
+    #[arg(long)]
+    pub node: u32,
+    /// Its data folder. With one that is empty or missing, it catches up from the other stores
+    #[arg(long, value_name = "FOLDER")]
+    pub data: PathBuf,
+    /// Only prepare the data folder to found a new cluster, and exit. Never repeat this for a store
+    /// that has run: it would forget what it has promised
+    #[arg(long)]
+    pub found: bool,
+    /// Where to listen [default: the address that the other nodes know it by]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    #[command(flatten)]
+    pub tuning: Tuning,
+}
+
+/// The flags that `up` passes on to its stores.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+#[command(next_help_heading = "Tuning of each store")]
+pub struct Tuning {
+    /// Threads for work partitions; a data folder keeps the number that it began with [default: by the cores]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
+    pub shards: Option<u16>,
+    /// Refuse new work while using more memory than this, such as 8G [default: 70% of the machine's]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub memory_limit: Option<u64>,
+    /// Refuse new work while the disk has less room than this [default: 1G]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub disk_reserve: Option<u64>,
+    /// How much of the page cache the blocks of large files may take [default: 1G]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub cache: Option<u64>,
+    /// Write a partition's checkpoint after about this much log [default: 128M]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub checkpoint_after: Option<u64>,
+    /// How long a leader may be silent before another is elected [default: 1]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub election_timeout: Option<Duration>,
+}
+
+pub fn run(args: Args, _: &Global) -> anyhow::Result<()> {
+    let file = StoreFile::load(&args.config).or_exit(Exit::Usage)?;
+    let settings = Settings { listen: args.listen, ..args.tuning.settings(&file, args.node, &args.data) };
+    let outcome = match args.found {
+        true => tablestack_store::found(&settings),
+        false => tablestack_store::serve(settings).map(|never| match never {}),
+    };
+    match outcome {
+        Err(StoreError::NoSuchNode(_) | StoreError::Credentials(_)) => outcome.or_exit(Exit::Usage),
+        outcome => Ok(outcome?),
+    }
+}
+
+impl Tuning {
+    /// Fills in what depends on the machine, for one of `stores` that share it.
+    pub fn sharing_with(&self, stores: u32) -> Tuning {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // Sockets and the disk need about as many cores again. A power of two divides partitions evenly.
+        let shards = 1 << (cores / stores as usize / 2).clamp(1, 16).ilog2();
+        Tuning {
+            shards: self.shards.or(Some(shards)),
+            memory_limit: self.memory_limit.or(Some(machine_memory() / 10 * 7 / u64::from(stores))),
+            ..self.clone()
+        }
+    }
+
+    pub fn settings(&self, file: &StoreFile, node: u32, data: &Path) -> Settings {
+        let (tuning, defaults) = (self.sharing_with(1), Config::default());
+        Settings {
+            access: file.access.clone(),
+            map: file.map(),
+            node: NodeId(node),
+            data: data.into(),
+            listen: None,
+            shards: tuning.shards.map_or(1, usize::from),
+            memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
+            disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
+            cache_bytes: tuning.cache.unwrap_or(1 << 30),
+            replica: Config {
+                checkpoint_bytes: tuning.checkpoint_after.unwrap_or(defaults.checkpoint_bytes),
+                election: tuning.election_timeout.map_or(defaults.election, |wait| wait.max(3 * defaults.heartbeat)),
+                ..defaults
+            },
+        }
+    }
+
+    pub fn flags(&self) -> Vec<String> {
+        let Tuning { shards, memory_limit, disk_reserve, cache, checkpoint_after, election_timeout } = self;
+        let flags = [
+            shards.map(|count| format!("--shards={count}")),
+            memory_limit.map(|bytes| format!("--memory-limit={bytes}")),
+            disk_reserve.map(|bytes| format!("--disk-reserve={bytes}")),
+            cache.map(|bytes| format!("--cache={bytes}")),
+            checkpoint_after.map(|bytes| format!("--checkpoint-after={bytes}")),
+            election_timeout.map(|wait| format!("--election-timeout={}", wait.as_secs_f64())),
+        ];
+        flags.into_iter().flatten().collect()
+    }
+}
+
+/// Parses a number of bytes, with an optional K, M, G or T for a power of 1,024.
+fn size(text: &str) -> Result<u64, String> {
+    let unit = text.trim_start_matches(|letter: char| letter.is_ascii_digit());
+    let number = text[..text.len() - unit.len()].parse::<u64>().ok();
+    let unit = unit.to_ascii_uppercase();
+    let power = ["", "K", "M", "G", "T"].iter().position(|&name| name == unit.trim_end_matches(['I', 'B']));
+    let bytes = number.zip(power).and_then(|(number, power)| number.checked_mul(1 << (10 * power)));
+    bytes.ok_or_else(|| "expected a size such as 512M or 8G".into())
+}

@@ -1,0 +1,30 @@
+//! `tablestack up`
+
+use crate::global::default_folder;
+use crate::local::{LocalCluster, Shape};
+use crate::{Global, output};
+use std::path::PathBuf;
+
+/// Start a local cluster in the background, or those of its nodes that are not running
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's folder [default: that of the default local cluster]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub shape: Shape,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let folder = args.dir.clone().map_or_else(default_folder, Ok)?;
+    let cluster = LocalCluster::up(&folder, &args.shape, global.timeout)?;
+    let access = cluster.access_file();
+    if global.json {
+        return output::json(&serde_json::json!({ "access": access, "nodes": cluster.nodes() }));
+    }
+    eprintln!("The cluster in {} is up: {}.", folder.display(), cluster.shape());
+    if args.dir.is_some() {
+        eprintln!("To use it: export TABLESTACK_CLUSTER={}", access.display());
+    }
+    Ok(())
+}

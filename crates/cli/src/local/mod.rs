@@ -1,0 +1,190 @@
+//! A cluster on this machine, all in one folder.
+//!
+//! ```text
+//! access.toml, store.toml, authority.toml    credentials
+//! shape.json                                 its nodes, as they were first configured
+//! nodes.json                                 its processes, for scripts
+//! store-1/, worker-1/, ...                   each process's data
+//! logs/                                      each process's output
+//! ```
+//!
+//! Founding ends with the writing of `shape.json`, before any node starts. Until then there is no data,
+//! so an interrupted founding is simply done again; after that it is never done again.
+
+mod ports;
+mod processes;
+mod shape;
+
+pub use processes::{Node, Role};
+pub use shape::Shape;
+
+use crate::founding::{self, STORE_FILE, StoreFile};
+use crate::global::ACCESS_FILE;
+use crate::survey::{Health, Survey};
+use crate::{Exit, block_on};
+use anyhow::{Context, bail};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::thread;
+use std::time::{Duration, Instant};
+use tablestack_net::{Access, private};
+
+/// What a founding in progress has decided. It is renamed to [`SHAPE_FILE`] at the end.
+const DRAFT_FILE: &str = "founding.json";
+const SHAPE_FILE: &str = "shape.json";
+const NODES_FILE: &str = "nodes.json";
+
+pub struct LocalCluster {
+    folder: PathBuf,
+    shape: Shape,
+    nodes: Vec<Node>,
+}
+
+impl LocalCluster {
+    /// Founds a cluster of this shape and waits until it serves. If the folder has a cluster already,
+    /// launches whichever of its nodes are not running.
+    pub fn up(folder: &Path, shape: &Shape, timeout: Duration) -> anyhow::Result<LocalCluster> {
+        private::create_folder(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let _lock = lock(folder)?;
+        let is_new = !folder.join(SHAPE_FILE).exists();
+        if is_new {
+            found(folder, shape)?;
+        }
+        let mut cluster = LocalCluster::open(folder)?;
+        if *shape != cluster.shape && *shape != Shape::default() {
+            tracing::warn!("{} has a cluster already, which keeps its own configuration", folder.display());
+        }
+        let launched = cluster.launch();
+        private::write(&folder.join(NODES_FILE), &serde_json::to_vec_pretty(&cluster.nodes)?)?;
+        if !is_new {
+            return launched.map(|_| cluster);
+        }
+        if let Err(error) = launched.and_then(|children| cluster.await_service(children, timeout)) {
+            cluster.stop()?;
+            return Err(error);
+        }
+        Ok(cluster)
+    }
+
+    /// Stops the cluster in a folder, and returns how many processes that ended.
+    pub fn down(folder: &Path) -> anyhow::Result<usize> {
+        if !folder.join(SHAPE_FILE).exists() {
+            return Err(Exit::Usage.because(format!("there is no local cluster in {}", folder.display())));
+        }
+        let _lock = lock(folder)?;
+        LocalCluster::open(folder)?.stop()
+    }
+
+    pub fn access_file(&self) -> PathBuf {
+        self.folder.join(ACCESS_FILE)
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
+        let folder = folder.canonicalize()?;
+        let shape = fs::read(folder.join(SHAPE_FILE))?;
+        let shape: Shape = serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
+        let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
+        let stores = (1..).zip(addresses).map(|(number, address)| store(&folder, &shape, number, address));
+        let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
+        let mut nodes: Vec<Node> = stores.chain(workers).collect();
+        processes::find(&mut nodes)?;
+        Ok(LocalCluster { folder, shape, nodes })
+    }
+
+    /// Starts all that it can, and then reports the first that it could not.
+    fn launch(&mut self) -> anyhow::Result<Vec<(Node, Child)>> {
+        private::create_folder(&self.folder.join("logs"))?;
+        let launch = |node: &mut Node| {
+            node.address.as_deref().map_or(Ok(()), ports::await_free)?;
+            node.launch().map(|child| (node.clone(), child))
+        };
+        let outcomes: Vec<_> = self.nodes.iter_mut().filter(|node| node.pid.is_none()).map(launch).collect();
+        outcomes.into_iter().collect()
+    }
+
+    fn await_service(&self, mut children: Vec<(Node, Child)>, timeout: Duration) -> anyhow::Result<()> {
+        let (access, started) = (Access::load(&self.access_file())?, Instant::now());
+        loop {
+            let survey = block_on(Survey::take(&access, timeout))?;
+            for (node, child) in &mut children {
+                if child.try_wait()?.is_some() {
+                    bail!("{} has stopped: {}", node.name, node.last_words());
+                }
+            }
+            if survey.health == Health::Healthy {
+                return Ok(());
+            }
+            if started.elapsed() > timeout {
+                return Err(Exit::Unavailable.because(format!("the cluster did not come up: {}", survey.summary())));
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Workers go first, so that they can hand back their tasks.
+    fn stop(&self) -> anyhow::Result<usize> {
+        for role in [Role::Worker, Role::Store] {
+            let nodes = self.nodes.iter().filter(|node| node.role == role);
+            processes::end(&nodes.filter_map(|node| node.pid).collect::<Vec<_>>())?;
+        }
+        Ok(self.nodes.iter().filter(|node| node.pid.is_some()).count())
+    }
+}
+
+/// Keeps other runs of `up` and `down` waiting.
+fn lock(folder: &Path) -> anyhow::Result<File> {
+    let lock = File::open(folder).and_then(|file| file.lock().map(|()| file));
+    lock.with_context(|| format!("cannot lock {}", folder.display()))
+}
+
+fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
+    let draft = folder.join(DRAFT_FILE);
+    let data = |number| folder.join(founding::store_name(number));
+    if let Ok(interrupted) = fs::read(&draft) {
+        let stores = serde_json::from_slice::<Shape>(&interrupted)?.stores;
+        (1..=stores).map(data).filter(|data| data.exists()).try_for_each(fs::remove_dir_all)?;
+    } else if folder.join(ACCESS_FILE).exists() || folder.join(STORE_FILE).exists() {
+        let why = format!("{} has credentials that `up` did not make; choose another folder", folder.display());
+        return Err(Exit::Usage.because(why));
+    }
+    if let Some(taken) = (1..=shape.stores).map(data).find(|data| data.exists()) {
+        return Err(Exit::Usage.because(format!("{} exists already; choose another folder", taken.display())));
+    }
+    private::write(&draft, &serde_json::to_vec_pretty(shape)?)?;
+    founding::write_credentials(folder, ports::choose(shape.stores as usize)?, shape.partitioning)?;
+    let (file, tuning) = (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
+    for number in 1..=shape.stores {
+        tablestack_store::found(&tuning.settings(&file, number, &data(number)))?;
+    }
+    fs::rename(draft, folder.join(SHAPE_FILE))?;
+    Ok(private::sync_folder(folder)?)
+}
+
+fn store(folder: &Path, shape: &Shape, number: u32, address: String) -> Node {
+    let name = founding::store_name(number);
+    let naming = ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
+    let mut arguments = vec![format!("--data={}", text(folder, &name))];
+    arguments.extend(shape.tuning.sharing_with(shape.stores).flags());
+    let ports = address.rsplit(':').next().and_then(|port| port.parse().ok()).into_iter().collect();
+    Node { ports, address: Some(address), ..Node::new(folder, name, Role::Store, naming, arguments) }
+}
+
+fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {
+    let name = format!("worker-{number}");
+    let naming = ["worker", "--cluster", &text(folder, ACCESS_FILE), "--name", &name].map(String::from);
+    let arguments = vec![format!("--workers={workers}"), format!("--slots={}", shape.slots)];
+    Node::new(folder, name, Role::Worker, naming, arguments)
+}
+
+fn text(folder: &Path, name: &str) -> String {
+    folder.join(name).display().to_string()
+}

@@ -1,0 +1,50 @@
+//! What a local cluster is made of.
+
+use crate::commands::store::Tuning;
+use crate::founding::Partitioning;
+use clap::value_parser;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Shape {
+    /// Stores, each a process
+    #[arg(long, default_value_t = Shape::default().stores, value_parser = value_parser!(u32).range(1..=1000))]
+    pub stores: u32,
+    /// Workers
+    #[arg(long, default_value_t = Shape::default().workers, value_parser = value_parser!(u32).range(0..=100_000))]
+    pub workers: u32,
+    /// Slots of each worker
+    #[arg(long, default_value_t = Shape::default().slots, value_parser = value_parser!(u32).range(1..=65_535))]
+    pub slots: u32,
+    /// Processes that host the workers [default: one for each]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub worker_processes: Option<u32>,
+    #[command(flatten)]
+    pub partitioning: Partitioning,
+    #[command(flatten)]
+    pub tuning: Tuning,
+}
+
+impl Default for Shape {
+    fn default() -> Shape {
+        let (partitioning, tuning) = Default::default();
+        Shape { stores: 3, workers: 4, slots: 64, worker_processes: None, partitioning, tuning }
+    }
+}
+
+impl Shape {
+    /// How many workers each worker process hosts.
+    pub(super) fn crews(&self) -> impl Iterator<Item = u32> {
+        let (workers, processes) = (self.workers, self.worker_processes.unwrap_or(u32::MAX).min(self.workers));
+        (0..processes).map(move |process| workers / processes + u32::from(process < workers % processes))
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let some = |count: u32, thing: &str| format!("{count} {thing}{}", if count == 1 { "" } else { "s" });
+        let (stores, workers) = (some(self.stores, "store"), some(self.workers, "worker"));
+        write!(f, "{stores}, and {workers} of {}", some(self.slots, "slot"))
+    }
+}

@@ -1,0 +1,190 @@
+//! The cluster's health, pieced together from what each store believes.
+//!
+//! No partition is asked, so this works without a majority. A leader counts only if a majority of its
+//! replicas stand behind it; what is said of any other partition is marked as stale.
+
+use crate::{Exit, OrExit};
+use futures::future::join_all;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tablestack_net::{Access, ConnectError, Connector};
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, StoreStatus};
+use tablestack_protocol::wire::{Ask, Request, Response, Tell};
+use tablestack_protocol::{PartitionId, Stamp, codec};
+
+/// A store that has not answered by now counts as unreachable.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+pub struct Survey {
+    pub health: Health,
+    pub nodes: Vec<StoreView>,
+    pub partitions: Vec<PartitionView>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// It has a leader, and all its replicas vote.
+    Healthy,
+    /// It has a leader.
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Serialize)]
+pub struct StoreView {
+    pub node: String,
+    pub address: String,
+    pub state: &'static str,
+    /// Why it is unreachable.
+    pub error: Option<String>,
+    pub leads: usize,
+}
+
+#[derive(Serialize)]
+pub struct PartitionView {
+    pub partition_id: PartitionId,
+    pub kind: &'static str,
+    pub health: Health,
+    pub leader: Option<String>,
+    pub term: u64,
+    pub committed: u64,
+    /// No majority vouches for these facts.
+    pub stale: bool,
+    pub replicas: Vec<ReplicaView>,
+}
+
+#[derive(Serialize)]
+pub struct ReplicaView {
+    pub node: String,
+    pub role: &'static str,
+    /// How many committed entries it has yet to apply.
+    pub lag: Option<u64>,
+}
+
+/// Each store's answer, by its address.
+type Answers = BTreeMap<String, anyhow::Result<StoreStatus>>;
+
+impl Survey {
+    /// Fails only if the access file is wrong.
+    pub async fn take(access: &Access, timeout: Duration) -> anyhow::Result<Survey> {
+        let connector = Connector::new(access).or_exit(Exit::Usage)?;
+        let mut answers = ask_all(&connector, access.stores.clone(), timeout).await;
+        let maps = answers.values().flatten().map(|status| &status.map);
+        let Some(map) = maps.max_by_key(|map| map.version).cloned() else { return Survey::of_silence(answers) };
+        let others = map.stores.values().map(|store| store.address.to_string());
+        let others = others.filter(|address| !answers.contains_key(address)).collect();
+        answers.extend(ask_all(&connector, others, timeout).await);
+
+        let view = |&id| PartitionView::new(id, &map, &answers);
+        let partitions: Vec<_> = map.partitions.keys().map(view).collect();
+        let nodes = map.stores.values().map(|store| {
+            let leads = partitions.iter().filter(|partition| partition.leader.as_deref() == Some(&store.name));
+            StoreView::new(&store.name, &store.address, &answers, leads.count())
+        });
+        let health = partitions.iter().map(|partition| partition.health).max().unwrap_or(Health::Unavailable);
+        Ok(Survey { health, nodes: nodes.collect(), partitions })
+    }
+
+    pub fn summary(&self) -> String {
+        let count = |health| self.partitions.iter().filter(|partition| partition.health == health).count();
+        let all = self.partitions.len();
+        match self.health {
+            Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
+            Health::Degraded => {
+                format!("{} of {all} partitions serve with a replica that does not vote", count(Health::Degraded))
+            }
+            Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
+            Health::Unavailable => format!("{} of {all} partitions have no leader", count(Health::Unavailable)),
+        }
+    }
+
+    fn of_silence(answers: Answers) -> anyhow::Result<Survey> {
+        for (address, answer) in &answers {
+            if let Err(error) = answer
+                && error.downcast_ref().is_some_and(ConnectError::is_permanent)
+            {
+                return Err(Exit::Unavailable.because(format!("the store at {address} is no use: {error}")));
+            }
+        }
+        let nodes = answers.keys().map(|address| StoreView::new("?", address, &answers, 0)).collect();
+        Ok(Survey { health: Health::Unavailable, nodes, partitions: Vec::new() })
+    }
+}
+
+impl StoreView {
+    fn new(name: &str, address: &str, answers: &Answers, leads: usize) -> StoreView {
+        let error = answers.get(address).and_then(|answer| answer.as_ref().err()).map(ToString::to_string);
+        let state = if error.is_some() { "unreachable" } else { "up" };
+        StoreView { node: name.into(), address: address.into(), state, error, leads }
+    }
+}
+
+impl PartitionView {
+    fn new(id: PartitionId, map: &ClusterMap, answers: &Answers) -> PartitionView {
+        let partition = &map.partitions[&id];
+        let name = |node| map.stores.get(&node).map_or(node.to_string(), |store| store.name.to_string());
+        let store = |node| answers.get(map.stores.get(&node)?.address.as_str())?.as_ref().ok();
+        let replica = |node| store(node)?.replicas.iter().find(|replica| replica.partition == id);
+        let heard = || partition.replicas.iter().filter_map(|&node| Some((node, replica(node)?)));
+
+        let claimant = heard().filter(|(_, it)| it.role == ReplicaRole::Leader).max_by_key(|(_, it)| it.term);
+        let backers = claimant.map_or(0, |(leader, its)| {
+            let votes = |it: &ReplicaStatus| matches!(it.role, ReplicaRole::Leader | ReplicaRole::Follower);
+            heard().filter(|(_, it)| votes(it) && it.term == its.term && it.leader == Some(leader)).count()
+        });
+        let health = match partition.replicas.len() {
+            all if backers == all => Health::Healthy,
+            all if backers > all / 2 => Health::Degraded,
+            _ => Health::Unavailable,
+        };
+        let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
+        let view = |&node| ReplicaView {
+            node: name(node),
+            role: store(node).map_or("unreachable", |_| replica(node).map_or("starting", role_name)),
+            lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
+        };
+        PartitionView {
+            partition_id: id,
+            kind: match partition.kind {
+                PartitionKind::Map => "map",
+                PartitionKind::Work => "work",
+                PartitionKind::Bulk => "bulk",
+            },
+            health,
+            leader: claimant.filter(|_| health != Health::Unavailable).map(|(node, _)| name(node)),
+            term: heard().map(|(_, it)| it.term).max().unwrap_or(0),
+            committed,
+            stale: health == Health::Unavailable,
+            replicas: partition.replicas.iter().map(view).collect(),
+        }
+    }
+}
+
+fn role_name(replica: &ReplicaStatus) -> &'static str {
+    match replica.role {
+        ReplicaRole::Leader => "leader",
+        ReplicaRole::Follower => "follower",
+        ReplicaRole::Candidate => "candidate",
+        ReplicaRole::Rejoining => "rejoining",
+    }
+}
+
+async fn ask_all(connector: &Connector, addresses: Vec<String>, timeout: Duration) -> Answers {
+    let answers = addresses.into_iter().map(async |address| {
+        let answer = tokio::time::timeout(timeout.min(PATIENCE), ask(connector, &address)).await;
+        (address, answer.unwrap_or_else(|_| Err(anyhow::anyhow!("no answer"))))
+    });
+    join_all(answers).await.into_iter().collect()
+}
+
+async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus> {
+    let mut connection = connector.connect(address).await?;
+    connection.writer.send(&Request { id: 0, stamp: Stamp::default(), ask: Ask::Status }).await?;
+    match connection.reader.receive::<Response>().await?.tell {
+        Tell::Answer { answer, .. } => Ok(codec::decode(&answer?)?),
+        Tell::Orders(_) => anyhow::bail!("it answered with something else"),
+    }
+}
