@@ -55,7 +55,10 @@ impl StoreFile {
     }
 
     pub fn map(&self) -> ClusterMap {
-        let store = |(number, address): (u32, &String)| Store { name: store_name(number).into(), address: address.into() };
+        let store = |(number, address): (u32, &String)| Store {
+            name: store_name(number).into(),
+            address: address.into(),
+        };
         let stores = (1..).zip(&self.access.stores).map(store).collect();
         ClusterMap::founding(stores, self.replicas.into(), self.partitions, self.bulk_partitions)
     }
@@ -66,7 +69,11 @@ pub fn store_name(number: u32) -> String {
 }
 
 /// Writes a new cluster's files, over any that are there.
-pub fn write_credentials(folder: &Path, stores: Vec<String>, partitioning: Partitioning) -> anyhow::Result<()> {
+pub fn write_credentials(
+    folder: &Path,
+    stores: Vec<String>,
+    partitioning: Partitioning,
+) -> anyhow::Result<()> {
     let count = u16::try_from(stores.len()).unwrap_or(u16::MAX).min(4096);
     let replicas = partitioning.replicas.unwrap_or(count.min(3));
     if replicas > count {

@@ -73,7 +73,9 @@ impl Survey {
         let connector = Connector::new(access).or_exit(Exit::Usage)?;
         let mut answers = ask_all(&connector, access.stores.clone(), timeout).await;
         let maps = answers.values().flatten().map(|status| &status.map);
-        let Some(map) = maps.max_by_key(|map| map.version).cloned() else { return Survey::of_silence(answers) };
+        let Some(map) = maps.max_by_key(|map| map.version).cloned() else {
+            return Survey::of_silence(answers);
+        };
         let others = map.stores.values().map(|store| store.address.to_string());
         let others = others.filter(|address| !answers.contains_key(address)).collect();
         answers.extend(ask_all(&connector, others, timeout).await);
@@ -81,7 +83,8 @@ impl Survey {
         let view = |&id| PartitionView::new(id, &map, &answers);
         let partitions: Vec<_> = map.partitions.keys().map(view).collect();
         let nodes = map.stores.values().map(|store| {
-            let leads = partitions.iter().filter(|partition| partition.leader.as_deref() == Some(&store.name));
+            let leads =
+                partitions.iter().filter(|partition| partition.leader.as_deref() == Some(&store.name));
             StoreView::new(&store.name, &store.address, &answers, leads.count())
         });
         let health = partitions.iter().map(|partition| partition.health).max().unwrap_or(Health::Unavailable);
@@ -94,10 +97,15 @@ impl Survey {
         match self.health {
             Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
             Health::Degraded => {
-                format!("{} of {all} partitions serve with a replica that does not vote", count(Health::Degraded))
+                format!(
+                    "{} of {all} partitions serve with a replica that does not vote",
+                    count(Health::Degraded)
+                )
             }
             Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
-            Health::Unavailable => format!("{} of {all} partitions have no leader", count(Health::Unavailable)),
+            Health::Unavailable => {
+                format!("{} of {all} partitions have no leader", count(Health::Unavailable))
+            }
         }
     }
 

@@ -58,7 +58,8 @@ pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
     let runtime = socket_threads(layout.shards.len())?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
     let (stop, stopped) = mpsc::sync_channel(1);
-    let placed = layout.shards.iter().enumerate().flat_map(|(shard, ids)| ids.iter().map(move |&id| (id, shard)));
+    let placed =
+        layout.shards.iter().enumerate().flat_map(|(shard, ids)| ids.iter().map(move |&id| (id, shard)));
     let node = Arc::new(Node {
         shard_of: placed.collect(),
         shards: layout.shards.iter().map(|_| Port::default()).collect(),
@@ -83,7 +84,11 @@ pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
 
 impl Node {
     /// Starts a thread without which the store cannot go on.
-    pub fn spawn(self: &Arc<Self>, name: String, work: impl FnOnce(&Arc<Node>) -> Result<()> + Send + 'static) {
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: String,
+        work: impl FnOnce(&Arc<Node>) -> Result<()> + Send + 'static,
+    ) {
         let node = self.clone();
         let spawned = thread::Builder::new().name(name.clone()).spawn(move || {
             let outcome = catch_unwind(AssertUnwindSafe(|| work(&node)));
@@ -154,7 +159,10 @@ fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
     loop {
         match take() {
             Err(StoreError::FolderInUse(_) | StoreError::AddressInUse(_))
-                if started.elapsed() < PREDECESSOR_PATIENCE => thread::sleep(Duration::from_millis(20)),
+                if started.elapsed() < PREDECESSOR_PATIENCE =>
+            {
+                thread::sleep(Duration::from_millis(20))
+            }
             outcome => return outcome,
         }
     }

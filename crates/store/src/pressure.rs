@@ -34,7 +34,8 @@ fn shortage(settings: &Settings, was_full: bool) -> Option<String> {
     if resident_memory().is_some_and(|used| used > memory_limit - margin(memory_limit)) {
         return Some(format!("store {node} is at its memory limit of {} MiB; {advice}", memory_limit >> 20));
     }
-    if free_disk(&settings.data).is_some_and(|free| free < disk_reserve.saturating_add(margin(disk_reserve))) {
+    if free_disk(&settings.data).is_some_and(|free| free < disk_reserve.saturating_add(margin(disk_reserve)))
+    {
         return Some(format!("store {node} has less than {} MiB of free disk; {advice}", disk_reserve >> 20));
     }
     None

@@ -23,7 +23,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (access, store) = (args.dir.join(ACCESS_FILE), args.dir.join(STORE_FILE));
     if access.exists() {
         let folder = args.dir.display();
-        return Err(Exit::Usage.because(format!("{folder} has a cluster's credentials; choose another folder")));
+        return Err(
+            Exit::Usage.because(format!("{folder} has a cluster's credentials; choose another folder"))
+        );
     }
     if args.stores.iter().collect::<BTreeSet<_>>().len() < args.stores.len() {
         return Err(Exit::Usage.because("each store needs an address of its own"));
@@ -43,7 +45,9 @@ Workers and clients need only --cluster {access}"
 
 fn address(text: &str) -> Result<String, String> {
     match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) => Ok(text.into()),
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) => {
+            Ok(text.into())
+        }
         _ => Err("expected HOST:PORT".into()),
     }
 }

@@ -10,7 +10,11 @@ pub struct Args {}
 
 pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
     let survey = block_on(Survey::take(&global.access()?, global.timeout))?;
-    if global.json { output::json(&survey)? } else { print(&survey)? }
+    if global.json {
+        output::json(&survey)?
+    } else {
+        print(&survey)?
+    }
     match survey.health {
         Health::Healthy => Ok(()),
         Health::Degraded => Err(Exit::Failed.because(survey.summary())),
@@ -28,7 +32,8 @@ fn print(survey: &Survey) -> anyhow::Result<()> {
         return Ok(());
     }
     let partitions = survey.partitions.iter().map(|partition| {
-        let others = partition.replicas.iter().filter(|replica| Some(&replica.node) != partition.leader.as_ref());
+        let others =
+            partition.replicas.iter().filter(|replica| Some(&replica.node) != partition.leader.as_ref());
         let others = others.map(|replica| match replica.lag {
             Some(lag) => format!("{} {} (lag {lag})", replica.node, replica.role),
             None => format!("{} {}", replica.node, replica.role),

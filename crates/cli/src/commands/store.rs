@@ -97,7 +97,9 @@ impl Tuning {
             cache_bytes: tuning.cache.unwrap_or(1 << 30),
             replica: Config {
                 checkpoint_bytes: tuning.checkpoint_after.unwrap_or(defaults.checkpoint_bytes),
-                election: tuning.election_timeout.map_or(defaults.election, |wait| wait.max(3 * defaults.heartbeat)),
+                election: tuning
+                    .election_timeout
+                    .map_or(defaults.election, |wait| wait.max(3 * defaults.heartbeat)),
                 ..defaults
             },
         }

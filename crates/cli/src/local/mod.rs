@@ -91,7 +91,8 @@ impl LocalCluster {
     fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
         let folder = folder.canonicalize()?;
         let shape = fs::read(folder.join(SHAPE_FILE))?;
-        let shape: Shape = serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
+        let shape: Shape =
+            serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
         let stores = (1..).zip(addresses).map(|(number, address)| store(&folder, &shape, number, address));
         let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
@@ -124,7 +125,9 @@ impl LocalCluster {
                 return Ok(());
             }
             if started.elapsed() > timeout {
-                return Err(Exit::Unavailable.because(format!("the cluster did not come up: {}", survey.summary())));
+                return Err(
+                    Exit::Unavailable.because(format!("the cluster did not come up: {}", survey.summary()))
+                );
             }
             thread::sleep(Duration::from_millis(50));
         }
@@ -153,7 +156,8 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
         let stores = serde_json::from_slice::<Shape>(&interrupted)?.stores;
         (1..=stores).map(data).filter(|data| data.exists()).try_for_each(fs::remove_dir_all)?;
     } else if folder.join(ACCESS_FILE).exists() || folder.join(STORE_FILE).exists() {
-        let why = format!("{} has credentials that `up` did not make; choose another folder", folder.display());
+        let why =
+            format!("{} has credentials that `up` did not make; choose another folder", folder.display());
         return Err(Exit::Usage.because(why));
     }
     if let Some(taken) = (1..=shape.stores).map(data).find(|data| data.exists()) {
@@ -161,7 +165,8 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
     }
     private::write(&draft, &serde_json::to_vec_pretty(shape)?)?;
     founding::write_credentials(folder, ports::choose(shape.stores as usize)?, shape.partitioning)?;
-    let (file, tuning) = (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
+    let (file, tuning) =
+        (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
     for number in 1..=shape.stores {
         tablestack_store::found(&tuning.settings(&file, number, &data(number)))?;
     }
@@ -171,7 +176,8 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
 
 fn store(folder: &Path, shape: &Shape, number: u32, address: String) -> Node {
     let name = founding::store_name(number);
-    let naming = ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
+    let naming =
+        ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
     let mut arguments = vec![format!("--data={}", text(folder, &name))];
     arguments.extend(shape.tuning.sharing_with(shape.stores).flags());
     let ports = address.rsplit(':').next().and_then(|port| port.parse().ok()).into_iter().collect();

@@ -84,7 +84,9 @@ impl Node {
 pub fn find(nodes: &mut [Node]) -> anyhow::Result<()> {
     let mut running = HashMap::new();
     for entry in fs::read_dir("/proc").context("cannot list processes")?.flatten() {
-        let Some(pid) = entry.file_name().to_str().and_then(|name| name.parse::<u32>().ok()) else { continue };
+        let Some(pid) = entry.file_name().to_str().and_then(|name| name.parse::<u32>().ok()) else {
+            continue;
+        };
         let arguments = fs::read_to_string(entry.path().join("cmdline")).unwrap_or_default();
         let naming: Vec<_> = arguments.split('\0').skip(1).take(NAMING_ARGUMENTS).map(String::from).collect();
         running.entry(naming).or_insert_with(Vec::new).push(pid);

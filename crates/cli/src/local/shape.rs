@@ -36,7 +36,8 @@ impl Default for Shape {
 impl Shape {
     /// How many workers each worker process hosts.
     pub(super) fn crews(&self) -> impl Iterator<Item = u32> {
-        let (workers, processes) = (self.workers, self.worker_processes.unwrap_or(u32::MAX).min(self.workers));
+        let (workers, processes) =
+            (self.workers, self.worker_processes.unwrap_or(u32::MAX).min(self.workers));
         (0..processes).map(move |process| workers / processes + u32::from(process < workers % processes))
     }
 }

@@ -39,7 +39,10 @@ impl Checkpoints {
         let latest = sealed::read::<Manifest>(&folder.join(MANIFEST))?;
         let load = |manifest: &Manifest| {
             let tables = T::load(&mut PackReader::open(&folder, manifest.pages.clone())?);
-            Ok::<_, StoreError>((manifest.mark.clone(), tables.map_err(|error| StoreError::damaged(&folder, error))?))
+            Ok::<_, StoreError>((
+                manifest.mark.clone(),
+                tables.map_err(|error| StoreError::damaged(&folder, error))?,
+            ))
         };
         let loaded = latest.as_ref().map(load).transpose()?;
         let mut checkpoints = Checkpoints { folder, latest, next_pack: 0 };
@@ -66,7 +69,12 @@ impl Checkpoints {
         latest.map(|latest| PackReader::open(&self.folder, latest.pages.clone())).transpose()
     }
 
-    fn write_keeping(&mut self, mark: &Mark, tables: &impl Persist, keepable: HashMap<PageId, Place>) -> Result<()> {
+    fn write_keeping(
+        &mut self,
+        mark: &Mark,
+        tables: &impl Persist,
+        keepable: HashMap<PageId, Place>,
+    ) -> Result<()> {
         let mut writer = PackWriter::new(&self.folder, self.next_pack, keepable);
         tables.save(&mut writer);
         let (pages, next_pack) = writer.close()?;

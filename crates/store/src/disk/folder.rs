@@ -26,7 +26,9 @@ impl Layout {
     /// Goes by partition number alone, so that a shard's batch of messages is for one shard of its peer.
     pub fn new(map: &ClusterMap, node: NodeId, shards: usize) -> Layout {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for (&id, partition) in map.partitions.iter().filter(|(_, partition)| partition.replicas.contains(&node)) {
+        for (&id, partition) in
+            map.partitions.iter().filter(|(_, partition)| partition.replicas.contains(&node))
+        {
             let bulk = partition.kind == PartitionKind::Bulk;
             let count = if bulk { shards / 2 } else { shards }.max(1);
             // Leaders go round the stores. Skipping a shard whenever the two rounds meet keeps one
@@ -62,10 +64,6 @@ impl Folder {
             Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(path.into())),
             Err(TryLockError::Error(error)) => Err(error).at(path),
         }
-    }
-
-    pub fn path(&self) -> &Path {
-        &self.path
     }
 
     pub fn is_unused(&self) -> bool {

@@ -125,7 +125,13 @@ impl Log {
         let end = range.end.min(range.start + READ_ENTRIES).max(range.start);
         let fetch = || {
             let (engine, mut records) = (&self.engine, Vec::new());
-            engine.fetch_entries_to::<Records>(group(partition), range.start, end, Some(max_bytes), &mut records)?;
+            engine.fetch_entries_to::<Records>(
+                group(partition),
+                range.start,
+                end,
+                Some(max_bytes),
+                &mut records,
+            )?;
             Ok(records)
         };
         // A purge can move entries from under a read, and the second try finds them.

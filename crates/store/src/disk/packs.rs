@@ -56,7 +56,16 @@ pub struct PackWriter<'a> {
 impl<'a> PackWriter<'a> {
     pub fn new(folder: &'a Path, first_pack: u32, keepable: HashMap<PageId, Place>) -> Self {
         let (pages, buffer) = (Vec::new(), Vec::new());
-        PackWriter { folder, keepable, pages, pack: first_pack, file: None, offset: 0, buffer, outcome: Ok(()) }
+        PackWriter {
+            folder,
+            keepable,
+            pages,
+            pack: first_pack,
+            file: None,
+            offset: 0,
+            buffer,
+            outcome: Ok(()),
+        }
     }
 
     /// Returns the checkpoint's pages, which are synced, and the next unused pack number.
@@ -134,7 +143,9 @@ impl PackReader {
         let Some(page) = self.pages.next() else { return Ok(None) };
         self.buffer.resize(page.len as usize, 0);
         let why = match self.packs[&page.pack].read_exact_at(&mut self.buffer, page.offset.into()) {
-            Ok(()) if codec::checksum(&self.buffer) == page.checksum => return Ok(Some((page.id(), &self.buffer))),
+            Ok(()) if codec::checksum(&self.buffer) == page.checksum => {
+                return Ok(Some((page.id(), &self.buffer)));
+            }
             Ok(()) => "a page does not match its checksum".into(),
             Err(error) => error.to_string(),
         };

@@ -94,7 +94,8 @@ impl ShardDisk {
         for logged in self.log.read(read.partition, read.range.clone(), read.max_bytes)? {
             let mut entry = logged.entry;
             let apart = logged.apart.filter(|_| read.follower.is_some());
-            bytes += entry.body.len() + entry.attachments.len() + apart.map_or(0, |(span, _)| span.len as usize);
+            bytes +=
+                entry.body.len() + entry.attachments.len() + apart.map_or(0, |(span, _)| span.len as usize);
             if bytes > read.max_bytes && !entries.is_empty() {
                 break;
             }
@@ -128,8 +129,10 @@ impl ShardDisk {
             Checkpoints::open(folder.checkpoints(id))
         })?;
         let checkpoint = loaded.map(|(mark, kernel)| Checkpoint { mark, kernel: Arc::new(kernel) });
-        let (saved, whole_from) =
-            checkpoint.as_ref().map(|checkpoint| (checkpoint.mark.index, checkpoint.mark.tape)).unwrap_or_default();
+        let (saved, whole_from) = checkpoint
+            .as_ref()
+            .map(|checkpoint| (checkpoint.mark.index, checkpoint.mark.tape))
+            .unwrap_or_default();
         let tape = Tape::open(folder.tape(id), cache_bytes)?;
         let (checkpoints, whole_from) = (checkpoints.into(), whole_from.into());
         self.partitions.insert(id, Partition { tape, checkpoints, receiving: Mutex::default(), whole_from });
@@ -169,7 +172,8 @@ fn tolerate(error: StoreError, partitions: &[PartitionId], map: &ClusterMap) -> 
     if !error.is_damage() {
         return Err(error);
     }
-    let alone = |id: &&PartitionId| map.partitions.get(id).is_none_or(|partition| partition.replicas.len() < 2);
+    let alone =
+        |id: &&PartitionId| map.partitions.get(id).is_none_or(|partition| partition.replicas.len() < 2);
     if let Some(&partition) = partitions.iter().find(alone) {
         return Err(StoreError::LastCopy { partition, damage: error.to_string() });
     }

@@ -101,7 +101,8 @@ impl Tape {
         let (files, new_names) = (mem::take(&mut state.unsynced), mem::take(&mut state.new_names));
         drop(state);
         let synced = files.values().try_for_each(|file| file.sync_data());
-        let synced = synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
+        let synced =
+            synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
         if synced.is_err() {
             // The system reports a lost write only once, so a later sync would seem to succeed.
             // None may return, in the moment before this error stops the store.
@@ -216,7 +217,12 @@ fn punch(file: &File, range: Range<u64>) -> io::Result<()> {
     {
         return Ok(());
     }
-    match rustix::fs::fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start) {
+    match rustix::fs::fallocate(
+        file,
+        FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+        start,
+        end - start,
+    ) {
         // Such a file system gets its space back only when the whole segment dies.
         Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
         punched => Ok(punched?),

@@ -48,6 +48,8 @@ impl DiskWork {
     }
 }
 
+type Work = Box<dyn FnOnce(&ShardDisk, &Inbox) -> Result<()> + Send>;
+
 /// A send fails only if a thread has failed, and that is stopping the store.
 pub struct Crew {
     writer: Sender<Vec<DiskWork>>,
@@ -59,13 +61,16 @@ impl Crew {
         let (writer, work) = channel();
         let (saver, saves) = channel();
         let (reader, reads) = channel();
-        let spawn = |role: &str, work: Box<dyn FnOnce(&ShardDisk, &Inbox) -> Result<()> + Send>| {
+        let spawn = |role: &str, work: Work| {
             node.spawn(format!("{role}-{number}"), move |node| {
                 work(node.shards[number].disk.wait(), &node.shards[number].inbox)
             });
         };
         spawn("writer", Box::new(|disk, inbox| write(disk, inbox, work, saver)));
-        spawn("saver", Box::new(|disk, inbox| saves.into_iter().try_for_each(|work| save(disk, inbox, work))));
+        spawn(
+            "saver",
+            Box::new(|disk, inbox| saves.into_iter().try_for_each(|work| save(disk, inbox, work))),
+        );
         spawn("reader", Box::new(|disk, inbox| read(disk, inbox, reads)));
         spawn("sweeper", Box::new(sweep));
         Crew { writer, reader }
@@ -91,7 +96,11 @@ fn write(disk: &ShardDisk, inbox: &Inbox, work: Receiver<Vec<DiskWork>>, saver: 
             for item in piece {
                 match item {
                     DiskWork::Write(write) => {
-                        bytes += write.entries.iter().map(|entry| entry.body.len() + entry.attachments.len()).sum::<usize>();
+                        bytes += write
+                            .entries
+                            .iter()
+                            .map(|entry| entry.body.len() + entry.attachments.len())
+                            .sum::<usize>();
                         writes.push(write);
                     }
                     DiskWork::Save(save) => saves.push(save),
@@ -124,7 +133,9 @@ fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
             inbox.push(Input::CheckpointWritten(mark.partition));
             Ok(())
         }
-        Save::ReleaseTape { partition, below, keep } => disk.partitions[&partition].release_tape(below, &keep),
+        Save::ReleaseTape { partition, below, keep } => {
+            disk.partitions[&partition].release_tape(below, &keep)
+        }
     }
 }
 
@@ -141,7 +152,9 @@ fn sweep(disk: &ShardDisk, _inbox: &Inbox) -> Result<()> {
         for _ in 0..SWEEPS_PER_PURGE {
             thread::sleep(SWEEP_INTERVAL);
             let tapes = disk.partitions.values().map(|files| &files.tape);
-            tapes.filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES).try_for_each(|tape| tape.sync())?;
+            tapes
+                .filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES)
+                .try_for_each(|tape| tape.sync())?;
         }
         disk.log.purge()?;
     }

@@ -48,7 +48,8 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let partitions = &node.layout.shards[number];
     let (origin, stamp) = (Instant::now(), wall_clock());
     port.report.lock().stamp = stamp;
-    let (disk, starts) = ShardDisk::recover(&node.folder, number, partitions, &settings.map, node.cache_share())?;
+    let (disk, starts) =
+        ShardDisk::recover(&node.folder, number, partitions, &settings.map, node.cache_share())?;
     port.disk.get_or_init(|| disk);
 
     let mut shard = Shard::new(settings.replica.clone(), settings.node, random(), settings.map.clone());
@@ -119,7 +120,9 @@ impl Host<'_> {
             Effect::ReleaseTape { partition, below, keep } => {
                 self.disk_work.push(DiskWork::release_tape(partition, below, keep));
             }
-            Effect::SendCheckpoint { to, checkpoint } => crate::sockets::send_checkpoint(self.node, to, checkpoint),
+            Effect::SendCheckpoint { to, checkpoint } => {
+                crate::sockets::send_checkpoint(self.node, to, checkpoint)
+            }
             // Nothing in this process asks for an image.
             Effect::Image { .. } => {}
         }

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_net::{Connection, FrameError};
-use tablestack_protocol::{NodeId, codec};
 use tablestack_protocol::content::{Address, Extent};
+use tablestack_protocol::{NodeId, codec};
 use tablestack_replica::{Checkpoint, Kernel, Mark};
 use tablestack_tables::{LoadError, PageId, Persist, Source};
 
@@ -128,7 +128,9 @@ pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, mark: Mark, connection
         match receive(Stream::new(node, connection), files, mark) {
             Ok(()) => tracing::info!(%partition, index, "received a checkpoint from store {from}"),
             Err(Failure::Disk(error)) => return Err(error),
-            Err(failure) => tracing::warn!(%partition, "cannot receive a checkpoint from store {from}: {failure}"),
+            Err(failure) => {
+                tracing::warn!(%partition, "cannot receive a checkpoint from store {from}: {failure}")
+            }
         }
         Ok(())
     });

@@ -1,0 +1,5 @@
+//! Tests on real processes. They share one binary, and [`harness`] gives each a cluster of its own.
+
+mod harness;
+mod nodes;
+mod recovery;

@@ -1,0 +1,149 @@
+//! `init`, `store`, `up`, `down` and `status`.
+
+use crate::harness::*;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+fn pids(cluster: &Cluster) -> Vec<i32> {
+    cluster.nodes().iter().map(|node| node.pid.unwrap()).collect()
+}
+
+fn store(cluster: &Cluster, node: &str, data: &str, flags: &[&str]) -> Outcome {
+    let config = cluster.path("store.toml");
+    cluster.run(&[&["store", "--config", &config, "--node", node, "--data", data], flags].concat())
+}
+
+#[test]
+fn up_returns_a_serving_cluster_and_down_ends_it() {
+    let cluster = Cluster::start(&["--workers=5", "--worker-processes=2"]);
+    assert!(cluster.run(&["status"]).ok().text().contains("all their replicas vote"));
+    let roles: Vec<_> = cluster.nodes().into_iter().map(|node| node.role).collect();
+    assert_eq!(roles, ["store", "store", "store", "worker", "worker"]);
+    for private in ["access.toml", "store.toml", "authority.toml", "store-1", "worker-1"] {
+        assert_eq!(fs::metadata(cluster.path(private)).unwrap().permissions().mode() & 0o077, 0, "{private}");
+    }
+
+    cluster.pause("store-2");
+    cluster.down().ok();
+    assert!(!pids(&cluster).into_iter().any(is_running));
+    cluster.run(&["status"]).fails(3, "no store answers");
+    cluster.down().ok();
+}
+
+#[test]
+fn one_store_and_five_stores_serve_and_restart() {
+    for flags in [&["--stores=1"][..], &["--stores=5"], &["--stores=5", "--replicas=5"]] {
+        let cluster = Cluster::start(flags);
+        cluster.run_with_input(&["fs", "put", "-", "/a"], b"kept").ok();
+        cluster.kill_all();
+        cluster.heal();
+        assert_eq!(cluster.run(&["fs", "get", "/a", "-"]).ok().text(), "kept");
+    }
+}
+
+#[test]
+fn up_starts_only_what_is_missing() {
+    let cluster = Cluster::start(&[]);
+    let before = pids(&cluster);
+    cluster.kill(&["store-2", "worker-1"]);
+    cluster.heal();
+    let same: Vec<_> = before.iter().zip(pids(&cluster)).map(|(&before, after)| before == after).collect();
+    assert_eq!(same, [true, false, true, false, true]);
+}
+
+#[test]
+fn a_pid_that_has_been_reused_is_left_alone() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let old = pids(&cluster)[0];
+    cluster.kill_all();
+    let mut stranger = Command::new("sleep").arg("120").spawn().unwrap();
+    let nodes = fs::read_to_string(cluster.path("nodes.json")).unwrap();
+    let nodes = nodes.replace(&format!("\"pid\": {old}"), &format!("\"pid\": {}", stranger.id()));
+    fs::write(cluster.path("nodes.json"), nodes).unwrap();
+    cluster.down();
+    let survived = stranger.try_wait().unwrap().is_none();
+    stranger.kill().and_then(|()| stranger.wait()).unwrap();
+    assert!(survived);
+    cluster.heal();
+}
+
+#[test]
+fn an_interrupted_founding_is_done_again() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.down().ok();
+    fs::rename(cluster.path("shape.json"), cluster.path("founding.json")).unwrap();
+    fs::remove_dir_all(cluster.path("store-3")).unwrap();
+    cluster.up_with(&["--workers=0", "--partitions=2"]).ok();
+    cluster.run(&["status"]).ok();
+}
+
+#[test]
+fn status_works_without_a_majority_and_says_what_may_be_stale() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.kill(&["store-1"]);
+    eventually("the others have taken over", || cluster.run(&["status"]).code == Some(1));
+    cluster.pause("store-2");
+    assert!(cluster.run(&["status"]).fails(3, "have no leader").text().contains("may be stale"));
+    assert_eq!(cluster.status()["partitions"][0]["stale"], true);
+    cluster.resume("store-2");
+    cluster.heal();
+}
+
+#[test]
+fn a_folder_or_port_that_is_taken_gets_a_clear_error() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (data, spare) = (cluster.path("store-1"), cluster.path("spare"));
+    store(&cluster, "1", &data, &[]).fails(1, "in use by another store");
+    store(&cluster, "1", &spare, &[]).fails(1, "is in use; stop whatever listens");
+    store(&cluster, "4", &spare, &[]).fails(2, "no store 4");
+
+    cluster.kill(&["store-1"]);
+    store(&cluster, "2", &data, &[]).fails(1, "belongs to store 1");
+    store(&cluster, "1", &data, &["--found"]).fails(1, "has been used");
+    let squatter = TcpListener::bind(("127.0.0.1", cluster.node("store-1").ports[0])).unwrap();
+    cluster.up_with(&[]).fails(1, "cannot listen on");
+    drop(squatter);
+    cluster.heal();
+}
+
+#[test]
+fn another_clusters_files_are_refused() {
+    let (cluster, other) = (Cluster::start(&["--stores=1", "--workers=0"]), Cluster::unstarted());
+    let address = format!("127.0.0.1:{}", cluster.node("store-1").ports[0]);
+    let init = || other.run(&["init", "--dir", &other.path(""), "--store", &address]);
+    init().ok();
+    init().fails(2, "has a cluster's credentials");
+    other.up_with(&[]).fails(2, "did not make");
+    other.run(&["status"]).fails(3, "not this cluster's");
+    cluster.run(&["status", "--cluster", &cluster.path("nodes.json")]).fails(2, "not an access file");
+    Outcome::of(&mut tablestack(&["status"]), &[]).fails(3, "there is no local cluster");
+
+    cluster.down().ok();
+    store(&other, "1", &cluster.path("store-1"), &[]).fails(1, "belongs to another cluster");
+}
+
+#[test]
+fn garbage_on_a_port_harms_nothing() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let connect = || TcpStream::connect(("127.0.0.1", cluster.node("store-1").ports[0])).unwrap();
+    let _silent: Vec<_> = (0..50).map(|_| connect()).collect();
+    for garbage in [noise(1, 100_000), b"GET / HTTP/1.1\r\n\r\n".into(), vec![0x16, 3, 1, 0xff, 0xff]] {
+        let mut socket = connect();
+        let _ = socket.write_all(&garbage).and_then(|()| socket.read_to_end(&mut Vec::new()));
+    }
+    cluster.await_health();
+}
+
+#[test]
+fn a_full_store_refuses_new_data_and_says_why() {
+    for (flag, words) in [("--memory-limit=1M", "memory limit"), ("--disk-reserve=1000000T", "free disk")] {
+        let cluster = Cluster::start(&["--stores=1", "--workers=0", flag]);
+        eventually("the write is refused", || {
+            cluster.run_with_input(&["fs", "put", "-", "/a", "--timeout=1"], b"more").stderr.contains(words)
+        });
+        cluster.run(&["fs", "ls", "/"]).ok();
+    }
+}

@@ -1,0 +1,134 @@
+//! What was saved is still there after crashes, and after lost or damaged disks.
+
+use crate::harness::*;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Checkpoints come so often that a test meets several.
+const CHECKPOINT_OFTEN: &str = "--checkpoint-after=64K";
+/// In the log, attached, and in blocks.
+const SIZES: [usize; 4] = [0, 700, 60_000, 5_000_000];
+
+fn put_files(cluster: &Cluster, round: u64) {
+    for size in SIZES {
+        cluster.run_with_input(&["fs", "put", "-", &format!("/{round}/{size}")], &noise(round, size)).ok();
+    }
+}
+
+#[track_caller]
+fn check_files(cluster: &Cluster, rounds: u64) {
+    for (round, size) in (0..rounds).flat_map(|round| SIZES.map(|size| (round, size))) {
+        let read = cluster.run(&["fs", "get", &format!("/{round}/{size}"), "-"]).ok().stdout;
+        assert!(read == noise(round, size), "/{round}/{size} has changed");
+    }
+}
+
+/// Replaces the disks of all stores but one, in turn. Whatever that one lacks is then missed.
+fn rebuild_from(cluster: &Cluster, survivor: &str) {
+    for store in STORES.into_iter().filter(|&store| store != survivor) {
+        cluster.wipe(store);
+        cluster.heal();
+    }
+}
+
+fn damage(folder: &Path, extension: &str) -> usize {
+    let mut files = files_under(folder);
+    files.retain(|file| file.extension().is_some_and(|found| found == extension));
+    for file in &files {
+        let bytes: Vec<_> = fs::read(file).unwrap().into_iter().map(|byte| !byte).collect();
+        fs::write(file, bytes).unwrap();
+    }
+    files.len()
+}
+
+fn tape_bytes(cluster: &Cluster, store: &str) -> u64 {
+    let segments = files_under(&cluster.node(store).data.join("tapes"));
+    segments.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
+}
+
+#[test]
+fn saved_files_survive_the_death_of_everything() {
+    for flags in [&[][..], &[CHECKPOINT_OFTEN]] {
+        let cluster = Cluster::start(flags);
+        for round in 0..3 {
+            put_files(&cluster, round);
+            cluster.kill_all();
+            cluster.heal();
+            check_files(&cluster, round + 1);
+        }
+    }
+}
+
+#[test]
+fn an_acknowledged_job_finishes_by_itself_after_the_death_of_everything() {
+    let cluster = Cluster::start(&[CHECKPOINT_OFTEN]);
+    let job = cluster.path("job.jsonl");
+    fs::write(&job, cluster.run(&["generate", "night", "--tasks=3000", "--seed=1"]).ok().stdout).unwrap();
+    cluster.run(&["submit", &job, "--name=night"]).ok();
+    cluster.kill_all();
+    cluster.heal();
+    assert_eq!(cluster.run(&["job", "wait", "night", "--json"]).ok().json()["state"], "done");
+}
+
+#[test]
+fn a_wiped_store_catches_up_by_checkpoint_with_all_the_bytes() {
+    let cluster = Cluster::start(&[CHECKPOINT_OFTEN]);
+    (0..4).for_each(|round| put_files(&cluster, round));
+    cluster.wipe("store-1");
+    put_files(&cluster, 4);
+    cluster.heal();
+    assert!(cluster.log("store-1").contains("received a checkpoint"));
+    rebuild_from(&cluster, "store-1");
+    cluster.kill_all();
+    cluster.heal();
+    cluster.kill(&["store-2"]);
+    check_files(&cluster, 5);
+}
+
+#[test]
+fn a_store_that_was_down_catches_up_from_the_log() {
+    let cluster = Cluster::start(&[]);
+    let leader = cluster.leader(1);
+    cluster.kill(&[&leader]);
+    (0..8).for_each(|round| put_files(&cluster, round));
+    cluster.heal();
+    rebuild_from(&cluster, &leader);
+    check_files(&cluster, 8);
+}
+
+#[test]
+fn damaged_files_are_never_served() {
+    let cluster = Cluster::start(&[CHECKPOINT_OFTEN]);
+    (0..3).for_each(|round| put_files(&cluster, round));
+    for extension in ["pack", "raftlog", "segment"] {
+        cluster.kill(&["store-2"]);
+        assert!(damage(&cluster.node("store-2").data, extension) > 0, "there is no {extension}");
+        cluster.heal();
+        check_files(&cluster, 3);
+    }
+    assert!(cluster.log("store-2").contains("setting it aside"));
+}
+
+#[test]
+fn the_only_copy_is_not_set_aside() {
+    let cluster = Cluster::start(&["--stores=1", CHECKPOINT_OFTEN]);
+    put_files(&cluster, 0);
+    let data = cluster.node("store-1").data;
+    eventually("there is a checkpoint", || files_under(&data).iter().any(|file| file.ends_with("manifest")));
+    cluster.kill_all();
+    damage(&data, "pack");
+    cluster.up_with(&[]).ok();
+    eventually("the store has refused", || cluster.log("store-1").contains("has no other replica"));
+}
+
+#[test]
+fn deleted_files_give_their_disk_back() {
+    let cluster = Cluster::start(&[]);
+    put_files(&cluster, 0);
+    cluster.run_with_input(&["fs", "put", "-", "/large"], &noise(9, 30_000_000)).ok();
+    eventually("every store has it", || STORES.iter().all(|store| tape_bytes(&cluster, store) > 35_000_000));
+    cluster.run(&["fs", "rm", "/large"]).ok();
+    eventually("it has gone", || STORES.iter().all(|store| tape_bytes(&cluster, store) < 6_000_000));
+    check_files(&cluster, 1);
+}
