@@ -51,8 +51,10 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// A checkpoint is due after about this long, however little was logged.
     pub checkpoint_interval: Duration,
-    /// A checkpoint is due when a partition that was given bytes or freed some has been quiet this long.
+    /// A checkpoint is due when a partition that had work has been quiet this long.
     pub checkpoint_idle: Duration,
+    /// How long the log that a checkpoint covers is kept for a replica that is down.
+    pub keep_log: Duration,
     /// How much log is kept, beyond a checkpoint's needs, for a follower that is catching up.
     pub kept_log_bytes: u64,
 
@@ -81,10 +83,11 @@ impl Default for Config {
             stream_window_bytes: 1 << 20,
             resend: Duration::from_millis(400),
             segment_bytes: 64 << 20,
-            recent_bytes: 16 << 20,
+            recent_bytes: 32 << 20,
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_idle: Duration::from_secs(5),
+            keep_log: Duration::from_secs(30),
             kept_log_bytes: 2 << 30,
             image_life: Duration::from_secs(3),
         }

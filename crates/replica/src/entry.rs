@@ -1,14 +1,19 @@
-//! An entry of the log.
+//! An entry of the log: many calls, each still encoded as its client sent it.
+//!
+//! The calls' attachments are kept apart from the body, end to end, exactly as they lie on the tape.
+//! So a host can write them once, to the tape, and leave them out of its log.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tablestack_protocol::content::Address;
+use serde::{Deserialize, Serialize, Serializer};
+use tablestack_kernel::Header;
+use tablestack_protocol::content::{Address, Extent};
+use tablestack_protocol::{NodeId, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub index: u64,
     pub term: u64,
-    /// The header and the calls.
+    /// The header and the calls. It is empty in the entry with which Raft opens a term.
     pub body: Bytes,
     /// All the calls' attachments, as they lie on the tape.
     pub attachments: Bytes,
@@ -18,6 +23,58 @@ impl Entry {
     /// Where the attachments go on the tape, and their length, if there are any. This reads only the
     /// body, so a host can store the attachments apart and put them back.
     pub fn placement(&self) -> Option<(Address, u32)> {
-        None
+        codec::decode(&self.body).ok()?
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.body.len() + self.attachments.len()
+    }
+
+    pub(crate) fn from_raft(entry: &raft::eraftpb::Entry) -> Entry {
+        let (body, attachments) = (entry.data.clone(), entry.context.clone());
+        Entry { index: entry.index, term: entry.term, body, attachments }
+    }
+
+    pub(crate) fn into_raft(self) -> raft::eraftpb::Entry {
+        let Entry { index, term, body, attachments } = self;
+        raft::eraftpb::Entry { index, term, data: body, context: attachments, ..Default::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Body<'a> {
+    /// It comes first, so that [`Entry::placement`] need decode nothing else.
+    pub placement: Option<(Address, u32)>,
+    pub header: Header,
+    /// The lives of the suspect replicas that the leader knew of. They had no part in committing this.
+    pub suspects: Vec<(NodeId, u64)>,
+    /// Whether the entry has more to do than to keep time and leases going.
+    pub busy: bool,
+    #[serde(borrow)]
+    pub calls: Vec<LoggedCall<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LoggedCall<'a> {
+    #[serde(serialize_with = "in_one_piece")]
+    pub invocation: &'a [u8],
+    /// Its length and checksum.
+    pub attachment: Option<(u32, u32)>,
+}
+
+/// Left alone, serde writes a slice one byte at a time.
+fn in_one_piece<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl<'a> Body<'a> {
+    /// Each invocation, with the place of its attachment.
+    pub fn calls(&self) -> impl Iterator<Item = (&'a [u8], Option<Extent>)> {
+        let (mut next, _) = self.placement.unwrap_or_default();
+        self.calls.iter().map(move |call| {
+            let extent = call.attachment.map(|(len, checksum)| Extent { address: next, len, checksum });
+            next.offset += extent.map_or(0, |extent| extent.len);
+            (call.invocation, extent)
+        })
     }
 }

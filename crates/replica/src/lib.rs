@@ -10,10 +10,14 @@
 //! The more inputs there are between two polls, the larger the batches.
 
 mod config;
+mod context;
 mod effect;
 mod entry;
+mod leader;
 mod log;
 mod peer;
+mod rejoin;
+mod replica;
 mod shard;
 
 pub use config::Config;

@@ -1,11 +1,178 @@
-//! The messages between stores.
+//! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
+use crate::Entry;
+use crate::log::Position;
+use bytes::Bytes;
+use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::{NodeId, PartitionId, Stamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
     pub from: NodeId,
     /// The partition that it is for.
     pub partition: PartitionId,
+    pub(crate) stamp: Stamp,
+    /// Tells this start of the sender from all its others.
+    pub(crate) life: u64,
+    pub(crate) says: Says,
+}
+
+impl PeerMessage {
+    /// About how long its encoding is, for bounding queues.
+    pub fn size(&self) -> usize {
+        64 + match &self.says {
+            Says::Raft(message) => message.entries.iter().map(|entry| entry.size() + 16).sum(),
+            Says::Parcels(parcels) => parcels.deliver.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Says {
+    Raft(RaftMessage),
+    /// A replica that has just started asks how far the others have got.
+    Inquiry { round: u64 },
+    Testimony(Testimony),
+    Parcels(Parcels),
+    Receipt(Receipt),
+    /// Parcels came to a replica that does not lead partition `of`.
+    Redirect { of: PartitionId, attempt: u64, leader: Option<NodeId> },
+}
+
+/// The answer to an inquiry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// The life that asked.
+    pub to_life: u64,
+    pub round: u64,
+    pub term: u64,
+    pub last: Position,
+}
+
+/// A stretch of the stream from partition `source`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parcels {
+    pub source: PartitionId,
+    /// Counts the times that the sender has gone back, so that it goes back once for each loss.
+    pub attempt: u64,
+    /// The number after that of the last parcel.
+    pub end: u64,
+    /// The sender is waiting for the receipt.
+    pub urgent: bool,
+    /// An encoded invocation of `Deliver`, ready for the log.
+    pub deliver: Bytes,
+}
+
+/// Partition `of` has committed the parcels below `next`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub of: PartitionId,
+    pub next: u64,
+    /// The attempt in which later parcels came, and were dropped.
+    pub gap: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    pub kind: Kind,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub reject: bool,
+    pub reject_hint: u64,
+    pub context: Bytes,
+    pub entries: Vec<Entry>,
+    pub sender: Standing,
+    /// In a vote, the life of the candidate that asked for it.
+    pub to_life: Option<u64>,
+}
+
+/// How a replica was doing when it made a message.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub suspect: bool,
+    /// It has received a checkpoint, and is writing it.
+    pub installing: bool,
+    pub applied: u64,
+    /// As far as it knows, every replica has the log up to here.
+    pub everywhere: u64,
+}
+
+macro_rules! kinds {
+    ($($kind:ident = $raft:ident,)*) => {
+        /// The kinds of Raft message that ever leave a store.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub(crate) enum Kind {
+            $($kind,)*
+        }
+
+        impl Kind {
+            fn from_raft(kind: MessageType) -> Option<Kind> {
+                match kind {
+                    $(MessageType::$raft => Some(Kind::$kind),)*
+                    _ => None,
+                }
+            }
+
+            fn into_raft(self) -> MessageType {
+                match self {
+                    $(Kind::$kind => MessageType::$raft,)*
+                }
+            }
+        }
+    };
+}
+
+kinds! {
+    Append = MsgAppend,
+    AppendResponse = MsgAppendResponse,
+    Heartbeat = MsgHeartbeat,
+    HeartbeatResponse = MsgHeartbeatResponse,
+    RequestPreVote = MsgRequestPreVote,
+    PreVote = MsgRequestPreVoteResponse,
+    RequestVote = MsgRequestVote,
+    Vote = MsgRequestVoteResponse,
+    TakeOver = MsgTimeoutNow,
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: Message, sender: Standing) -> Option<RaftMessage> {
+        Some(RaftMessage {
+            kind: Kind::from_raft(message.msg_type)?,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            entries: message.entries.iter().map(Entry::from_raft).collect(),
+            context: message.context,
+            sender,
+            to_life: None,
+        })
+    }
+
+    pub fn into_raft(self, from: NodeId) -> Message {
+        Message {
+            msg_type: self.kind.into_raft(),
+            from: from.0.into(),
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: self.entries.into_iter().map(Entry::into_raft).collect(),
+            ..Default::default()
+        }
+    }
+}
+
+/// The store with this Raft id. Raft writes 0 for nobody.
+pub(crate) fn node(id: u64) -> Option<NodeId> {
+    (id != raft::INVALID_ID).then_some(NodeId(id as u32))
 }

@@ -1,0 +1,233 @@
+//! What a leader knows of its followers beyond what Raft does.
+//!
+//! Acknowledgements stop here, and Raft is *credited* with only as much of each as may count. A
+//! suspect's never counts beyond what is committed already. Nobody's counts beyond what the leader's
+//! own disk has, so every committed entry is on the tape of the store that answers for it.
+//!
+//! This is also where a follower that lags is fed from the disk, and where the leadership is handed on.
+
+use crate::context::Context;
+use crate::log::Raft;
+use crate::peer::{Kind, RaftMessage};
+use crate::{Effect, Entry, LogRead};
+use raft::eraftpb::{Message, MessageType};
+use raft::{Progress, ProgressState};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tablestack_protocol::{NodeId, PartitionId};
+
+/// Raft limits the messages in flight to a follower. The limit in bytes is usually reached first.
+pub(crate) const APPENDS_IN_FLIGHT: usize = 256;
+
+pub(crate) struct Followers {
+    partition: PartitionId,
+    all: BTreeMap<NodeId, Follower>,
+    handover: Option<Handover>,
+    /// The last entry on the leader's own disk, and for how long that has kept a follower waiting.
+    own_disk: (u64, Duration),
+}
+
+#[derive(Default)]
+struct Follower {
+    /// The life that all the rest is about.
+    life: Option<u64>,
+    trusted: bool,
+    heard_at: Duration,
+    acknowledged: u64,
+    applied: u64,
+    /// The last index and the size of each append in flight.
+    window: VecDeque<(u64, usize)>,
+    window_full: bool,
+    /// While the host reads old entries for it: when to give up on that.
+    reading_until: Duration,
+    /// It is sent no checkpoint before this.
+    installing_until: Duration,
+    /// An entry for it to apply, and when that was set. It is healthy while it reaches each in time.
+    goal: (u64, Duration),
+    healthy_since: Duration,
+}
+
+struct Handover {
+    to: NodeId,
+    until: Duration,
+    /// Whether the calls in flight are answered first.
+    orderly: bool,
+    invited: bool,
+}
+
+impl Follower {
+    fn new(cx: &Context, life: Option<u64>) -> Follower {
+        Follower { life, heard_at: cx.now, goal: (0, cx.now), healthy_since: cx.now, ..Follower::default() }
+    }
+
+    fn is_alive(&self, cx: &Context) -> bool {
+        cx.since(self.heard_at) < cx.config.election
+    }
+}
+
+fn progress(raft: &mut Raft, node: NodeId) -> &mut Progress {
+    raft.mut_prs().get_mut(node.0.into()).expect("Raft tracks every voter")
+}
+
+impl Followers {
+    pub fn new(cx: &Context, partition: PartitionId, raft: &Raft) -> Followers {
+        let others = raft.store().voters.iter().filter(|&&voter| voter != cx.node);
+        let all = others.map(|&node| (node, Follower::new(cx, None))).collect();
+        Followers { partition, all, handover: None, own_disk: (0, Duration::ZERO) }
+    }
+
+    /// Takes a follower's response in this term, and returns whether Raft should see it too.
+    pub fn hear(&mut self, cx: &Context, raft: &mut Raft, from: NodeId, life: u64, response: &mut RaftMessage) -> bool {
+        let Some(follower) = self.all.get_mut(&from) else { return false };
+        if follower.life.replace(life).is_some_and(|known| known != life) {
+            *follower = Follower::new(cx, Some(life));
+            *progress(raft, from) = Progress::new(raft.raft_log.last_index(), APPENDS_IN_FLIGHT);
+        }
+        progress(raft, from).recent_active = true;
+        follower.heard_at = cx.now;
+        follower.trusted |= !response.sender.suspect;
+        follower.applied = follower.applied.max(response.sender.applied);
+        // This is how the leader learns that a checkpoint has been installed.
+        follower.acknowledged = follower.acknowledged.max(follower.applied);
+        if response.sender.installing {
+            follower.installing_until = cx.now + cx.config.election;
+        }
+        if response.sender.suspect {
+            response.context.clear();
+        }
+        let acknowledges = response.kind == Kind::AppendResponse && !response.reject;
+        if acknowledges {
+            follower.acknowledged = follower.acknowledged.max(response.index);
+        }
+        !acknowledges
+    }
+
+    pub fn credit(&mut self, raft: &mut Raft) {
+        for (&node, follower) in &self.all {
+            let log = &raft.raft_log;
+            let index = follower.acknowledged.min(if follower.trusted { log.persisted } else { log.committed });
+            if index > progress(raft, node).matched {
+                let (msg_type, from, term) = (MessageType::MsgAppendResponse, node.0.into(), raft.term);
+                let _ = raft.step(Message { msg_type, from, term, index, ..Default::default() });
+            }
+        }
+    }
+
+    /// A leader that only suspects can hear is cut off from its majority.
+    pub fn discount_suspects(&self, raft: &mut Raft) {
+        for (&node, _) in self.all.iter().filter(|(_, follower)| !follower.trusted) {
+            progress(raft, node).recent_active = false;
+        }
+    }
+
+    pub fn suspects(&self) -> Vec<(NodeId, u64)> {
+        let suspects = self.all.iter().filter(|(_, follower)| !follower.trusted);
+        suspects.filter_map(|(&node, follower)| Some((node, follower.life?))).collect()
+    }
+
+    /// Every follower has the log up to here.
+    pub fn everywhere(&self) -> u64 {
+        self.all.values().map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)
+    }
+
+    /// Every follower that has been heard of lately has the log up to here.
+    pub fn slowest_alive(&self, cx: &Context) -> u64 {
+        let alive = self.all.values().filter(|follower| follower.is_alive(cx));
+        alive.map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)
+    }
+
+    /// Those that need a checkpoint, because the entries that they lack are gone.
+    pub fn stranded(&self, cx: &Context, raft: &Raft) -> Vec<NodeId> {
+        let first = raft.raft_log.first_index();
+        let is_stranded = |node: NodeId| raft.prs().get(node.0.into()).is_some_and(|at| at.next_idx < first);
+        let waiting = self.all.iter().filter(|(_, it)| it.is_alive(cx) && cx.now >= it.installing_until);
+        waiting.map(|(&node, _)| node).filter(|&node| is_stranded(node)).collect()
+    }
+
+    pub fn checkpoint_sent(&mut self, cx: &Context, to: NodeId) {
+        if let Some(follower) = self.all.get_mut(&to) {
+            follower.installing_until = cx.now + cx.config.election;
+        }
+    }
+
+    pub fn sent(&mut self, to: NodeId, entries: &[Entry]) {
+        if let (Some(follower), Some(last)) = (self.all.get_mut(&to), entries.last()) {
+            // Entries that are sent again take the place of those that were lost.
+            while follower.window.pop_back_if(|(index, _)| *index >= entries[0].index).is_some() {}
+            follower.window.push_back((last.index, entries.iter().map(Entry::size).sum()));
+        }
+    }
+
+    /// Sends a follower the entries that the host has read for it.
+    pub fn send_old(&mut self, raft: &mut Raft, to: NodeId, entries: Vec<Entry>) {
+        let Some(follower) = self.all.get_mut(&to).filter(|_| !entries.is_empty()) else { return };
+        follower.reading_until = Duration::ZERO;
+        raft.mut_store().lend(entries);
+        raft.send_append(to.0.into());
+        raft.mut_store().lend(Vec::new());
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft) {
+        let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
+        for (&node, follower) in &mut self.all {
+            let progress = progress(raft, node);
+            while follower.window.pop_front_if(|(index, _)| *index <= follower.acknowledged).is_some() {}
+            let bytes: usize = follower.window.iter().map(|(_, bytes)| bytes).sum();
+            let full = bytes >= cx.config.follower_window_bytes && progress.state == ProgressState::Replicate;
+            if std::mem::replace(&mut follower.window_full, full) != full {
+                progress.ins.set_cap(if full { 1 } else { APPENDS_IN_FLIGHT });
+            }
+            let hungry = !full && !progress.is_paused() && follower.is_alive(cx);
+            if hungry && on_disk.contains(&progress.next_idx) && cx.now >= follower.reading_until {
+                follower.reading_until = cx.now + cx.config.election;
+                let (range, max_bytes) = (progress.next_idx..on_disk.end, cx.config.append_bytes);
+                let read = LogRead { partition: self.partition, range, max_bytes, follower: Some(node) };
+                cx.effects.push(Effect::ReadLog(read));
+            }
+        }
+        if cx.beat {
+            self.consider_handover(cx, raft);
+        }
+        self.hand_over(raft);
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    fn consider_handover(&mut self, cx: &Context, raft: &Raft) {
+        let (config, log) = (&cx.config, &raft.raft_log);
+        for follower in self.all.values_mut() {
+            if follower.applied >= follower.goal.0 {
+                follower.goal = (log.committed, cx.now);
+            }
+            if !follower.trusted || cx.since(follower.goal.1.min(follower.heard_at)) > config.election / 2 {
+                follower.healthy_since = cx.now;
+            }
+        }
+        if let Some(failed) = self.handover.take_if(|handover| cx.now >= handover.until) {
+            self.all.entry(failed.to).and_modify(|follower| follower.healthy_since = cx.now);
+        }
+
+        let ahead = self.all.iter().find(|(_, it)| it.trusted && it.is_alive(cx) && it.acknowledged > log.persisted);
+        let stuck = ahead.is_some() && self.own_disk.0 == log.persisted;
+        self.own_disk = (log.persisted, if stuck { self.own_disk.1 + config.beat } else { Duration::ZERO });
+        let preferred = cx.replicas(self.partition).first().and_then(|node| self.all.get_key_value(node));
+        let (to, orderly) = match (ahead, preferred) {
+            (Some((&to, _)), _) if self.own_disk.1 >= config.election => (to, false),
+            (_, Some((&to, follower))) if cx.since(follower.healthy_since) >= config.hand_back => (to, true),
+            _ => return,
+        };
+        self.handover.get_or_insert(Handover { to, until: cx.now + config.election / 2, orderly, invited: false });
+    }
+
+    fn hand_over(&mut self, raft: &mut Raft) {
+        let Some(handover) = self.handover.as_mut().filter(|handover| !handover.invited) else { return };
+        let last = raft.raft_log.last_index();
+        let caught_up = self.all.get(&handover.to).is_some_and(|follower| follower.acknowledged == last);
+        if caught_up && (!handover.orderly || raft.raft_log.applied == last) {
+            handover.invited = true;
+            raft.send_timeout_now(handover.to.0.into());
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! What only a leader does. All of it lasts for one term, and none of it is state that matters: the
+//! next leader starts from the kernel's rows, and clients ask again.
+
+mod calls;
+mod followers;
+mod images;
+mod orders;
+mod reads;
+mod streams;
+mod tape;
+
+pub(crate) use followers::APPENDS_IN_FLIGHT;
+
+use crate::context::{Asker, Context};
+use crate::entry::{Body, LoggedCall};
+use crate::log::Raft;
+use crate::peer::Parcels;
+use crate::{ConnectionId, Entry, Kernel};
+use bytes::Bytes;
+use calls::{Caller, Queued, Queues};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tablestack_kernel::Header;
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::procedures::{Class, Invocation};
+use tablestack_protocol::{GrantId, NodeId, PartitionId, Refusal, limits};
+
+/// A tick does not wait for its turn, or leases would last longer on a busy partition. It may go this
+/// far beyond [`Config::entries_in_flight`](crate::Config).
+const TICKS_IN_FLIGHT: u64 = 8;
+
+pub(crate) struct Leader {
+    pub term: u64,
+    /// The entry that opened the term. Once that is applied, the kernel has all that came before.
+    first_index: u64,
+    elected_at: Duration,
+    bulk: bool,
+    queues: Queues,
+    /// Who waits for each call of the entries that are logged and not yet applied.
+    logged: VecDeque<Vec<Caller>>,
+    tape: tape::Tape,
+    routes: orders::Routes,
+    receipts: streams::Receipts,
+    pub senders: streams::Senders,
+    pub followers: followers::Followers,
+    pub reads: reads::Reads,
+    pub images: images::Images,
+}
+
+impl Leader {
+    pub fn new(cx: &Context, partition: PartitionId, raft: &Raft) -> Leader {
+        let kind = cx.map.partitions.get(&partition).map(|partition| partition.kind);
+        Leader {
+            term: raft.term,
+            first_index: raft.raft_log.last_index(),
+            elected_at: cx.now,
+            bulk: kind == Some(PartitionKind::Bulk),
+            queues: Queues::default(),
+            logged: VecDeque::new(),
+            tape: tape::Tape::new(partition, raft.term),
+            routes: orders::Routes::default(),
+            receipts: streams::Receipts::new(partition),
+            senders: streams::Senders::new(partition),
+            followers: followers::Followers::new(cx, partition, raft),
+            reads: reads::Reads::default(),
+            images: images::Images::default(),
+        }
+    }
+
+    pub fn is_ready(&self, raft: &Raft) -> bool {
+        raft.raft_log.applied >= self.first_index
+    }
+
+    pub fn take_call(
+        &mut self,
+        cx: &Context,
+        asker: Asker,
+        class: Class,
+        orders_for: Option<GrantId>,
+        invocation: &Encoded<Invocation>,
+        attachment: Bytes,
+    ) -> Result<(), Refusal> {
+        calls::check_from_client(invocation.bytes(), &attachment)?;
+        let caller = Caller::Client { asker, orders_for };
+        self.queues.push(cx, class, Queued { caller, invocation: invocation.bytes().clone(), attachment })?;
+        if let Some(grant) = orders_for {
+            self.routes.set(cx, grant, asker.connection);
+        }
+        Ok(())
+    }
+
+    pub fn take_parcels(&mut self, cx: &Context, from: NodeId, parcels: Parcels) {
+        let caller = Caller::Stream(streams::Delivery::new(from, &parcels));
+        // If the queue is full, the sender will try again.
+        let _ = self.queues.push(cx, Class::Vital, Queued::bare(caller, parcels.deliver));
+    }
+
+    pub fn connection_closed(&mut self, connection: ConnectionId) {
+        self.routes.connection_closed(connection);
+        self.reads.connection_closed(connection);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, kernel: &Kernel) {
+        self.followers.poll(cx, raft);
+        if !self.is_ready(raft) {
+            return;
+        }
+        self.senders.poll(cx, kernel);
+        self.receipts.poll(cx);
+        self.reads.poll(cx, raft, kernel);
+        self.images.poll(cx, kernel);
+        self.routes.poll(cx);
+        if self.followers.is_handing_over() {
+            return;
+        }
+        let limit = cx.config.entries_in_flight;
+        if cx.tick && cx.since(self.elected_at) >= limits::TICK && self.in_flight() < limit + TICKS_IN_FLIGHT {
+            self.propose(cx, raft, kernel, true);
+        }
+        while self.in_flight() < limit && self.wants_entry(kernel) {
+            self.propose(cx, raft, kernel, false);
+        }
+    }
+
+    fn in_flight(&self) -> u64 {
+        self.logged.len() as u64
+    }
+
+    fn wants_entry(&self, kernel: &Kernel) -> bool {
+        self.queues.is_pressing() || self.logged.is_empty() && (kernel.has_chores() || self.images.are_awaited())
+    }
+
+    /// Logs one entry, with as many of the waiting calls as it takes.
+    fn propose(&mut self, cx: &Context, raft: &mut Raft, kernel: &Kernel, tick: bool) {
+        let busy = self.queues.is_pressing() || kernel.has_chores();
+        let growth_bytes = if self.bulk { cx.config.entry_bytes } else { cx.config.entry_growth_bytes };
+        let mut batch = self.queues.take_batch(cx.config.entry_bytes, growth_bytes);
+        if tick && let Some(trim) = self.senders.trim(kernel) {
+            batch.push(Queued::bare(Caller::Nobody, trim));
+        }
+        let attachments = calls::join_attachments(&batch);
+        let body = Body {
+            placement: self.tape.place(cx, attachments.len() as u32),
+            header: Header { stamp: cx.stamp(), term: self.term, leader: cx.node, tick },
+            suspects: self.followers.suspects(),
+            busy,
+            calls: batch.iter().map(Queued::logged).collect::<Vec<LoggedCall>>(),
+        };
+        let mut encoded = Vec::with_capacity(128 + batch.iter().map(|call| call.invocation.len() + 16).sum::<usize>());
+        codec::encode_into(&body, &mut encoded);
+        let entry = Entry { index: 0, term: 0, body: encoded.into(), attachments };
+        assert!(raft.append_entry(&mut [entry.into_raft()]), "Raft has been given no limit of its own");
+        raft.bcast_append();
+        self.logged.push_back(batch.into_iter().map(|call| call.caller).collect());
+    }
+
+    /// Applies a committed entry, and lets out what waited for it: answers first, then orders.
+    pub fn run(&mut self, cx: &mut Context, kernel: &mut Kernel, entry: &Entry, body: &Body) {
+        let own = entry.term == self.term;
+        let mut callers = own.then(|| self.logged.pop_front()).flatten().unwrap_or_default().into_iter();
+        let before = kernel.stamp().epoch;
+        self.images.freeze(cx, kernel, before, body.header.stamp.epoch);
+
+        cx.hear(body.header.stamp);
+        kernel.begin(body.header);
+        let answers: Vec<_> = body.calls().map(|(invocation, extent)| kernel.call(invocation, extent)).collect();
+        let grants = kernel.finish();
+        cx.hear(kernel.stamp());
+        // The map partition opens epochs itself, as the last act of an entry.
+        self.images.freeze(cx, kernel, before.max(body.header.stamp.epoch), kernel.stamp().epoch);
+
+        let mut closed = Vec::new();
+        for answer in answers {
+            match callers.next() {
+                Some(Caller::Client { asker, orders_for }) => {
+                    closed.extend(orders_for.filter(|_| matches!(answer, Err(Refusal::GrantClosed))));
+                    cx.answer(asker, answer);
+                }
+                Some(Caller::Stream(delivery)) => self.receipts.delivered(cx, delivery, &answer),
+                Some(Caller::Nobody) | None => {}
+            }
+        }
+        if let Some((address, _)) = body.placement.filter(|_| own && !self.bulk) {
+            self.tape.remember(cx, address, entry.attachments.clone());
+        }
+        self.routes.push(cx, kernel, &self.tape, grants);
+        closed.into_iter().for_each(|grant| self.routes.forget(grant));
+        self.senders.wake();
+    }
+
+    /// Answers everybody who still waits.
+    pub fn resign(self, cx: &mut Context, leader: Option<NodeId>) {
+        let logged = self.logged.into_iter().flatten().map(|caller| (caller, Refusal::LeaderChanged { leader }));
+        let queued = self.queues.into_callers().map(|caller| (caller, Refusal::NotLeader { leader }));
+        for (caller, refusal) in logged.chain(queued) {
+            match caller {
+                Caller::Client { asker, .. } => cx.answer(asker, Err(refusal)),
+                Caller::Stream(delivery) => self.receipts.redirect(cx, delivery, leader),
+                Caller::Nobody => {}
+            }
+        }
+        self.reads.refuse_all(cx, &Refusal::NotLeader { leader });
+        self.images.refuse_all(cx, &Refusal::NotLeader { leader });
+    }
+}

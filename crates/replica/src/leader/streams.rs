@@ -1,0 +1,230 @@
+//! Carrying parcels from this partition's outboxes to the leaders of others.
+//!
+//! Parcels leave as soon as their entry is applied, without waiting for earlier receipts, so a hop
+//! costs one commit at the receiver. Receipts are in no hurry: they only open the window and let the
+//! outbox be trimmed, so they are gathered for a beat. The receiving kernel drops repeats and whatever
+//! follows a gap, which is why a sender in any doubt can simply go back to its last receipt.
+
+use crate::Kernel;
+use crate::context::Context;
+use crate::peer::{Parcels, Receipt, Says};
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+use tablestack_protocol::procedures::{Answer, Call, Invocation};
+use tablestack_protocol::streams::{Deliver, Parcel, Trim};
+use tablestack_protocol::{NodeId, PartitionId, codec};
+
+/// A window is sent in at least this many messages, and a receipt is due after each such part.
+const PARTS_OF_WINDOW: usize = 4;
+
+pub(crate) struct Senders {
+    source: PartitionId,
+    streams: BTreeMap<PartitionId, Sender>,
+    /// Whether there may be something to send.
+    awake: bool,
+}
+
+#[derive(Default)]
+struct Sender {
+    /// The parcels below this are committed at the receiver.
+    received: u64,
+    /// The end and size of each message since.
+    in_flight: VecDeque<(u64, usize)>,
+    bytes: usize,
+    /// Where those went, and since when they have waited for a receipt.
+    node: NodeId,
+    since: Duration,
+    attempt: u64,
+    pace: Pace,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Pace {
+    #[default]
+    Flowing,
+    /// It is not sure who leads, so it sends one parcel and waits.
+    Probing,
+    /// It sends nothing until the next beat, and then probes.
+    Resting,
+}
+
+impl Senders {
+    pub fn new(source: PartitionId) -> Senders {
+        Senders { source, streams: BTreeMap::new(), awake: true }
+    }
+
+    pub fn wake(&mut self) {
+        self.awake = true;
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, kernel: &Kernel) {
+        if !mem::take(&mut self.awake) && !cx.beat {
+            return;
+        }
+        for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| outbox.first() < outbox.end()) {
+            let sender = self.streams.entry(to).or_default();
+            sender.received = sender.received.max(outbox.first());
+            if cx.beat {
+                sender.check_time(cx, to);
+            }
+            while sender.next() < outbox.end() && sender.has_room(cx) {
+                let Some(node) = cx.likely_leader(to) else { break };
+                if node != sender.node {
+                    sender.go_back(sender.pace);
+                    sender.node = node;
+                }
+                let parcels = sender.pack(cx, self.source, outbox.iter_from(sender.next()));
+                cx.send(node, to, Says::Parcels(parcels));
+            }
+        }
+    }
+
+    pub fn take_receipt(&mut self, cx: &mut Context, from: NodeId, receipt: Receipt) {
+        let Some(sender) = self.streams.get_mut(&receipt.of) else { return };
+        self.awake = true;
+        if receipt.next > sender.received {
+            cx.leaders.insert(receipt.of, from);
+            (sender.received, sender.since, sender.pace) = (receipt.next, cx.now, Pace::Flowing);
+            while let Some((_, bytes)) = sender.in_flight.pop_front_if(|(end, _)| *end <= receipt.next) {
+                sender.bytes -= bytes;
+            }
+        }
+        if receipt.gap == Some(sender.attempt) {
+            sender.go_back(Pace::Flowing);
+        }
+    }
+
+    pub fn redirect(&mut self, cx: &mut Context, of: PartitionId, attempt: u64, leader: Option<NodeId>) {
+        let Some(sender) = self.streams.get_mut(&of).filter(|sender| sender.attempt == attempt) else { return };
+        match leader {
+            Some(leader) => drop(cx.leaders.insert(of, leader)),
+            None => cx.doubt_leader(of, sender.node),
+        }
+        // During an election, replicas may point at each other.
+        sender.go_back(if sender.pace == Pace::Flowing { Pace::Probing } else { Pace::Resting });
+        self.awake = true;
+    }
+
+    /// What was on its way to this store is probably lost.
+    pub fn peer_lost(&mut self, peer: NodeId) {
+        for sender in self.streams.values_mut().filter(|sender| sender.node == peer) {
+            sender.since = Duration::ZERO;
+        }
+    }
+
+    /// The call that drops from the outboxes what has been received, if anything has.
+    pub fn trim(&self, kernel: &Kernel) -> Option<Bytes> {
+        let received = |to| self.streams.get(&to).map_or(0, |sender| sender.received);
+        let trimmable = kernel.outboxes().filter(|(to, outbox)| received(*to) > outbox.first());
+        let delivered: Vec<_> = trimmable.map(|(to, _)| (to, received(to))).collect();
+        (!delivered.is_empty()).then(|| invocation(Trim { delivered }))
+    }
+}
+
+impl Sender {
+    fn next(&self) -> u64 {
+        self.in_flight.back().map_or(0, |(end, _)| *end).max(self.received)
+    }
+
+    fn has_room(&self, cx: &Context) -> bool {
+        match self.pace {
+            Pace::Flowing => self.bytes < cx.config.stream_window_bytes,
+            Pace::Probing => self.in_flight.is_empty(),
+            Pace::Resting => false,
+        }
+    }
+
+    fn go_back(&mut self, pace: Pace) {
+        self.in_flight.clear();
+        (self.bytes, self.attempt, self.pace) = (0, self.attempt + 1, pace);
+    }
+
+    fn check_time(&mut self, cx: &mut Context, to: PartitionId) {
+        if self.pace == Pace::Resting {
+            self.pace = Pace::Probing;
+        } else if !self.in_flight.is_empty() && cx.since(self.since) >= cx.config.resend {
+            cx.doubt_leader(to, self.node);
+            self.go_back(Pace::Probing);
+        }
+    }
+
+    fn pack<'a>(&mut self, cx: &Context, source: PartitionId, unsent: impl Iterator<Item = &'a Parcel>) -> Parcels {
+        let urgent = self.pace == Pace::Probing;
+        let limit = if urgent { 0 } else { cx.config.stream_window_bytes / PARTS_OF_WINDOW };
+        let (mut parcels, mut bytes) = (Vec::new(), 0);
+        for parcel in unsent {
+            bytes += size_of::<Parcel>() + parcel.records.len();
+            parcels.push(parcel.clone());
+            if bytes >= limit {
+                break;
+            }
+        }
+        let first = self.next();
+        let end = first + parcels.len() as u64;
+        let deliver = invocation(Deliver { from: source, first, parcels });
+        if self.in_flight.is_empty() {
+            self.since = cx.now;
+        }
+        self.in_flight.push_back((end, deliver.len()));
+        self.bytes += deliver.len();
+        Parcels { source, attempt: self.attempt, end, urgent, deliver }
+    }
+}
+
+fn invocation(call: impl Into<Call>) -> Bytes {
+    codec::encode(&Invocation { id: None, call: call.into() })
+}
+
+/// What the receiver remembers of a message of parcels while it is being committed.
+pub(super) struct Delivery {
+    node: NodeId,
+    source: PartitionId,
+    attempt: u64,
+    end: u64,
+    urgent: bool,
+    bytes: usize,
+}
+
+impl Delivery {
+    pub fn new(node: NodeId, parcels: &Parcels) -> Delivery {
+        let Parcels { source, attempt, end, urgent, .. } = *parcels;
+        Delivery { node, source, attempt, end, urgent, bytes: parcels.deliver.len() }
+    }
+}
+
+pub(super) struct Receipts {
+    of: PartitionId,
+    /// For each stream: who sent last, the receipt that it is owed, and for how many bytes.
+    owed: BTreeMap<PartitionId, (NodeId, Receipt, usize)>,
+}
+
+impl Receipts {
+    pub fn new(of: PartitionId) -> Receipts {
+        Receipts { of, owed: BTreeMap::new() }
+    }
+
+    pub fn delivered(&mut self, cx: &mut Context, delivery: Delivery, answer: &Answer) {
+        let Some(next) = answer.as_ref().ok().and_then(|bytes| codec::decode(bytes).ok()) else { return };
+        let receipt = Receipt { of: self.of, next, gap: (next < delivery.end).then_some(delivery.attempt) };
+        let bytes = delivery.bytes + self.owed.remove(&delivery.source).map_or(0, |(_, _, bytes)| bytes);
+        if delivery.urgent || next != delivery.end || bytes >= cx.config.stream_window_bytes / PARTS_OF_WINDOW {
+            cx.send(delivery.node, delivery.source, Says::Receipt(receipt));
+        } else {
+            self.owed.insert(delivery.source, (delivery.node, receipt, bytes));
+        }
+    }
+
+    pub fn redirect(&self, cx: &mut Context, delivery: Delivery, leader: Option<NodeId>) {
+        cx.send(delivery.node, delivery.source, Says::Redirect { of: self.of, attempt: delivery.attempt, leader });
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        if cx.beat {
+            for (source, (node, receipt, _)) in mem::take(&mut self.owed) {
+                cx.send(node, source, Says::Receipt(receipt));
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Running committed entries through the kernel, a bounded amount in each poll.
+//!
+//! They come from the log's tail or, after a start, from the host. An entry is applied only once it is
+//! durable here too, so whatever the kernel refers to is on this store's tape.
+
+use super::Replica;
+use crate::context::Context;
+use crate::entry::Body;
+use crate::rejoin::Rejoin;
+use crate::{Effect, Entry, LogRead};
+use std::collections::VecDeque;
+use tablestack_protocol::codec;
+use tablestack_protocol::content::Address;
+
+/// Entries that are no longer in the tail, on their way back from the disk.
+#[derive(Default)]
+pub(super) struct Replay {
+    entries: VecDeque<Entry>,
+    reading: bool,
+    /// The last read brought nothing, so the next waits for a beat.
+    stalled: bool,
+}
+
+impl Replay {
+    pub fn take(&mut self, entries: Vec<Entry>) {
+        *self = Replay { stalled: entries.is_empty(), entries: entries.into(), reading: false };
+    }
+}
+
+impl Replica {
+    fn appliable(&self) -> u64 {
+        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+    }
+
+    /// Whether another poll would get further without any input.
+    pub fn can_apply(&self) -> bool {
+        self.applied() < self.appliable() && !self.replay.reading && !self.replay.stalled
+    }
+
+    pub(super) fn apply(&mut self, cx: &mut Context) {
+        self.replay.stalled &= !cx.beat;
+        let mut bytes = 0;
+        while self.applied() < self.appliable() && bytes < cx.config.apply_bytes {
+            let Some(entry) = self.next_entry(cx) else { break };
+            bytes += entry.body.len() + 1;
+            // A damaged log is caught by its checksums, long before this.
+            let body = (!entry.body.is_empty()).then(|| codec::decode(&entry.body).expect("a leader encoded it"));
+            if let Some(body) = body {
+                self.run(cx, &entry, &body);
+            }
+            self.raft.raft_log.applied = entry.index;
+        }
+
+        let mut unneeded = self.applied();
+        if let Some(leader) = &self.leader {
+            self.everywhere = leader.followers.everywhere().min(unneeded);
+            unneeded = unneeded.min(leader.followers.slowest_alive(cx));
+        }
+        // One entry may be larger than the whole tail, and should not be read back only to be applied.
+        let written = self.raft.raft_log.persisted;
+        let evictable = self.applied().max(written.saturating_sub(2 * cx.config.entries_in_flight)).min(written);
+        self.raft.mut_store().evict(unneeded, evictable, cx.config.tail_bytes);
+    }
+
+    fn next_entry(&mut self, cx: &mut Context) -> Option<Entry> {
+        let (index, log) = (self.applied() + 1, self.raft.store());
+        match self.replay.entries.pop_front() {
+            Some(entry) if entry.index == index => return Some(entry),
+            _ => self.replay.entries.clear(),
+        }
+        let entry = log.in_tail(index).cloned();
+        if entry.is_none() && !self.replay.reading && !self.replay.stalled {
+            let range = index..log.tail_start().min(self.appliable() + 1);
+            let max_bytes = cx.config.apply_bytes;
+            cx.effects.push(Effect::ReadLog(LogRead { partition: self.partition, range, max_bytes, follower: None }));
+            self.replay.reading = true;
+        }
+        entry
+    }
+
+    fn run(&mut self, cx: &mut Context, entry: &Entry, body: &Body) {
+        match &mut self.leader {
+            Some(leader) => leader.run(cx, &mut self.kernel, entry, body),
+            None => {
+                self.kernel.begin(body.header);
+                for (invocation, attachment) in body.calls() {
+                    let _ = self.kernel.call(invocation, attachment);
+                }
+                self.kernel.finish();
+                cx.hear(self.kernel.stamp());
+            }
+        }
+        let attached = body.placement.map_or(0, |(address, len)| {
+            self.tape = Address { offset: address.offset + len, ..address };
+            len
+        });
+        self.checkpoints.count(cx, entry.body.len() as u64 + u64::from(attached), body.busy);
+        if self.rejoin.is_suspect() && body.suspects.contains(&(cx.node, cx.life)) {
+            self.rejoin = Rejoin::default();
+            self.forgo_vote();
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Checkpoints: when to take one, what it lets us drop, and how one brings a follower back.
+//!
+//! A checkpoint is a frozen image, which the host writes on another thread. Tape is released as soon as
+//! it is durable. The log that it covers is kept a little longer, for any replica that still lacks it.
+//!
+//! A follower that needs entries which are gone is sent a fresh checkpoint. It writes that like one of
+//! its own, and only then takes it as its state, so a crash at any point leaves a disk that makes sense.
+
+use super::Replica;
+use crate::context::Context;
+use crate::log::Position;
+use crate::{Checkpoint, Effect, Kernel, Mark};
+use raft::StateRole;
+use raft::eraftpb::Snapshot;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::content::{Address, Segment};
+use tablestack_protocol::{NodeId, PartitionId};
+
+pub(super) struct Checkpoints {
+    /// Stretches this replica's intervals, so that a store's partitions do not all fall due together.
+    stretch: f64,
+    /// The bytes applied in this life.
+    logged: u64,
+    latest: Taken,
+    /// When an entry last had real work to do, if that was after the latest checkpoint.
+    busy_at: Option<Duration>,
+    /// The one that the host is writing.
+    writing: Option<Checkpoint>,
+    /// Whether that one came from another store.
+    installing: bool,
+    /// One from another store, which waits for its turn to be written.
+    received: Option<Checkpoint>,
+    /// Durable ones whose entries the log still holds.
+    uncompacted: VecDeque<Taken>,
+    /// The followers to which the host is sending the latest.
+    sending: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+struct Taken {
+    index: u64,
+    logged: u64,
+    at: Duration,
+}
+
+impl Checkpoints {
+    pub fn new(cx: &Context, partition: PartitionId) -> Checkpoints {
+        // Multiples of the golden ratio spread evenly, however many there are.
+        let spread = (f64::from(partition.0) + 0.5 * f64::from(cx.node.0)) * 0.618_034;
+        Checkpoints {
+            stretch: 0.75 + spread.fract() / 2.0,
+            logged: 0,
+            latest: Taken { index: 0, logged: 0, at: cx.now },
+            busy_at: None,
+            writing: None,
+            installing: false,
+            received: None,
+            uncompacted: VecDeque::new(),
+            sending: BTreeSet::new(),
+        }
+    }
+
+    pub fn count(&mut self, cx: &Context, bytes: u64, busy: bool) {
+        self.logged += bytes;
+        if busy {
+            self.busy_at = Some(cx.now);
+        }
+    }
+
+    pub fn is_installing(&self) -> bool {
+        self.installing || self.received.is_some()
+    }
+
+    fn is_due(&self, cx: &Context, wanted_by_follower: bool) -> bool {
+        let (config, logged) = (&cx.config, self.logged - self.latest.logged);
+        if !self.sending.is_empty() {
+            return logged > config.kept_log_bytes;
+        }
+        wanted_by_follower
+            || logged as f64 > config.checkpoint_bytes as f64 * self.stretch
+            || logged > 0 && cx.since(self.latest.at) > config.checkpoint_interval.mul_f64(self.stretch)
+            || self.busy_at.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(self.stretch))
+    }
+
+    fn write(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+        self.latest = Taken { index: checkpoint.mark.index, logged: self.logged, at: cx.now };
+        self.busy_at = None;
+        self.writing = Some(checkpoint.clone());
+        cx.effects.push(Effect::Checkpoint(checkpoint));
+    }
+}
+
+impl Replica {
+    pub(super) fn tend_checkpoints(&mut self, cx: &mut Context) {
+        if cx.beat {
+            self.compact_log(cx);
+        }
+        if self.checkpoints.writing.is_some() {
+            return;
+        }
+        if let Some(received) = self.checkpoints.received.take() {
+            if received.mark.index > self.applied() && !self.holds(&received.mark) {
+                self.checkpoints.installing = true;
+                self.checkpoints.write(cx, received);
+            }
+        } else if cx.beat && self.checkpoints.is_due(cx, !self.stranded_followers(cx).is_empty()) {
+            let checkpoint = self.freeze();
+            self.checkpoints.write(cx, checkpoint);
+        }
+    }
+
+    pub fn checkpoint_written(&mut self, cx: &mut Context) {
+        let Some(checkpoint) = self.checkpoints.writing.take() else { return };
+        if std::mem::take(&mut self.checkpoints.installing) {
+            self.install(cx, &checkpoint);
+        }
+        self.checkpoints.uncompacted.push_back(Taken { at: cx.now, ..self.checkpoints.latest });
+        let (below, keep) = (checkpoint.mark.tape, checkpoint.kernel.clone());
+        cx.effects.push(Effect::ReleaseTape { partition: self.partition, below, keep });
+        for to in self.stranded_followers(cx) {
+            if self.checkpoints.sending.insert(to) {
+                tracing::info!(partition = %self.partition, %to, "sending a checkpoint");
+                cx.effects.push(Effect::SendCheckpoint { to, checkpoint: checkpoint.clone() });
+            }
+        }
+    }
+
+    pub fn checkpoint_sent(&mut self, cx: &Context, to: NodeId) {
+        self.checkpoints.sending.remove(&to);
+        if let Some(leader) = &mut self.leader {
+            leader.followers.checkpoint_sent(cx, to);
+        }
+    }
+
+    pub fn checkpoint_received(&mut self, checkpoint: Checkpoint) {
+        self.checkpoints.received = Some(checkpoint);
+    }
+
+    fn stranded_followers(&self, cx: &Context) -> Vec<NodeId> {
+        let leader = self.leader.as_ref().filter(|leader| leader.is_ready(&self.raft));
+        leader.map_or_else(Vec::new, |leader| leader.followers.stranded(cx, &self.raft))
+    }
+
+    fn holds(&self, mark: &Mark) -> bool {
+        self.raft.raft_log.match_term(mark.index, mark.term)
+    }
+
+    fn freeze(&self) -> Checkpoint {
+        let (index, log) = (self.applied(), self.raft.store());
+        let term = log.state.term_at(index).expect("the log is never compacted beyond what was applied");
+        // Earlier terms have ended, so what they wrote and never committed can be released too.
+        let tape = self.tape.max(Address { segment: Segment { term: term as u32, number: 0 }, offset: 0 });
+        let mark = Mark { partition: self.partition, index, term, voters: log.voters.clone(), tape };
+        Checkpoint { mark, kernel: Arc::new(self.kernel.clone()) }
+    }
+
+    fn install(&mut self, cx: &mut Context, Checkpoint { mark, kernel }: &Checkpoint) {
+        if mark.index <= self.applied() {
+            return;
+        }
+        if mark.term > self.raft.term || self.raft.state != StateRole::Follower {
+            self.raft.become_follower(mark.term.max(self.raft.term), raft::INVALID_ID);
+            self.settle(cx);
+        }
+        if self.holds(mark) {
+            self.raft.raft_log.commit_to(mark.index);
+            // The next checkpoint looks this entry's term up among those that have gone to the host.
+            self.write(cx);
+        } else {
+            let log = self.raft.mut_store();
+            log.voters.clone_from(&mark.voters);
+            let mut snapshot = Snapshot::default();
+            let metadata = snapshot.mut_metadata();
+            (metadata.index, metadata.term) = (mark.index, mark.term);
+            metadata.set_conf_state(log.conf_state());
+            assert!(self.raft.restore(snapshot), "a checkpoint is sent only to a member");
+            self.raft.mut_store().restart_after(Position { term: mark.term, index: mark.index });
+            self.raft.raft_log.stable_snap(mark.index);
+            self.raft.on_persist_snap(mark.index);
+        }
+        self.raft.raft_log.applied = mark.index;
+        self.kernel = Kernel::clone(kernel);
+        self.tape = mark.tape;
+        cx.hear(self.kernel.stamp());
+    }
+
+    fn compact_log(&mut self, cx: &Context) {
+        let slowest = self.leader.as_ref().map_or(u64::MAX, |leader| leader.followers.slowest_alive(cx));
+        let Checkpoints { uncompacted, logged, .. } = &mut self.checkpoints;
+        while let Some(taken) = uncompacted.pop_front_if(|taken| {
+            taken.index <= self.everywhere
+                || taken.index <= slowest && cx.since(taken.at) > cx.config.keep_log
+                || *logged - taken.logged > cx.config.kept_log_bytes
+        }) {
+            self.raft.mut_store().compact(taken.index);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The border around Raft: which messages may go in, and when those that come out may leave.
+//!
+//! A leader sends entries while its own disk is still writing them. A vote or an acknowledgement is a
+//! promise, and is held back until the write that records it is durable.
+
+use super::Replica;
+use crate::context::Context;
+use crate::leader::Leader;
+use crate::log::Position;
+use crate::peer::{self, Kind, RaftMessage, Says, Standing};
+use crate::{Effect, Entry, Write};
+use raft::StateRole;
+use std::collections::VecDeque;
+use std::mem;
+use tablestack_protocol::NodeId;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// Promises that wait for the next write, or for the last one if nothing has changed.
+    promises: Vec<(NodeId, RaftMessage)>,
+    under_way: VecDeque<Unfinished>,
+    /// The size of the entries in those.
+    bytes: usize,
+}
+
+struct Unfinished {
+    number: u64,
+    last: Option<Position>,
+    bytes: usize,
+    promises: Vec<(NodeId, RaftMessage)>,
+}
+
+impl Replica {
+    pub(super) fn receive_raft(&mut self, cx: &mut Context, from: NodeId, life: u64, mut message: RaftMessage) {
+        if !self.raft.store().voters.contains(&from) || !self.admit(cx, from, life, &mut message) {
+            return;
+        }
+        let (kind, term, everywhere) = (message.kind, message.term, message.sender.everywhere);
+        // Raft's only errors are about proposals, and no peer sends those.
+        let _ = self.raft.step(message.into_raft(from));
+        if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.raft.term {
+            self.everywhere = everywhere;
+            self.timer.heard_leader(cx, from);
+        }
+        self.settle(cx);
+        if matches!(kind, Kind::RequestVote | Kind::RequestPreVote) {
+            for (_, vote) in self.writes.promises.iter_mut().filter(|(to, _)| *to == from) {
+                vote.to_life.get_or_insert(life);
+            }
+        }
+    }
+
+    /// Raft trusts every disk. This keeps from it whatever would make that trust matter.
+    fn admit(&mut self, cx: &Context, from: NodeId, life: u64, message: &mut RaftMessage) -> bool {
+        let this_term = message.term == self.raft.term;
+        match message.kind {
+            Kind::RequestPreVote | Kind::RequestVote => {
+                self.rejoin.may_elect(Position { term: message.log_term, index: message.index })
+            }
+            Kind::PreVote | Kind::Vote => message.to_life == Some(cx.life),
+            // The leader will send it again, when a slow disk has caught up.
+            Kind::Append => self.writes.bytes <= 2 * cx.config.follower_window_bytes,
+            // The leader may remember a log that this disk no longer has, and Raft commits what a
+            // heartbeat says without comparing terms.
+            Kind::Heartbeat => {
+                let matched = if self.matched.term == message.term { self.matched.index } else { 0 };
+                message.commit = message.commit.min(matched);
+                true
+            }
+            Kind::AppendResponse | Kind::HeartbeatResponse => match &mut self.leader {
+                Some(leader) if this_term => leader.followers.hear(cx, &mut self.raft, from, life, message),
+                _ => true,
+            },
+            Kind::TakeOver => {
+                if this_term {
+                    self.timer.invite(message.term);
+                }
+                false
+            }
+        }
+    }
+
+    /// Follows up on whatever Raft has just done: a change of role, and messages.
+    pub(super) fn settle(&mut self, cx: &mut Context) {
+        let (term, leads) = (self.raft.term, self.raft.state == StateRole::Leader);
+        if let Some(leader) = self.leader.take_if(|leader| !leads || leader.term != term) {
+            tracing::info!(partition = %self.partition, term, "no longer leading");
+            leader.resign(cx, self.known_leader());
+            self.timer.heard_leader(cx, cx.node);
+        }
+        if leads && self.leader.is_none() {
+            tracing::info!(partition = %self.partition, term, "leading");
+            self.leader = Some(Box::new(Leader::new(cx, self.partition, &self.raft)));
+            cx.leaders.insert(self.partition, cx.node);
+        }
+        if self.raft.msgs.is_empty() {
+            return;
+        }
+        let standing = self.standing();
+        let mut messages = mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            if let (Some(to), Some(message)) = (peer::node(message.to), RaftMessage::from_raft(message, standing)) {
+                self.dispatch(cx, to, message);
+            }
+        }
+        self.raft.msgs = messages;
+    }
+
+    fn standing(&self) -> Standing {
+        Standing {
+            suspect: self.rejoin.is_suspect(),
+            installing: self.checkpoints.is_installing(),
+            applied: self.applied(),
+            everywhere: self.everywhere,
+        }
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, to: NodeId, message: RaftMessage) {
+        match message.kind {
+            Kind::Append => {
+                if let Some(leader) = &mut self.leader {
+                    leader.followers.sent(to, &message.entries);
+                }
+            }
+            Kind::AppendResponse if !message.reject => {
+                self.matched = self.matched.max(Position { term: message.term, index: message.index });
+            }
+            Kind::RequestVote | Kind::Vote if !message.reject => self.timer.await_election(cx),
+            _ => {}
+        }
+        match message.kind {
+            Kind::Append | Kind::Heartbeat | Kind::HeartbeatResponse | Kind::TakeOver => {
+                cx.send(to, self.partition, Says::Raft(message));
+            }
+            _ => self.writes.promises.push((to, message)),
+        }
+    }
+
+    /// Asks the host to write all that has changed in this poll.
+    pub(super) fn write(&mut self, cx: &mut Context) {
+        let (term, vote, committed) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
+        let entries: Vec<Entry> = self.raft.raft_log.unstable_entries().iter().map(Entry::from_raft).collect();
+        let last = entries.last().map(|entry| Position { term: entry.term, index: entry.index });
+        let log = self.raft.mut_store();
+        if mem::take(&mut log.must_write) || last.is_some() || (term, vote) != (log.state.term, log.state.vote) {
+            entries.iter().for_each(|entry| log.append(entry.clone()));
+            (log.state.term, log.state.vote, log.state.committed) = (term, vote, committed);
+            cx.last_write += 1;
+            let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
+            let (clear, state) = (mem::take(&mut log.must_clear), log.state.clone());
+            cx.effects.push(Effect::Write(Write { number, partition: self.partition, clear, entries, state }));
+            self.writes.under_way.push_back(Unfinished { number, last, bytes, promises: Vec::new() });
+            self.writes.bytes += bytes;
+        }
+        if let Some(last) = last {
+            self.raft.raft_log.stable_entries(last.index, last.term);
+        }
+        match self.writes.under_way.back_mut() {
+            Some(write) => write.promises.append(&mut self.writes.promises),
+            None => {
+                for (to, promise) in self.writes.promises.drain(..) {
+                    cx.send(to, self.partition, Says::Raft(promise));
+                }
+            }
+        }
+    }
+
+    pub(super) fn take_written(&mut self, cx: &mut Context) {
+        while let Some(write) = self.writes.under_way.pop_front_if(|write| write.number <= cx.written) {
+            self.writes.bytes -= write.bytes;
+            if let Some(last) = write.last {
+                self.raft.on_persist_entries(last.index, last.term);
+            }
+            for (to, promise) in write.promises {
+                cx.send(to, self.partition, Says::Raft(promise));
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! When a replica stands for election, and how one that has just started earns the right to.
+//!
+//! Nothing is random. The replicas stand in the order of the map, a little apart, so a vote is rarely
+//! split. Waiting is counted in beats, of which a paused process has none: it does not wake up
+//! believing that the leader has been silent.
+
+use super::Replica;
+use crate::context::Context;
+use crate::log::Position;
+use crate::peer::{Says, Testimony};
+use crate::rejoin::Inquiry;
+use raft::eraftpb::{Message, MessageType};
+use std::time::Duration;
+use tablestack_protocol::{NodeId, PartitionId};
+
+pub(super) struct Timer {
+    /// The replicas that the map puts before this one.
+    ahead: Vec<NodeId>,
+    /// How long this one lets those go first. A leader that has fallen silent is not waited for.
+    courtesy: Duration,
+    /// What is left of the wait.
+    patience: Duration,
+    /// The term whose leader has asked this replica to take over.
+    invited: Option<u64>,
+}
+
+impl Timer {
+    pub fn new(cx: &Context, partition: PartitionId) -> Timer {
+        let ahead: Vec<_> = cx.replicas(partition).iter().copied().take_while(|&node| node != cx.node).collect();
+        let courtesy = cx.config.stagger * ahead.len() as u32;
+        // Stores start at about the same time, and the preferred one should win even if it is not first.
+        let patience = if ahead.is_empty() { Duration::ZERO } else { cx.config.election / 2 + courtesy };
+        Timer { ahead, courtesy, patience, invited: None }
+    }
+
+    pub fn heard_leader(&mut self, cx: &Context, leader: NodeId) {
+        self.courtesy = cx.config.stagger * self.ahead.iter().filter(|&&node| node != leader).count() as u32;
+        self.await_election(cx);
+    }
+
+    /// Gives an election that is under way the time to end.
+    pub fn await_election(&mut self, cx: &Context) {
+        self.patience = cx.config.election + self.courtesy;
+    }
+
+    pub fn invite(&mut self, term: u64) {
+        self.invited = Some(term);
+    }
+}
+
+impl Replica {
+    pub(super) fn keep_time(&mut self, cx: &mut Context) {
+        if let Some(leader) = &self.leader {
+            if cx.beat {
+                leader.followers.discount_suspects(&mut self.raft);
+                self.raft.tick();
+                self.settle(cx);
+            }
+            return;
+        }
+        if cx.beat {
+            self.raft.election_elapsed += 1;
+            self.keep_rejoining(cx);
+            // Replicas that are cleared together must still stand apart.
+            if !self.rejoin.is_suspect() {
+                self.timer.patience = self.timer.patience.saturating_sub(cx.config.beat);
+            }
+        }
+        let invited = self.timer.invited == Some(self.raft.term);
+        if (invited || self.timer.patience.is_zero()) && self.may_stand() {
+            self.stand(cx, invited);
+        } else if cx.beat {
+            self.timer.invited = None;
+        }
+    }
+
+    fn may_stand(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.rejoin.may_elect(self.last_position())
+            && log.applied == log.committed
+            && log.persisted == log.last_index()
+    }
+
+    fn stand(&mut self, cx: &mut Context, invited: bool) {
+        // Asking for pre-votes disturbs nobody, so it can soon be tried again.
+        self.timer.patience = 2 * cx.config.stagger + self.timer.courtesy;
+        self.timer.invited = None;
+        let msg_type = if invited { MessageType::MsgTimeoutNow } else { MessageType::MsgHup };
+        let _ = self.raft.step(Message { msg_type, ..Default::default() });
+        self.settle(cx);
+    }
+
+    /// The connection to `peer` has closed. If that was the leader, stop waiting for it. This cannot
+    /// depose one that lives, because a majority must agree in the pre-vote.
+    pub fn peer_lost(&mut self, cx: &Context, peer: NodeId) {
+        if let Some(leader) = &mut self.leader {
+            leader.senders.peer_lost(peer);
+        } else if self.known_leader() == Some(peer) {
+            self.raft.election_elapsed = self.raft.election_timeout();
+            self.timer.patience = self.timer.patience.min(2 * cx.config.beat + self.timer.courtesy);
+        }
+    }
+
+    fn keep_rejoining(&mut self, cx: &mut Context) {
+        let index = self.raft.raft_log.persisted;
+        self.rejoin.reached(Position { term: self.raft.raft_log.term(index).unwrap_or(0), index });
+        // The best log may since have been lost with its store, and then only asking again can tell.
+        if self.rejoin.is_suspect() || (self.rejoin.is_under_way() && self.timer.patience.is_zero()) {
+            self.weigh_testimony(cx);
+            self.inquire(cx);
+        }
+    }
+
+    fn inquire(&self, cx: &mut Context) {
+        let me = cx.node;
+        for &peer in self.raft.store().voters.iter().filter(|&&voter| voter != me) {
+            if let Some(round) = self.rejoin.question_for(peer) {
+                cx.send(peer, self.partition, Says::Inquiry { round });
+            }
+        }
+    }
+
+    pub(super) fn testify(&self, cx: &mut Context, to: NodeId, to_life: u64, round: u64) {
+        let testimony = Testimony { to_life, round, term: self.raft.term, last: self.last_position() };
+        cx.send(to, self.partition, Says::Testimony(testimony));
+    }
+
+    pub(super) fn hear_testimony(&mut self, cx: &mut Context, from: NodeId, life: u64, testimony: Testimony) {
+        let from_voter = self.raft.store().voters.contains(&from);
+        if testimony.to_life != cx.life || !from_voter || !self.rejoin.is_under_way() {
+            return;
+        }
+        if testimony.term > self.raft.term {
+            self.raft.become_follower(testimony.term, raft::INVALID_ID);
+            self.settle(cx);
+        }
+        self.rejoin.hear(from, life, testimony);
+        self.weigh_testimony(cx);
+    }
+
+    fn weigh_testimony(&mut self, cx: &mut Context) {
+        match self.rejoin.weigh(self.raft.store().voters.len().saturating_sub(1), self.raft.term) {
+            Inquiry::Waiting => {}
+            Inquiry::NextRound => self.inquire(cx),
+            Inquiry::Concluded => self.forgo_vote(),
+        }
+    }
+
+    /// An earlier life may have voted in this term, so this one does not.
+    pub(super) fn forgo_vote(&mut self) {
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.raft.id;
+        }
+    }
+}
