@@ -1,0 +1,112 @@
+use crate::cluster::{Cluster, seconds, words};
+use crate::{A, B, C, HOME};
+use tablestack_protocol::cluster::OpenEpoch;
+use tablestack_protocol::mail::RemoveMailbox;
+use tablestack_protocol::procedures::Call;
+use tablestack_protocol::streams::{Deliver, Trim};
+use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
+use tablestack_replica::Config;
+
+#[test]
+fn nothing_is_answered_until_a_majority_has_it_on_disk() {
+    let mut cluster = Cluster::of(3);
+    cluster.store(B).stalled = true;
+    cluster.store(C).stalled = true;
+    let call = cluster.post(A, "word");
+    cluster.run(seconds(3.0));
+    assert!(!cluster.answers.contains_key(&call));
+    cluster.store(C).stalled = false;
+    cluster.answer(call).unwrap();
+}
+
+#[test]
+fn lost_acknowledgements_cost_only_time() {
+    let mut cluster = Cluster::of(3);
+    cluster.cuts.extend([(B, A), (C, A)]);
+    let call = cluster.post(A, "word");
+    cluster.run(seconds(0.3));
+    cluster.heal();
+    cluster.answer(call).unwrap();
+    assert_eq!(cluster.words(), ["word"]);
+}
+
+#[test]
+fn calls_that_arrive_together_share_an_entry() {
+    let mut cluster = Cluster::of(3);
+    let (before, _) = cluster.kernel(A, HOME);
+    let calls: Vec<_> = (0..1000).map(|_| cluster.post(A, "word")).collect();
+    calls.into_iter().for_each(|call| drop(cluster.answer(call).unwrap()));
+    assert!(cluster.kernel(A, HOME).0 <= before + 2);
+}
+
+#[test]
+fn a_busy_or_full_store_pushes_back_on_growth_alone() {
+    let mut cluster = Cluster::with(3, Config { queue_bytes: 1000, ..Config::default() });
+    let remove = |cluster: &mut Cluster| cluster.call(A, HOME, RemoveMailbox { mailbox: "other".into() }, &[]);
+    let growth: Vec<_> = (0..100).map(|_| cluster.post(A, "word")).collect();
+    let vital = remove(&mut cluster);
+    assert_eq!(cluster.answer(growth[99]), Err(Refusal::Busy));
+    cluster.answer(vital).unwrap();
+
+    cluster.shard(A).set_full(Some("the disk is full".into()));
+    let (growth, vital) = (cluster.post(A, "word"), remove(&mut cluster));
+    assert_eq!(cluster.answer(growth), Err(Refusal::Full("the disk is full".into())));
+    cluster.answer(vital).unwrap();
+}
+
+#[test]
+fn a_client_cannot_work_the_streams() {
+    let mut cluster = Cluster::of(1);
+    let deliver = Deliver { from: PartitionId(2), first: 0, parcels: Vec::new() };
+    for call in [Call::from(deliver), Trim { delivered: Vec::new() }.into()] {
+        let call = cluster.call(A, HOME, call, &[]);
+        assert!(matches!(cluster.answer(call), Err(Refusal::Malformed(_))));
+    }
+}
+
+#[test]
+fn a_read_waits_as_long_as_it_asked_to() {
+    let mut cluster = Cluster::of(3);
+    let (brief, patient) = (cluster.look(A, 200), cluster.look(A, 5_000));
+    assert_eq!(cluster.answer(brief), Err(Refusal::NotYet));
+    cluster.run(seconds(1.0));
+    cluster.save(A, "at last");
+    assert_eq!(words(cluster.answers[&patient].as_ref().unwrap()), ["at last"]);
+}
+
+#[test]
+fn ticks_keep_real_time_and_a_pause_is_not_made_up() {
+    let mut cluster = Cluster::of(1);
+    let before = cluster.kernel(A, HOME).1.ticks();
+    cluster.run(seconds(2.0));
+    assert_eq!(cluster.kernel(A, HOME).1.ticks(), before + 20);
+    cluster.store(A).paused = true;
+    cluster.run(seconds(10.0));
+    cluster.store(A).paused = false;
+    cluster.run(seconds(1.0));
+    assert_eq!(cluster.kernel(A, HOME).1.ticks(), before + 30);
+}
+
+#[test]
+fn an_image_holds_what_came_before_its_epoch_until_it_expires() {
+    let mut cluster = Cluster::of(3);
+    let image = |cluster: &mut Cluster, node, partition, epoch| {
+        let now = cluster.now;
+        cluster.shard(node).want_image(now, partition, epoch, 0);
+        cluster.run_until(|cluster| cluster.images.contains_key(&0));
+        cluster.images.remove(&0).unwrap()
+    };
+    cluster.save(A, "before");
+    let open = cluster.call(C, PartitionId::MAP, OpenEpoch, &[]);
+    let epoch: Epoch = codec::decode(&cluster.answer(open).unwrap()).unwrap();
+    cluster.save(A, "after");
+
+    let read = tablestack_protocol::mail::Receive { mailbox: "words".into(), limit: 9, wait: false };
+    let frozen = image(&mut cluster, A, HOME, epoch).unwrap();
+    assert_eq!(words(&frozen.read(&read.into()).unwrap()), ["before"]);
+    assert!(image(&mut cluster, C, PartitionId::MAP, epoch).is_ok());
+    assert!(matches!(image(&mut cluster, B, HOME, epoch), Err(Refusal::NotLeader { leader: Some(A) })));
+
+    cluster.run(seconds(4.0));
+    assert!(matches!(image(&mut cluster, A, HOME, epoch), Err(Refusal::NoSnapshot)));
+}

@@ -1,0 +1,103 @@
+use crate::cluster::{Cluster, Disks, seconds};
+use crate::{A, B, C, HOME};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::{NodeId, Path, codec};
+use tablestack_replica::Config;
+
+/// Everything is small, so that a short story has checkpoints, segments and reads of the disk.
+pub fn cramped() -> Config {
+    Config {
+        tail_bytes: 500,
+        append_bytes: 1_000,
+        apply_bytes: 1_000,
+        follower_window_bytes: 4_000,
+        segment_bytes: 1_000,
+        checkpoint_bytes: 4_000,
+        checkpoint_idle: seconds(1.0),
+        keep_log: seconds(1.0),
+        ..Config::default()
+    }
+}
+
+pub fn write_file(cluster: &mut Cluster, node: NodeId, path: &str, bytes: &[u8]) -> u64 {
+    let content = NewContent::Attached { offset: 0, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
+    let write = FileOp::Write { path: Path::new(path).unwrap(), content, replace: true };
+    cluster.call(node, HOME, Transact { ops: vec![write] }, bytes)
+}
+
+/// Writes 40 times, to 10 files of 100 bytes.
+fn churn(cluster: &mut Cluster) {
+    for round in 0..40 {
+        let call = write_file(cluster, A, &format!("/file-{}", round % 10), &[round + 1; 100]);
+        cluster.answer(call).unwrap();
+    }
+}
+
+#[test]
+fn a_follower_that_was_away_is_fed_from_the_disk_released_tape_and_all() {
+    let mut cluster = Cluster::with(3, Config { keep_log: seconds(60.0), ..cramped() });
+    cluster.kill(C);
+    churn(&mut cluster);
+    cluster.run(seconds(2.0));
+    assert_eq!(cluster.disk(A, HOME).tape.len(), 1_000);
+    cluster.restart(C);
+    cluster.converge();
+    assert_eq!(cluster.checkpoints_sent, 0);
+}
+
+#[test]
+fn an_idle_partition_gives_back_its_log_and_its_dead_tape() {
+    let mut cluster = Cluster::with(3, cramped());
+    churn(&mut cluster);
+    cluster.run(seconds(2.0));
+    for node in cluster.nodes() {
+        let disk = cluster.disk(node, HOME);
+        assert_eq!(disk.tape.len(), 1_000);
+        assert!(disk.entries.values().all(|entry| entry.placement().is_none()));
+    }
+}
+
+#[test]
+fn all_restart_from_a_checkpoint_and_the_log_after_it() {
+    let mut cluster = Cluster::with(3, cramped());
+    cluster.save(A, "early");
+    churn(&mut cluster);
+    cluster.save(A, "late");
+    assert!(cluster.disk(A, HOME).checkpoint.is_some());
+    cluster.nodes().into_iter().for_each(|node| cluster.restart(node));
+    assert_eq!(cluster.words(), ["early", "late"]);
+    cluster.converge();
+}
+
+#[test]
+fn an_empty_disk_is_sent_one_checkpoint_under_load_and_can_then_lead() {
+    let mut cluster = Cluster::with(3, cramped());
+    cluster.save(A, "early");
+    churn(&mut cluster);
+    cluster.run(seconds(2.0));
+    cluster.restart_from(B, Disks::new());
+    (0..5).for_each(|_| churn(&mut cluster));
+    assert!(cluster.kernel(B, HOME).0 + 5 > cluster.kernel(A, HOME).0);
+    cluster.converge();
+    assert_eq!(cluster.checkpoints_sent, 1);
+
+    cluster.restart(B);
+    cluster.converge();
+    cluster.kill(A);
+    assert_eq!(cluster.await_leader(), B);
+    assert_eq!(cluster.words(), ["early"]);
+}
+
+#[test]
+fn a_crash_at_any_moment_of_catching_up_does_no_harm() {
+    for steps in 0..60 {
+        let mut cluster = Cluster::with(3, cramped());
+        let old = cluster.copy_disks(B);
+        churn(&mut cluster);
+        cluster.restart_from(B, old);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.restart(B);
+        cluster.converge();
+    }
+}

@@ -1,0 +1,344 @@
+//! The host of all the stores in a story. A message or a write takes one step, unless the story says otherwise.
+
+use crate::HOME;
+use crate::disk::Disk;
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, ReplicaStatus};
+use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::exchange::Orders;
+use tablestack_protocol::mail::{Body, Inbox, Receive, SendMail};
+use tablestack_protocol::procedures::{Answer, Call, CallId, Invocation, Read};
+use tablestack_protocol::wire::{Ask, Request, Response, Tell};
+use tablestack_protocol::{Name, NodeId, PartitionId, Refusal, Stamp};
+use tablestack_replica::{Checkpoint, Config, ConnectionId, Effect, Kernel, PeerMessage, Shard, Start, Write};
+
+pub const STEP: Duration = Duration::from_millis(5);
+pub const CLIENT: ConnectionId = ConnectionId(1);
+
+pub type Disks = BTreeMap<PartitionId, Disk>;
+
+#[derive(Default)]
+pub struct Store {
+    pub shard: Option<Shard>,
+    pub disks: Disks,
+    /// Its disk finishes nothing.
+    pub stalled: bool,
+    /// It does nothing, and its messages wait.
+    pub paused: bool,
+    writes: VecDeque<Write>,
+    checkpoints: Vec<Checkpoint>,
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    pub now: Duration,
+    pub config: Config,
+    pub map: ClusterMap,
+    pub stores: BTreeMap<NodeId, Store>,
+    /// What is sent from the first to the second is lost.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// What is sent from the first to the second waits.
+    pub delays: BTreeSet<(NodeId, NodeId)>,
+    pub network: Vec<(NodeId, PeerMessage)>,
+    pub answers: BTreeMap<u64, Answer>,
+    pub orders: Vec<Orders>,
+    pub images: BTreeMap<u64, Result<Arc<Kernel>, Refusal>>,
+    pub checkpoints_sent: usize,
+    /// The latest that the client has heard.
+    pub stamp: Stamp,
+    serial: u64,
+}
+
+pub fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
+
+impl Cluster {
+    /// Stores that have never been started.
+    pub fn unborn(stores: usize, config: Config) -> Cluster {
+        let store = |number| cluster::Store { name: format!("store-{number}").into(), address: Name::default() };
+        let mut map = ClusterMap::founding((0..stores).map(store).collect(), stores, 2, 0);
+        map.mailbox_partitions = 1;
+        map.partitions.values_mut().for_each(|partition| partition.replicas.rotate_right(1));
+        let stores = map.stores.keys().map(|&node| (node, Store::default())).collect();
+        Cluster { config, map, stores, ..Cluster::default() }
+    }
+
+    pub fn with(stores: usize, config: Config) -> Cluster {
+        let mut cluster = Cluster::unborn(stores, config);
+        cluster.found();
+        cluster
+    }
+
+    pub fn found(&mut self) {
+        self.nodes().into_iter().for_each(|node| self.boot(node, |_| Start::Founding));
+        self.run(seconds(0.3));
+    }
+
+    pub fn of(stores: usize) -> Cluster {
+        Cluster::with(stores, Config::default())
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.stores.keys().copied().collect()
+    }
+
+    pub fn store(&mut self, node: NodeId) -> &mut Store {
+        self.stores.get_mut(&node).unwrap()
+    }
+
+    pub fn shard(&mut self, node: NodeId) -> &mut Shard {
+        self.store(node).shard.as_mut().unwrap()
+    }
+
+    fn boot(&mut self, node: NodeId, start: impl Fn(&Disk) -> Start) {
+        self.serial += 1;
+        let mut shard = Shard::new(self.config.clone(), node, self.serial, self.map.clone());
+        let store = self.stores.get_mut(&node).unwrap();
+        for &partition in self.map.partitions.keys() {
+            shard.start(self.now, partition, start(store.disks.entry(partition).or_default()));
+        }
+        store.shard = Some(shard);
+    }
+
+    /// Loses whatever was not yet durable.
+    pub fn kill(&mut self, node: NodeId) {
+        let disks = mem::take(&mut self.store(node).disks);
+        *self.store(node) = Store { disks, ..Store::default() };
+    }
+
+    pub fn restart(&mut self, node: NodeId) {
+        self.kill(node);
+        self.boot(node, Disk::restart);
+    }
+
+    pub fn restart_from(&mut self, node: NodeId, disks: Disks) {
+        self.store(node).disks = disks;
+        self.restart(node);
+    }
+
+    pub fn copy_disks(&self, node: NodeId) -> Disks {
+        self.stores[&node].disks.clone()
+    }
+
+    pub fn cut(&mut self, one: NodeId, other: NodeId) {
+        self.cuts.extend([(one, other), (other, one)]);
+    }
+
+    pub fn isolate(&mut self, node: NodeId) {
+        self.nodes().into_iter().filter(|&other| other != node).for_each(|other| self.cut(node, other));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        self.delays.clear();
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// Returns how long it took.
+    #[track_caller]
+    pub fn run_until(&mut self, done: impl Fn(&Cluster) -> bool) -> Duration {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now - start < seconds(20.0), "it never happened: {:#?}", self.statuses(HOME));
+            self.step();
+        }
+        self.now - start
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        for (to, message) in mem::take(&mut self.network) {
+            let (link, store) = ((message.from, to), self.stores.get_mut(&to).unwrap());
+            if self.delays.contains(&link) || store.paused {
+                self.network.push((to, message));
+            } else if let Some(shard) = store.shard.as_mut().filter(|_| !self.cuts.contains(&link)) {
+                shard.receive(self.now, codec::decode(&codec::encode(&message)).unwrap());
+            }
+        }
+        for node in self.nodes() {
+            for effect in self.stores.get_mut(&node).unwrap().poll(self.now) {
+                self.carry_out(node, effect);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: NodeId, effect: Effect) {
+        match effect {
+            Effect::Respond { response: Response { stamp, tell }, .. } => {
+                self.stamp = Stamp { time: self.stamp.time.max(stamp.time), epoch: self.stamp.epoch.max(stamp.epoch) };
+                match tell {
+                    Tell::Answer { id, answer } => assert!(self.answers.insert(id, answer).is_none()),
+                    Tell::Orders(orders) => self.orders.push(orders),
+                }
+            }
+            Effect::Send { to, message } => self.network.push((to, message)),
+            Effect::Write(write) => self.store(node).writes.push_back(write),
+            Effect::ReadLog(read) => {
+                let entries = self.store(node).disks[&read.partition].read_log(&read);
+                self.shard(node).log_read(read, entries);
+            }
+            Effect::Checkpoint(checkpoint) => self.store(node).checkpoints.push(checkpoint),
+            Effect::ReleaseTape { partition, below, keep } => self.disk(node, partition).release(below, &keep),
+            Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
+            Effect::Image { token, image } => drop(self.images.insert(token, image)),
+        }
+    }
+
+    fn send_checkpoint(&mut self, from: NodeId, to: NodeId, checkpoint: Checkpoint) {
+        let partition = checkpoint.mark.partition;
+        self.shard(from).checkpoint_sent(partition, to);
+        if self.store(to).shard.is_some() && !self.cuts.contains(&(from, to)) {
+            for extent in checkpoint.kernel.extents() {
+                let bytes = self.disk(from, partition).read_tape(extent.address, extent.len);
+                self.disk(to, partition).write_tape(extent.address, &bytes);
+            }
+            self.shard(to).checkpoint_received(checkpoint);
+            self.checkpoints_sent += 1;
+        }
+    }
+
+    pub fn disk(&mut self, node: NodeId, partition: PartitionId) -> &mut Disk {
+        self.store(node).disks.get_mut(&partition).unwrap()
+    }
+
+    pub fn statuses(&self, partition: PartitionId) -> BTreeMap<NodeId, ReplicaStatus> {
+        let status = |store: &Store| Some(store.shard.as_ref()?.status().swap_remove(partition.0.into()));
+        self.stores.iter().filter_map(|(&node, store)| Some((node, status(store)?))).collect()
+    }
+
+    pub fn role(&self, node: NodeId) -> ReplicaRole {
+        self.statuses(HOME)[&node].role
+    }
+
+    /// The one in the highest term, if several think that they lead.
+    pub fn leader_of(&self, partition: PartitionId) -> Option<NodeId> {
+        let leaders = self.statuses(partition).into_iter().filter(|(_, status)| status.role == ReplicaRole::Leader);
+        leaders.max_by_key(|(_, status)| status.term).map(|(node, _)| node)
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader_of(HOME)
+    }
+
+    #[track_caller]
+    pub fn await_leader(&mut self) -> NodeId {
+        self.run_until(|cluster| cluster.leader().is_some());
+        self.leader().unwrap()
+    }
+
+    pub fn kernel(&self, node: NodeId, partition: PartitionId) -> (u64, &Kernel) {
+        self.stores[&node].shard.as_ref().unwrap().kernel(partition).unwrap()
+    }
+
+    /// Waits until every replica has every partition's rows as its leader has them, and their bytes.
+    #[track_caller]
+    pub fn converge(&mut self) {
+        for partition in self.map.partitions.clone().into_keys() {
+            let leader = |cluster: &Cluster| cluster.leader_of(partition);
+            self.run_until(|cluster| leader(cluster).is_some());
+            let (goal, _) = self.kernel(leader(self).unwrap(), partition);
+            let mut fingerprints = BTreeMap::new();
+            let mut agreed = BTreeMap::<u64, BTreeSet<NodeId>>::new();
+            let start = self.now;
+            while !agreed.range(goal..).any(|(_, nodes)| nodes.len() == self.stores.len()) {
+                assert!(self.now - start < seconds(20.0), "they never agreed: {:#?}", self.statuses(partition));
+                self.step();
+                for node in self.nodes() {
+                    let (index, kernel) = self.kernel(node, partition);
+                    if index >= goal && agreed.entry(index).or_default().insert(node) {
+                        let fingerprint = kernel.fingerprint();
+                        assert_eq!(*fingerprints.entry(index).or_insert(fingerprint), fingerprint);
+                        let disk = &self.stores[&node].disks[&partition];
+                        assert!(kernel.extents().all(|extent| disk.has_intact(extent)));
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn ask(&mut self, node: NodeId, ask: Ask) -> u64 {
+        self.serial += 1;
+        let (now, request) = (self.now, Request { id: self.serial, stamp: self.stamp, ask });
+        self.shard(node).request(now, CLIENT, request);
+        self.serial
+    }
+
+    pub fn call(&mut self, node: NodeId, partition: PartitionId, call: impl Into<Call>, attachment: &[u8]) -> u64 {
+        let (call, id) = (call.into(), CallId { at: self.stamp.time, nonce: (self.serial + 1).into() });
+        let orders_for = if let Call::Exchange(exchange) = &call { Some(exchange.grant) } else { None };
+        let (class, attachment) = (call.class(), Bytes::copy_from_slice(attachment));
+        let invocation = Encoded::new(&Invocation { id: call.needs_id().then_some(id), call });
+        self.ask(node, Ask::Call { partition, class, orders_for, invocation, attachment })
+    }
+
+    #[track_caller]
+    pub fn answer(&mut self, id: u64) -> Answer {
+        self.run_until(|cluster| cluster.answers.contains_key(&id));
+        self.answers[&id].clone()
+    }
+
+    /// Begins to add a word to the one mailbox that the stories use.
+    pub fn post(&mut self, node: NodeId, word: &str) -> u64 {
+        let bodies = vec![Body::Inline(Bytes::copy_from_slice(word.as_bytes()))];
+        self.call(node, HOME, SendMail { sender: "teller".into(), mailbox: "words".into(), bodies }, &[])
+    }
+
+    #[track_caller]
+    pub fn save(&mut self, node: NodeId, word: &str) {
+        let id = self.post(node, word);
+        self.answer(id).unwrap();
+    }
+
+    /// Begins to read the mailbox. With a wait, it waits for a first word.
+    pub fn look(&mut self, node: NodeId, wait_ms: u32) -> u64 {
+        let read = Read::Receive(Receive { mailbox: "words".into(), limit: u32::MAX, wait: wait_ms > 0 });
+        self.ask(node, Ask::Read { partition: HOME, read, wait_ms })
+    }
+
+    /// All the words, from whoever leads.
+    #[track_caller]
+    pub fn words(&mut self) -> Vec<String> {
+        let leader = self.await_leader();
+        let id = self.look(leader, 0);
+        words(&self.answer(id).unwrap())
+    }
+}
+
+pub fn words(inbox: &[u8]) -> Vec<String> {
+    let word = |body| match body {
+        Body::Inline(bytes) => String::from_utf8(bytes.into()).unwrap(),
+        Body::Stored(_) => unreachable!("words are short"),
+    };
+    codec::decode::<Inbox>(inbox).unwrap().messages.into_iter().map(|message| word(message.body)).collect()
+}
+
+impl Store {
+    fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        let Some(shard) = self.shard.as_mut().filter(|_| !self.paused) else { return effects };
+        if !self.stalled {
+            for write in self.writes.drain(..) {
+                shard.written(write.number);
+                self.disks.get_mut(&write.partition).unwrap().write(write);
+            }
+            for checkpoint in self.checkpoints.drain(..) {
+                let partition = checkpoint.mark.partition;
+                self.disks.get_mut(&partition).unwrap().checkpoint = Some(checkpoint);
+                shard.checkpoint_written(partition);
+            }
+        }
+        shard.poll(now, &mut effects);
+        effects
+    }
+}

@@ -1,0 +1,73 @@
+//! What one store keeps for one partition. A clone is an old copy.
+
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use tablestack_protocol::codec;
+use tablestack_protocol::content::{Address, Extent};
+use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, LogState, Start, Write};
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub state: Option<LogState>,
+    /// Without their attachments.
+    pub entries: BTreeMap<u64, Entry>,
+    pub checkpoint: Option<Checkpoint>,
+    pub tape: BTreeMap<Address, u8>,
+}
+
+fn addresses(start: Address, len: u32) -> impl Iterator<Item = Address> {
+    (0..len).map(move |offset| Address { offset: start.offset + offset, ..start })
+}
+
+impl Disk {
+    pub fn restart(&self) -> Start {
+        Start::Restart { log: self.state.clone(), checkpoint: self.checkpoint.clone() }
+    }
+
+    pub fn write(&mut self, write: Write) {
+        if write.clear {
+            self.entries.clear();
+        }
+        for entry in write.entries {
+            if let Some((address, _)) = entry.placement() {
+                self.write_tape(address, &entry.attachments);
+            }
+            self.entries.split_off(&entry.index);
+            self.entries.insert(entry.index, Entry { attachments: Bytes::new(), ..entry });
+        }
+        self.entries = self.entries.split_off(&write.state.range().start);
+        assert_eq!(self.entries.len(), write.state.range().count(), "the outline does not fit the entries");
+        self.state = Some(write.state);
+    }
+
+    pub fn read_log(&self, read: &LogRead) -> Vec<Entry> {
+        let mut bytes = 0;
+        let held = read.range.clone().map_while(|index| self.entries.get(&index).cloned());
+        held.map_while(|mut entry| {
+            if let (Some((address, len)), Some(_)) = (entry.placement(), read.follower) {
+                entry.attachments = self.read_tape(address, len);
+            }
+            let fits = bytes < read.max_bytes;
+            bytes += entry.body.len() + entry.attachments.len();
+            fits.then_some(entry)
+        })
+        .collect()
+    }
+
+    pub fn write_tape(&mut self, address: Address, bytes: &[u8]) {
+        self.tape.extend(addresses(address, bytes.len() as u32).zip(bytes.iter().copied()));
+    }
+
+    pub fn read_tape(&self, address: Address, len: u32) -> Bytes {
+        addresses(address, len).map(|address| self.tape.get(&address).copied().unwrap_or(0)).collect()
+    }
+
+    pub fn has_intact(&self, extent: Extent) -> bool {
+        codec::checksum(&self.read_tape(extent.address, extent.len)) == extent.checksum
+    }
+
+    pub fn release(&mut self, below: Address, keep: &Kernel) {
+        let live: Vec<_> = keep.extents().flat_map(|extent| addresses(extent.address, extent.len)).collect();
+        self.tape.retain(|address, _| *address >= below || live.binary_search(address).is_ok());
+    }
+}
