@@ -161,7 +161,8 @@ impl raft::Storage for Log {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        let missing = if index > self.state.last { StorageError::Unavailable } else { StorageError::Compacted };
+        let missing =
+            if index > self.state.last { StorageError::Unavailable } else { StorageError::Compacted };
         Ok(self.state.term_at(index).ok_or(missing)?)
     }
 

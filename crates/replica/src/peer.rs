@@ -33,12 +33,18 @@ impl PeerMessage {
 pub(crate) enum Says {
     Raft(RaftMessage),
     /// A replica that has just started asks how far the others have got.
-    Inquiry { round: u64 },
+    Inquiry {
+        round: u64,
+    },
     Testimony(Testimony),
     Parcels(Parcels),
     Receipt(Receipt),
     /// Parcels came to a replica that does not lead partition `of`.
-    Redirect { of: PartitionId, attempt: u64, leader: Option<NodeId> },
+    Redirect {
+        of: PartitionId,
+        attempt: u64,
+        leader: Option<NodeId>,
+    },
 }
 
 /// The answer to an inquiry.

@@ -30,12 +30,11 @@ pub(crate) struct Rejoin {
     lives: Vec<u64>,
 }
 
-/// Where an inquiry stands.
-#[derive(PartialEq, Eq)]
+/// What follows from weighing the answers.
 pub(crate) enum Inquiry {
-    Waiting,
+    Idle,
     NextRound,
-    Concluded,
+    Cleared,
 }
 
 impl Rejoin {
@@ -71,9 +70,10 @@ impl Rejoin {
     /// Ends the round, if all the `others` have answered. `term` is the highest that anyone has named.
     pub fn weigh(&mut self, others: usize, term: u64) -> Inquiry {
         if self.answers.len() < others {
-            return Inquiry::Waiting;
+            return Inquiry::Idle;
         }
-        let (lives, logs): (Vec<u64>, Vec<Position>) = std::mem::take(&mut self.answers).into_values().unzip();
+        let (lives, logs): (Vec<u64>, Vec<Position>) =
+            std::mem::take(&mut self.answers).into_values().unzip();
         self.round += 1;
         if lives != self.lives {
             self.lives = lives;
@@ -81,11 +81,10 @@ impl Rejoin {
         }
         // Only founding leaves term 0, so these are all empty disks.
         if term == 0 {
-            return Inquiry::Waiting;
+            return Inquiry::Idle;
         }
-        self.suspect = false;
         self.best = logs.into_iter().max();
-        Inquiry::Concluded
+        if std::mem::take(&mut self.suspect) { Inquiry::Cleared } else { Inquiry::Idle }
     }
 
     /// This replica's own log is durable up to `last`.

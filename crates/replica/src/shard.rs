@@ -42,113 +42,139 @@ impl Shard {
 
     /// Starts this store's replica of a partition.
     pub fn start(&mut self, now: Duration, partition: PartitionId, start: Start) {
-self.cx.now = now;
-self.replicas.insert(partition, Replica::start(&mut self.cx, partition, start));
+        self.cx.now = now;
+        self.replicas.insert(partition, Replica::start(&mut self.cx, partition, start));
     }
 
     /// Moves the cluster's clock forward. The host tells it the wall clock when it starts.
     pub fn hear(&mut self, now: Duration, stamp: Stamp) {
-self.cx.now = now;
-self.cx.hear(stamp);
+        self.cx.now = now;
+        self.cx.hear(stamp);
     }
 
     /// The stamp for a response that the host makes itself.
     pub fn stamp(&self, now: Duration) -> Stamp {
-self.cx.clock.stamp(now)
+        self.cx.clock.stamp(now)
     }
 
     /// Takes a call or a read. `Fetch` and `Status` are for the host to answer.
     pub fn request(&mut self, now: Duration, from: ConnectionId, request: Request) {
-self.hear(now, request.stamp);
-let asker = Asker { connection: from, id: request.id };
-let taken = match request.ask {
-Ask::Call { partition, class, orders_for, invocation, attachment } => self.leader(partition).and_then(|(cx, leader)| leader.take_call(cx, asker, class, orders_for, &invocation, attachment)),
-Ask::Read { partition, read, wait_ms } => self.leader(partition).and_then(|(cx, leader)| leader.reads.take(cx, asker, read, wait_ms)),
-Ask::Fetch { .. } | Ask::Status => Err(Refusal::malformed("it is not for a partition's leader")),
-};
-if let Err(refusal) = taken { self.cx.answer(asker, Err(refusal)); }
+        self.hear(now, request.stamp);
+        let asker = Asker { connection: from, id: request.id };
+        let taken = match request.ask {
+            Ask::Call { partition, class, orders_for, invocation, attachment } => {
+                self.leader(partition).and_then(|(cx, leader)| {
+                    leader.take_call(cx, asker, class, orders_for, &invocation, attachment)
+                })
+            }
+            Ask::Read { partition, read, wait_ms } => {
+                self.leader(partition).and_then(|(cx, leader)| leader.reads.take(cx, asker, read, wait_ms))
+            }
+            Ask::Fetch { .. } | Ask::Status => Err(Refusal::malformed("it is not for a partition's leader")),
+        };
+        if let Err(refusal) = taken {
+            self.cx.answer(asker, Err(refusal));
+        }
     }
 
     pub fn connection_closed(&mut self, connection: ConnectionId) {
-for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) { leader.connection_closed(connection); }
+        for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+            leader.connection_closed(connection);
+        }
     }
 
     /// Takes a message from an authenticated store.
     pub fn receive(&mut self, now: Duration, message: PeerMessage) {
-self.hear(now, message.stamp);
-if let Some(replica) = self.replicas.get_mut(&message.partition) { replica.receive(&mut self.cx, message); }
+        self.hear(now, message.stamp);
+        if let Some(replica) = self.replicas.get_mut(&message.partition) {
+            replica.receive(&mut self.cx, message);
+        }
     }
 
     /// The connection with a store has closed, so it may have died. This only hastens elections.
     pub fn peer_lost(&mut self, peer: NodeId) {
-self.replicas.values_mut().for_each(|replica| replica.peer_lost(&self.cx, peer));
+        self.replicas.values_mut().for_each(|replica| replica.peer_lost(&self.cx, peer));
     }
 
     /// All writes up to this number are durable.
     pub fn written(&mut self, number: u64) {
-self.cx.written = self.cx.written.max(number);
+        self.cx.written = self.cx.written.max(number);
     }
 
     /// Answers [`Effect::ReadLog`], with no entries if they have been deleted since.
     pub fn log_read(&mut self, read: LogRead, entries: Vec<Entry>) {
-if let Some(replica) = self.replicas.get_mut(&read.partition) { replica.log_read(&read, entries); }
+        if let Some(replica) = self.replicas.get_mut(&read.partition) {
+            replica.log_read(&read, entries);
+        }
     }
 
     /// Answers [`Effect::Checkpoint`].
     pub fn checkpoint_written(&mut self, partition: PartitionId) {
-if let Some(replica) = self.replicas.get_mut(&partition) { replica.checkpoint_written(&mut self.cx); }
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.checkpoint_written(&mut self.cx);
+        }
     }
 
     /// Answers [`Effect::SendCheckpoint`], whether or not it arrived.
     pub fn checkpoint_sent(&mut self, partition: PartitionId, to: NodeId) {
-if let Some(replica) = self.replicas.get_mut(&partition) { replica.checkpoint_sent(&self.cx, to); }
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.checkpoint_sent(&self.cx, to);
+        }
     }
 
     /// Takes another store's checkpoint, whose extents are on the tape here, synced or not. If the
     /// replica still wants it, it comes back in an [`Effect::Checkpoint`].
     pub fn checkpoint_received(&mut self, checkpoint: Checkpoint) {
-if let Some(replica) = self.replicas.get_mut(&checkpoint.mark.partition) { replica.checkpoint_received(checkpoint); }
+        if let Some(replica) = self.replicas.get_mut(&checkpoint.mark.partition) {
+            replica.checkpoint_received(checkpoint);
+        }
     }
 
     /// While there is a reason, such as short memory or disk, `Growth` calls are refused with it.
     pub fn set_full(&mut self, reason: Option<String>) {
-self.cx.full = reason;
+        self.cx.full = reason;
     }
 
     /// Asks for a partition's frozen image of an epoch that has been opened, and keeps it alive. The
     /// answer is an [`Effect::Image`] with this `token`.
     pub fn want_image(&mut self, now: Duration, partition: PartitionId, epoch: Epoch, token: u64) {
-self.hear(now, Stamp { epoch, ..Stamp::default() });
-if let Err(refusal) = self.leader(partition).and_then(|(cx, leader)| leader.images.want(cx, epoch, token)) {
-self.cx.effects.push(Effect::Image { token, image: Err(refusal) });
-}
+        self.hear(now, Stamp { epoch, ..Stamp::default() });
+        if let Err(refusal) =
+            self.leader(partition).and_then(|(cx, leader)| leader.images.want(cx, epoch, token))
+        {
+            self.cx.effects.push(Effect::Image { token, image: Err(refusal) });
+        }
     }
 
     /// Acts on the inputs since the last poll, and on the time.
     pub fn poll(&mut self, now: Duration, effects: &mut Vec<Effect>) {
-let cx = &mut self.cx;
-cx.now = now;
-// Both are counted from now, so that time lost in a pause is never made up.
-cx.beat = now >= self.next_beat;
-cx.tick = cx.beat && now >= self.next_tick;
-if cx.beat { self.next_beat = now + cx.config.beat; }
-if cx.tick { self.next_tick = now + limits::TICK; }
-self.replicas.values_mut().for_each(|replica| replica.poll(cx));
-effects.append(&mut cx.effects);
+        let cx = &mut self.cx;
+        cx.now = now;
+        // Both are counted from now, so that time lost in a pause is never made up.
+        cx.beat = now >= self.next_beat;
+        cx.tick = cx.beat && now >= self.next_tick;
+        if cx.beat {
+            self.next_beat = now + cx.config.beat;
+        }
+        if cx.tick {
+            self.next_tick = now + limits::TICK;
+        }
+        self.replicas.values_mut().for_each(|replica| replica.poll(cx));
+        effects.append(&mut cx.effects);
     }
 
     /// When to poll if no input comes first. It may have passed already.
     pub fn next_poll(&self) -> Duration {
-if self.replicas.values().any(Replica::can_apply) { self.cx.now } else { self.next_beat }
+        if self.replicas.values().any(Replica::can_apply) { self.cx.now } else { self.next_beat }
     }
 
     pub fn status(&self) -> Vec<ReplicaStatus> {
-self.replicas.values().map(Replica::status).collect()
+        self.replicas.values().map(Replica::status).collect()
     }
 
     /// A replica's tables as they are now, which may be stale, and the last entry applied to them.
     pub fn kernel(&self, partition: PartitionId) -> Option<(u64, &Kernel)> {
-self.replicas.get(&partition).map(|replica| (replica.applied(), &replica.kernel))
+        self.replicas.get(&partition).map(|replica| (replica.applied(), &replica.kernel))
     }
 
     fn leader(&mut self, partition: PartitionId) -> Result<(&mut Context, &mut Leader), Refusal> {

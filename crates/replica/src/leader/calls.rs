@@ -84,9 +84,13 @@ impl Queues {
     pub fn take_batch(&mut self, bytes: usize, growth_bytes: usize) -> Vec<Queued> {
         let mut batch = Vec::with_capacity(self.vital.calls.len() + self.heartbeats.calls.len() + 1);
         let mut room = MAX_ENTRY_BYTES;
-        for (queue, share) in [(&mut self.vital, bytes), (&mut self.heartbeats, bytes), (&mut self.growth, growth_bytes)] {
+        for (queue, share) in
+            [(&mut self.vital, bytes), (&mut self.heartbeats, bytes), (&mut self.growth, growth_bytes)]
+        {
             let mut taken = 0;
-            while let Some(call) = queue.calls.pop_front_if(|call| taken < share && taken + call.size() <= room) {
+            while let Some(call) =
+                queue.calls.pop_front_if(|call| taken < share && taken + call.size() <= room)
+            {
                 taken += call.size();
                 batch.push(call);
             }
@@ -97,7 +101,10 @@ impl Queues {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        [self.vital, self.heartbeats, self.growth].into_iter().flat_map(|queue| queue.calls).map(|call| call.caller)
+        [self.vital, self.heartbeats, self.growth]
+            .into_iter()
+            .flat_map(|queue| queue.calls)
+            .map(|call| call.caller)
     }
 }
 
@@ -132,7 +139,9 @@ pub(super) fn check_from_client(invocation: &[u8], attachment: &[u8]) -> Result<
         return Err(Refusal::malformed(format!("a call may have at most {MAX_CALL_BYTES} bytes")));
     }
     match codec::decode::<(Option<CallId>, CallName)>(invocation).map_err(Refusal::malformed)? {
-        (_, CallName::Deliver | CallName::Trim) => Err(Refusal::malformed("only stores may work the streams")),
+        (_, CallName::Deliver | CallName::Trim) => {
+            Err(Refusal::malformed("only stores may work the streams"))
+        }
         _ => Ok(()),
     }
 }

@@ -77,7 +77,14 @@ impl Followers {
     }
 
     /// Takes a follower's response in this term, and returns whether Raft should see it too.
-    pub fn hear(&mut self, cx: &Context, raft: &mut Raft, from: NodeId, life: u64, response: &mut RaftMessage) -> bool {
+    pub fn hear(
+        &mut self,
+        cx: &Context,
+        raft: &mut Raft,
+        from: NodeId,
+        life: u64,
+        response: &mut RaftMessage,
+    ) -> bool {
         let Some(follower) = self.all.get_mut(&from) else { return false };
         if follower.life.replace(life).is_some_and(|known| known != life) {
             *follower = Follower::new(cx, Some(life));
@@ -105,7 +112,8 @@ impl Followers {
     pub fn credit(&mut self, raft: &mut Raft) {
         for (&node, follower) in &self.all {
             let log = &raft.raft_log;
-            let index = follower.acknowledged.min(if follower.trusted { log.persisted } else { log.committed });
+            let index =
+                follower.acknowledged.min(if follower.trusted { log.persisted } else { log.committed });
             if index > progress(raft, node).matched {
                 let (msg_type, from, term) = (MessageType::MsgAppendResponse, node.0.into(), raft.term);
                 let _ = raft.step(Message { msg_type, from, term, index, ..Default::default() });
@@ -209,7 +217,8 @@ impl Followers {
             self.all.entry(failed.to).and_modify(|follower| follower.healthy_since = cx.now);
         }
 
-        let ahead = self.all.iter().find(|(_, it)| it.trusted && it.is_alive(cx) && it.acknowledged > log.persisted);
+        let ahead =
+            self.all.iter().find(|(_, it)| it.trusted && it.is_alive(cx) && it.acknowledged > log.persisted);
         let stuck = ahead.is_some() && self.own_disk.0 == log.persisted;
         self.own_disk = (log.persisted, if stuck { self.own_disk.1 + config.beat } else { Duration::ZERO });
         let preferred = cx.replicas(self.partition).first().and_then(|node| self.all.get_key_value(node));
@@ -218,7 +227,12 @@ impl Followers {
             (_, Some((&to, follower))) if cx.since(follower.healthy_since) >= config.hand_back => (to, true),
             _ => return,
         };
-        self.handover.get_or_insert(Handover { to, until: cx.now + config.election / 2, orderly, invited: false });
+        self.handover.get_or_insert(Handover {
+            to,
+            until: cx.now + config.election / 2,
+            orderly,
+            invited: false,
+        });
     }
 
     fn hand_over(&mut self, raft: &mut Raft) {

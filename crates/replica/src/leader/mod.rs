@@ -115,7 +115,8 @@ impl Leader {
             return;
         }
         let limit = cx.config.entries_in_flight;
-        if cx.tick && cx.since(self.elected_at) >= limits::TICK && self.in_flight() < limit + TICKS_IN_FLIGHT {
+        if cx.tick && cx.since(self.elected_at) >= limits::TICK && self.in_flight() < limit + TICKS_IN_FLIGHT
+        {
             self.propose(cx, raft, kernel, true);
         }
         while self.in_flight() < limit && self.wants_entry(kernel) {
@@ -128,7 +129,8 @@ impl Leader {
     }
 
     fn wants_entry(&self, kernel: &Kernel) -> bool {
-        self.queues.is_pressing() || self.logged.is_empty() && (kernel.has_chores() || self.images.are_awaited())
+        self.queues.is_pressing()
+            || self.logged.is_empty() && (kernel.has_chores() || self.images.are_awaited())
     }
 
     /// Logs one entry, with as many of the waiting calls as it takes.
@@ -147,7 +149,8 @@ impl Leader {
             busy,
             calls: batch.iter().map(Queued::logged).collect::<Vec<LoggedCall>>(),
         };
-        let mut encoded = Vec::with_capacity(128 + batch.iter().map(|call| call.invocation.len() + 16).sum::<usize>());
+        let mut encoded =
+            Vec::with_capacity(128 + batch.iter().map(|call| call.invocation.len() + 16).sum::<usize>());
         codec::encode_into(&body, &mut encoded);
         let entry = Entry { index: 0, term: 0, body: encoded.into(), attachments };
         assert!(raft.append_entry(&mut [entry.into_raft()]), "Raft has been given no limit of its own");
@@ -164,7 +167,8 @@ impl Leader {
 
         cx.hear(body.header.stamp);
         kernel.begin(body.header);
-        let answers: Vec<_> = body.calls().map(|(invocation, extent)| kernel.call(invocation, extent)).collect();
+        let answers: Vec<_> =
+            body.calls().map(|(invocation, extent)| kernel.call(invocation, extent)).collect();
         let grants = kernel.finish();
         cx.hear(kernel.stamp());
         // The map partition opens epochs itself, as the last act of an entry.
@@ -191,7 +195,8 @@ impl Leader {
 
     /// Answers everybody who still waits.
     pub fn resign(self, cx: &mut Context, leader: Option<NodeId>) {
-        let logged = self.logged.into_iter().flatten().map(|caller| (caller, Refusal::LeaderChanged { leader }));
+        let logged =
+            self.logged.into_iter().flatten().map(|caller| (caller, Refusal::LeaderChanged { leader }));
         let queued = self.queues.into_callers().map(|caller| (caller, Refusal::NotLeader { leader }));
         for (caller, refusal) in logged.chain(queued) {
             match caller {

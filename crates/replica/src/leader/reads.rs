@@ -86,7 +86,9 @@ impl Reads {
         if let Some(state) = raft.read_states.drain(..).find(|state| state.request_ctx == name) {
             round.confirmed = Some(state.index);
         }
-        if let Some(round) = self.round.take_if(|round| round.confirmed.is_some_and(|index| index <= self.applied)) {
+        if let Some(round) =
+            self.round.take_if(|round| round.confirmed.is_some_and(|index| index <= self.applied))
+        {
             round.readers.into_iter().for_each(|reader| self.attempt(cx, kernel, reader));
         }
     }

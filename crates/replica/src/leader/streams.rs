@@ -97,7 +97,9 @@ impl Senders {
     }
 
     pub fn redirect(&mut self, cx: &mut Context, of: PartitionId, attempt: u64, leader: Option<NodeId>) {
-        let Some(sender) = self.streams.get_mut(&of).filter(|sender| sender.attempt == attempt) else { return };
+        let Some(sender) = self.streams.get_mut(&of).filter(|sender| sender.attempt == attempt) else {
+            return;
+        };
         match leader {
             Some(leader) => drop(cx.leaders.insert(of, leader)),
             None => cx.doubt_leader(of, sender.node),
@@ -150,7 +152,12 @@ impl Sender {
         }
     }
 
-    fn pack<'a>(&mut self, cx: &Context, source: PartitionId, unsent: impl Iterator<Item = &'a Parcel>) -> Parcels {
+    fn pack<'a>(
+        &mut self,
+        cx: &Context,
+        source: PartitionId,
+        unsent: impl Iterator<Item = &'a Parcel>,
+    ) -> Parcels {
         let urgent = self.pace == Pace::Probing;
         let limit = if urgent { 0 } else { cx.config.stream_window_bytes / PARTS_OF_WINDOW };
         let (mut parcels, mut bytes) = (Vec::new(), 0);
@@ -209,7 +216,8 @@ impl Receipts {
         let Some(next) = answer.as_ref().ok().and_then(|bytes| codec::decode(bytes).ok()) else { return };
         let receipt = Receipt { of: self.of, next, gap: (next < delivery.end).then_some(delivery.attempt) };
         let bytes = delivery.bytes + self.owed.remove(&delivery.source).map_or(0, |(_, _, bytes)| bytes);
-        if delivery.urgent || next != delivery.end || bytes >= cx.config.stream_window_bytes / PARTS_OF_WINDOW {
+        if delivery.urgent || next != delivery.end || bytes >= cx.config.stream_window_bytes / PARTS_OF_WINDOW
+        {
             cx.send(delivery.node, delivery.source, Says::Receipt(receipt));
         } else {
             self.owed.insert(delivery.source, (delivery.node, receipt, bytes));
@@ -217,7 +225,11 @@ impl Receipts {
     }
 
     pub fn redirect(&self, cx: &mut Context, delivery: Delivery, leader: Option<NodeId>) {
-        cx.send(delivery.node, delivery.source, Says::Redirect { of: self.of, attempt: delivery.attempt, leader });
+        cx.send(
+            delivery.node,
+            delivery.source,
+            Says::Redirect { of: self.of, attempt: delivery.attempt, leader },
+        );
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

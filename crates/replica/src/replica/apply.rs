@@ -44,7 +44,8 @@ impl Replica {
             let Some(entry) = self.next_entry(cx) else { break };
             bytes += entry.body.len() + 1;
             // A damaged log is caught by its checksums, long before this.
-            let body = (!entry.body.is_empty()).then(|| codec::decode(&entry.body).expect("a leader encoded it"));
+            let body =
+                (!entry.body.is_empty()).then(|| codec::decode(&entry.body).expect("a leader encoded it"));
             if let Some(body) = body {
                 self.run(cx, &entry, &body);
             }
@@ -58,7 +59,8 @@ impl Replica {
         }
         // One entry may be larger than the whole tail, and should not be read back only to be applied.
         let written = self.raft.raft_log.persisted;
-        let evictable = self.applied().max(written.saturating_sub(2 * cx.config.entries_in_flight)).min(written);
+        let evictable =
+            self.applied().max(written.saturating_sub(2 * cx.config.entries_in_flight)).min(written);
         self.raft.mut_store().evict(unneeded, evictable, cx.config.tail_bytes);
     }
 
@@ -72,7 +74,12 @@ impl Replica {
         if entry.is_none() && !self.replay.reading && !self.replay.stalled {
             let range = index..log.tail_start().min(self.appliable() + 1);
             let max_bytes = cx.config.apply_bytes;
-            cx.effects.push(Effect::ReadLog(LogRead { partition: self.partition, range, max_bytes, follower: None }));
+            cx.effects.push(Effect::ReadLog(LogRead {
+                partition: self.partition,
+                range,
+                max_bytes,
+                follower: None,
+            }));
             self.replay.reading = true;
         }
         entry

@@ -31,7 +31,13 @@ struct Unfinished {
 }
 
 impl Replica {
-    pub(super) fn receive_raft(&mut self, cx: &mut Context, from: NodeId, life: u64, mut message: RaftMessage) {
+    pub(super) fn receive_raft(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        life: u64,
+        mut message: RaftMessage,
+    ) {
         if !self.raft.store().voters.contains(&from) || !self.admit(cx, from, life, &mut message) {
             return;
         }
@@ -86,7 +92,7 @@ impl Replica {
         if let Some(leader) = self.leader.take_if(|leader| !leads || leader.term != term) {
             tracing::info!(partition = %self.partition, term, "no longer leading");
             leader.resign(cx, self.known_leader());
-            self.timer.heard_leader(cx, cx.node);
+            self.timer.resigned(cx, self.raft.store().voters.len());
         }
         if leads && self.leader.is_none() {
             tracing::info!(partition = %self.partition, term, "leading");
@@ -99,7 +105,9 @@ impl Replica {
         let standing = self.standing();
         let mut messages = mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            if let (Some(to), Some(message)) = (peer::node(message.to), RaftMessage::from_raft(message, standing)) {
+            if let (Some(to), Some(message)) =
+                (peer::node(message.to), RaftMessage::from_raft(message, standing))
+            {
                 self.dispatch(cx, to, message);
             }
         }
@@ -139,16 +147,26 @@ impl Replica {
     /// Asks the host to write all that has changed in this poll.
     pub(super) fn write(&mut self, cx: &mut Context) {
         let (term, vote, committed) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
-        let entries: Vec<Entry> = self.raft.raft_log.unstable_entries().iter().map(Entry::from_raft).collect();
+        let entries: Vec<Entry> =
+            self.raft.raft_log.unstable_entries().iter().map(Entry::from_raft).collect();
         let last = entries.last().map(|entry| Position { term: entry.term, index: entry.index });
         let log = self.raft.mut_store();
-        if mem::take(&mut log.must_write) || last.is_some() || (term, vote) != (log.state.term, log.state.vote) {
+        if mem::take(&mut log.must_write)
+            || last.is_some()
+            || (term, vote) != (log.state.term, log.state.vote)
+        {
             entries.iter().for_each(|entry| log.append(entry.clone()));
             (log.state.term, log.state.vote, log.state.committed) = (term, vote, committed);
             cx.last_write += 1;
             let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
             let (clear, state) = (mem::take(&mut log.must_clear), log.state.clone());
-            cx.effects.push(Effect::Write(Write { number, partition: self.partition, clear, entries, state }));
+            cx.effects.push(Effect::Write(Write {
+                number,
+                partition: self.partition,
+                clear,
+                entries,
+                state,
+            }));
             self.writes.under_way.push_back(Unfinished { number, last, bytes, promises: Vec::new() });
             self.writes.bytes += bytes;
         }

@@ -26,7 +26,8 @@ pub(super) struct Timer {
 
 impl Timer {
     pub fn new(cx: &Context, partition: PartitionId) -> Timer {
-        let ahead: Vec<_> = cx.replicas(partition).iter().copied().take_while(|&node| node != cx.node).collect();
+        let ahead: Vec<_> =
+            cx.replicas(partition).iter().copied().take_while(|&node| node != cx.node).collect();
         let courtesy = cx.config.stagger * ahead.len() as u32;
         // Stores start at about the same time, and the preferred one should win even if it is not first.
         let patience = if ahead.is_empty() { Duration::ZERO } else { cx.config.election / 2 + courtesy };
@@ -35,6 +36,12 @@ impl Timer {
 
     pub fn heard_leader(&mut self, cx: &Context, leader: NodeId) {
         self.courtesy = cx.config.stagger * self.ahead.iter().filter(|&&node| node != leader).count() as u32;
+        self.await_election(cx);
+    }
+
+    /// A leader that has just stepped down lets all the others go first.
+    pub fn resigned(&mut self, cx: &Context, voters: usize) {
+        self.courtesy = cx.config.stagger * (voters as u32 - 1);
         self.await_election(cx);
     }
 
@@ -82,6 +89,8 @@ impl Replica {
     }
 
     fn stand(&mut self, cx: &mut Context, invited: bool) {
+        // Replicas may disagree about who led last, so only the map's order is sure to keep them apart.
+        self.timer.courtesy = cx.config.stagger * self.timer.ahead.len() as u32;
         // Asking for pre-votes disturbs nobody, so it can soon be tried again.
         self.timer.patience = 2 * cx.config.stagger + self.timer.courtesy;
         self.timer.invited = None;
@@ -140,9 +149,9 @@ impl Replica {
 
     fn weigh_testimony(&mut self, cx: &mut Context) {
         match self.rejoin.weigh(self.raft.store().voters.len().saturating_sub(1), self.raft.term) {
-            Inquiry::Waiting => {}
+            Inquiry::Idle => {}
             Inquiry::NextRound => self.inquire(cx),
-            Inquiry::Concluded => self.forgo_vote(),
+            Inquiry::Cleared => self.forgo_vote(),
         }
     }
 

@@ -42,7 +42,8 @@ fn calls_that_arrive_together_share_an_entry() {
 #[test]
 fn a_busy_or_full_store_pushes_back_on_growth_alone() {
     let mut cluster = Cluster::with(3, Config { queue_bytes: 1000, ..Config::default() });
-    let remove = |cluster: &mut Cluster| cluster.call(A, HOME, RemoveMailbox { mailbox: "other".into() }, &[]);
+    let remove =
+        |cluster: &mut Cluster| cluster.call(A, HOME, RemoveMailbox { mailbox: "other".into() }, &[]);
     let growth: Vec<_> = (0..100).map(|_| cluster.post(A, "word")).collect();
     let vital = remove(&mut cluster);
     assert_eq!(cluster.answer(growth[99]), Err(Refusal::Busy));

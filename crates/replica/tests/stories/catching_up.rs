@@ -2,7 +2,7 @@ use crate::cluster::{Cluster, Disks, seconds};
 use crate::{A, B, C, HOME};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_protocol::{NodeId, Path, codec};
+use tablestack_protocol::{NodeId, codec};
 use tablestack_replica::Config;
 
 /// Everything is small, so that a short story has checkpoints, segments and reads of the disk.
@@ -21,8 +21,9 @@ pub fn cramped() -> Config {
 }
 
 pub fn write_file(cluster: &mut Cluster, node: NodeId, path: &str, bytes: &[u8]) -> u64 {
-    let content = NewContent::Attached { offset: 0, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
-    let write = FileOp::Write { path: Path::new(path).unwrap(), content, replace: true };
+    let content =
+        NewContent::Attached { offset: 0, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
+    let write = FileOp::Write { path: path.parse().unwrap(), content, replace: true };
     cluster.call(node, HOME, Transact { ops: vec![write] }, bytes)
 }
 

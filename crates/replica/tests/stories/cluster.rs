@@ -14,7 +14,9 @@ use tablestack_protocol::mail::{Body, Inbox, Receive, SendMail};
 use tablestack_protocol::procedures::{Answer, Call, CallId, Invocation, Read};
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{Name, NodeId, PartitionId, Refusal, Stamp};
-use tablestack_replica::{Checkpoint, Config, ConnectionId, Effect, Kernel, PeerMessage, Shard, Start, Write};
+use tablestack_replica::{
+    Checkpoint, Config, ConnectionId, Effect, Kernel, PeerMessage, Shard, Start, Write,
+};
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const CLIENT: ConnectionId = ConnectionId(1);
@@ -60,7 +62,8 @@ pub fn seconds(seconds: f64) -> Duration {
 impl Cluster {
     /// Stores that have never been started.
     pub fn unborn(stores: usize, config: Config) -> Cluster {
-        let store = |number| cluster::Store { name: format!("store-{number}").into(), address: Name::default() };
+        let store =
+            |number| cluster::Store { name: format!("store-{number}").into(), address: Name::default() };
         let mut map = ClusterMap::founding((0..stores).map(store).collect(), stores, 2, 0);
         map.mailbox_partitions = 1;
         map.partitions.values_mut().for_each(|partition| partition.replicas.rotate_right(1));
@@ -176,7 +179,8 @@ impl Cluster {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Respond { response: Response { stamp, tell }, .. } => {
-                self.stamp = Stamp { time: self.stamp.time.max(stamp.time), epoch: self.stamp.epoch.max(stamp.epoch) };
+                self.stamp =
+                    Stamp { time: self.stamp.time.max(stamp.time), epoch: self.stamp.epoch.max(stamp.epoch) };
                 match tell {
                     Tell::Answer { id, answer } => assert!(self.answers.insert(id, answer).is_none()),
                     Tell::Orders(orders) => self.orders.push(orders),
@@ -189,7 +193,9 @@ impl Cluster {
                 self.shard(node).log_read(read, entries);
             }
             Effect::Checkpoint(checkpoint) => self.store(node).checkpoints.push(checkpoint),
-            Effect::ReleaseTape { partition, below, keep } => self.disk(node, partition).release(below, &keep),
+            Effect::ReleaseTape { partition, below, keep } => {
+                self.disk(node, partition).release(below, &keep)
+            }
             Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
             Effect::Image { token, image } => drop(self.images.insert(token, image)),
         }
@@ -223,7 +229,8 @@ impl Cluster {
 
     /// The one in the highest term, if several think that they lead.
     pub fn leader_of(&self, partition: PartitionId) -> Option<NodeId> {
-        let leaders = self.statuses(partition).into_iter().filter(|(_, status)| status.role == ReplicaRole::Leader);
+        let leaders =
+            self.statuses(partition).into_iter().filter(|(_, status)| status.role == ReplicaRole::Leader);
         leaders.max_by_key(|(_, status)| status.term).map(|(node, _)| node)
     }
 
@@ -252,7 +259,11 @@ impl Cluster {
             let mut agreed = BTreeMap::<u64, BTreeSet<NodeId>>::new();
             let start = self.now;
             while !agreed.range(goal..).any(|(_, nodes)| nodes.len() == self.stores.len()) {
-                assert!(self.now - start < seconds(20.0), "they never agreed: {:#?}", self.statuses(partition));
+                assert!(
+                    self.now - start < seconds(20.0),
+                    "they never agreed: {:#?}",
+                    self.statuses(partition)
+                );
                 self.step();
                 for node in self.nodes() {
                     let (index, kernel) = self.kernel(node, partition);
@@ -274,7 +285,13 @@ impl Cluster {
         self.serial
     }
 
-    pub fn call(&mut self, node: NodeId, partition: PartitionId, call: impl Into<Call>, attachment: &[u8]) -> u64 {
+    pub fn call(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        call: impl Into<Call>,
+        attachment: &[u8],
+    ) -> u64 {
         let (call, id) = (call.into(), CallId { at: self.stamp.time, nonce: (self.serial + 1).into() });
         let orders_for = if let Call::Exchange(exchange) = &call { Some(exchange.grant) } else { None };
         let (class, attachment) = (call.class(), Bytes::copy_from_slice(attachment));

@@ -35,7 +35,8 @@ fn tell(random: &mut SmallRng) {
                 0..4 => posts.push((step.to_string(), cluster.post(node, &step.to_string()))),
                 4 => drop(write_file(&mut cluster, node, &format!("/{}", step % 5), &[step as u8; 50])),
                 5 => {
-                    let saved = posts.iter().rfind(|(_, call)| matches!(cluster.answers.get(call), Some(Ok(_))));
+                    let saved =
+                        posts.iter().rfind(|(_, call)| matches!(cluster.answers.get(call), Some(Ok(_))));
                     looks.extend(saved.map(|(word, _)| (word.clone(), cluster.look(node, 0))));
                 }
                 _ => {}
@@ -67,7 +68,12 @@ fn tell(random: &mut SmallRng) {
     }
 }
 
-fn meddle(cluster: &mut Cluster, random: &mut SmallRng, node: NodeId, copies: &mut BTreeMap<NodeId, Vec<Disks>>) {
+fn meddle(
+    cluster: &mut Cluster,
+    random: &mut SmallRng,
+    node: NodeId,
+    copies: &mut BTreeMap<NodeId, Vec<Disks>>,
+) {
     let other = *cluster.nodes().choose(random).unwrap();
     match (random.random_range(0..16), copies.get_mut(&node)) {
         (0, _) => cluster.kill(node),

@@ -14,7 +14,11 @@ fn two_homes(config: Config) -> Cluster {
 }
 
 fn mailbox(cluster: &Cluster, home: PartitionId) -> Name {
-    (0..).map(|number| format!("box-{number}")).find(|name| cluster.map.mailbox_home(name) == home).unwrap().into()
+    (0..)
+        .map(|number| format!("box-{number}"))
+        .find(|name| cluster.map.mailbox_home(name) == home)
+        .unwrap()
+        .into()
 }
 
 fn inbox(cluster: &Cluster, node: NodeId, home: PartitionId) -> Inbox {
