@@ -88,7 +88,7 @@ impl Followers {
         let Some(follower) = self.all.get_mut(&from) else { return false };
         if follower.life.replace(life).is_some_and(|known| known != life) {
             *follower = Follower::new(cx, Some(life));
-            *progress(raft, from) = Progress::new(raft.raft_log.last_index(), APPENDS_IN_FLIGHT);
+            *progress(raft, from) = Progress::new(raft.raft_log.last_index() + 1, APPENDS_IN_FLIGHT);
         }
         progress(raft, from).recent_active = true;
         follower.heard_at = cx.now;

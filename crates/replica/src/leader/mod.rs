@@ -68,7 +68,7 @@ impl Leader {
         }
     }
 
-    pub fn is_ready(&self, raft: &Raft) -> bool {
+    fn is_ready(&self, raft: &Raft) -> bool {
         raft.raft_log.applied >= self.first_index
     }
 

@@ -101,7 +101,10 @@ impl Replica {
             return;
         }
         if let Some(received) = self.checkpoints.received.take() {
-            if received.mark.index > self.applied() && !self.holds(&received.mark) {
+            if self.holds(&received.mark) {
+                // The leader was wrong about this log, and learns so from how far it is applied.
+                self.raft.raft_log.commit_to(received.mark.index);
+            } else if received.mark.index > self.applied() {
                 self.checkpoints.installing = true;
                 self.checkpoints.write(cx, received);
             }
@@ -139,8 +142,7 @@ impl Replica {
     }
 
     fn stranded_followers(&self, cx: &Context) -> Vec<NodeId> {
-        let leader = self.leader.as_ref().filter(|leader| leader.is_ready(&self.raft));
-        leader.map_or_else(Vec::new, |leader| leader.followers.stranded(cx, &self.raft))
+        self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.stranded(cx, &self.raft))
     }
 
     fn holds(&self, mark: &Mark) -> bool {
