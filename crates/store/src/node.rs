@@ -6,9 +6,10 @@ use crate::shard::{self, Inbox, Report};
 use crate::{Settings, pressure, sockets};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 use tablestack_net::{Acceptor, Connector};
 use tablestack_protocol::PartitionId;
@@ -21,6 +22,8 @@ const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Node {
     pub settings: Settings,
+    /// Tells this run of the store from all others.
+    pub life: u64,
     pub folder: Folder,
     pub layout: Layout,
     pub shards: Vec<Port>,
@@ -65,6 +68,7 @@ pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
         shards: layout.shards.iter().map(|_| Port::default()).collect(),
         connector: Connector::new(&settings.access)?,
         runtime: runtime.handle().clone(),
+        life: RandomState::new().hash_one(SystemTime::now()),
         settings,
         folder,
         layout,

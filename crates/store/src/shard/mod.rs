@@ -12,7 +12,6 @@ use crate::error::Result;
 use crate::node::Node;
 use crate::sockets::{Links, Outbox};
 use crew::{Crew, DiskWork};
-use rustix::rand::{GetRandomFlags, getrandom};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -52,7 +51,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
         ShardDisk::recover(&node.folder, number, partitions, &settings.map, node.cache_share())?;
     port.disk.get_or_init(|| disk);
 
-    let mut shard = Shard::new(settings.replica.clone(), settings.node, random(), settings.map.clone());
+    let mut shard = Shard::new(settings.replica.clone(), settings.node, node.life, settings.map.clone());
     shard.hear(Duration::ZERO, stamp);
     starts.into_iter().for_each(|(partition, start)| shard.start(origin.elapsed(), partition, start));
     let mut host = Host {
@@ -127,12 +126,6 @@ impl Host<'_> {
             Effect::Image { .. } => {}
         }
     }
-}
-
-fn random() -> u64 {
-    let mut bytes = [0; 8];
-    getrandom(&mut bytes, GetRandomFlags::empty()).expect("TLS has drawn from the same source");
-    u64::from_le_bytes(bytes)
 }
 
 fn wall_clock() -> Stamp {

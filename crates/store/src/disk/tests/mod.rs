@@ -1,0 +1,20 @@
+mod checkpoints;
+mod folder;
+mod recovery;
+mod tape;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let named = |name: &str| name.ends_with(extension).then_some(());
+    let mut paths: Vec<_> = super::list(folder, named).unwrap().into_iter().map(|((), path)| path).collect();
+    paths.sort();
+    paths
+}
+
+fn flip_byte(path: &Path, position: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[position] ^= 0x55;
+    fs::write(path, bytes).unwrap();
+}

@@ -1,0 +1,160 @@
+//! A real replica writes the logs here: that of a lone store's bulk partition.
+
+use super::folder::map;
+use super::{files, flip_byte};
+use crate::StoreError;
+use crate::disk::log::LARGE_ATTACHMENTS_BYTES;
+use crate::disk::{Folder, ShardDisk, Span};
+use crate::error::Result;
+use std::fs;
+use std::time::Duration;
+use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::content::PutBlock;
+use tablestack_protocol::procedures::{Class, Invocation};
+use tablestack_protocol::wire::{Ask, Request};
+use tablestack_protocol::{Inode, NodeId, PartitionId, Stamp};
+use tablestack_replica::{Config, ConnectionId, Effect, Entry, LogRead, Shard, Start};
+use tempfile::TempDir;
+
+const BULK: PartitionId = PartitionId(2);
+const SMALL: usize = 1_000;
+const LARGE: usize = LARGE_ATTACHMENTS_BYTES;
+
+struct Disk {
+    folder: Folder,
+    /// All that the replica has written.
+    entries: Vec<Entry>,
+    _path: TempDir,
+}
+
+impl Disk {
+    fn founded() -> Disk {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(path.path()).unwrap();
+        ShardDisk::found(&folder, 0).unwrap();
+        Disk { folder, entries: Vec::new(), _path: path }
+    }
+
+    /// Logs a block of each size, in an entry of its own.
+    fn with_blocks(sizes: &[usize]) -> Disk {
+        let mut this = Disk::founded();
+        let (disk, start) = this.recover(1).unwrap();
+        let (mut shard, mut now) = (Shard::new(Config::default(), NodeId(1), 1, map(1, 1)), Duration::ZERO);
+        shard.start(now, BULK, start);
+        for request in [None; 5].into_iter().chain(sizes.iter().enumerate().map(Some)) {
+            if let Some((block, &size)) = request {
+                shard.request(now, ConnectionId(0), put_block(block, size));
+            }
+            for _ in 0..5 {
+                now += Duration::from_millis(100);
+                this.poll(&disk, &mut shard, now);
+            }
+        }
+        assert_eq!(this.spans().len(), sizes.len());
+        this
+    }
+
+    fn poll(&mut self, disk: &ShardDisk, shard: &mut Shard, now: Duration) {
+        let mut effects = Vec::new();
+        shard.poll(now, &mut effects);
+        for effect in effects {
+            if let Effect::Write(write) = effect {
+                disk.log.append(std::slice::from_ref(&write), |id| &disk.partitions[&id].tape).unwrap();
+                disk.spend_founding_token().unwrap();
+                shard.written(write.number);
+                self.entries.extend(write.entries);
+            }
+        }
+    }
+
+    fn recover(&self, replicas: usize) -> Result<(ShardDisk, Start)> {
+        let (disk, mut starts) = ShardDisk::recover(&self.folder, 0, &[BULK], &map(replicas, 1), 1 << 20)?;
+        Ok((disk, starts.remove(0).1))
+    }
+
+    fn spans(&self) -> Vec<Span> {
+        self.entries.iter().filter_map(Entry::placement).map(|(address, len)| Span { address, len }).collect()
+    }
+
+    /// What a follower would be sent after a restart.
+    fn recovered_entries(&self) -> Option<Vec<Entry>> {
+        let (disk, Start::Restart { log, .. }) = self.recover(3).unwrap() else { panic!("it founds again") };
+        let read =
+            LogRead { partition: BULK, range: log?.range(), max_bytes: 1 << 30, follower: Some(NodeId(2)) };
+        Some(disk.read_log(&read).unwrap())
+    }
+
+    fn log_file(&self) -> std::path::PathBuf {
+        files(&self.folder.log(0), ".raftlog").remove(0)
+    }
+
+    /// Where in the log's file a small block is.
+    fn position_of(&self, block: usize) -> usize {
+        let wanted = content(block, SMALL);
+        fs::read(self.log_file()).unwrap().windows(SMALL).position(|bytes| bytes == wanted).unwrap()
+    }
+}
+
+fn content(block: usize, size: usize) -> Vec<u8> {
+    vec![0xa0 + block as u8; size]
+}
+
+fn put_block(block: usize, size: usize) -> Request {
+    let (attachment, upload) = (content(block, size), Inode::new(PartitionId(1), 1));
+    let call = PutBlock { upload, block: block as u64, checksum: codec::checksum(&attachment) }.into();
+    let (invocation, attachment) = (Encoded::new(&Invocation { id: None, call }), attachment.into());
+    let ask = Ask::Call { partition: BULK, class: Class::Growth, orders_for: None, invocation, attachment };
+    Request { id: 0, stamp: Stamp::default(), ask }
+}
+
+#[test]
+fn a_store_founds_until_its_first_write_and_never_after() {
+    let disk = Disk::founded();
+    for _restart in 0..2 {
+        assert!(matches!(disk.recover(3).unwrap().1, Start::Founding));
+    }
+    let disk = Disk::with_blocks(&[]);
+    fs::remove_file(disk.log_file()).unwrap();
+    assert_eq!(disk.recovered_entries(), None);
+}
+
+#[test]
+fn entries_come_back_whole_and_large_attachments_are_written_once() {
+    let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL, LARGE]);
+    assert_eq!(disk.recovered_entries().unwrap(), disk.entries);
+    assert!(disk.log_file().metadata().unwrap().len() < LARGE as u64);
+}
+
+#[test]
+fn small_attachments_that_never_reached_the_tape_are_written_again() {
+    let disk = Disk::with_blocks(&[SMALL, SMALL]);
+    fs::remove_dir_all(disk.folder.tape(BULK)).unwrap();
+    let (recovered, _) = disk.recover(1).unwrap();
+    for (block, span) in disk.spans().into_iter().enumerate() {
+        assert_eq!(recovered.partitions[&BULK].tape.read(span).unwrap(), content(block, SMALL));
+    }
+}
+
+#[test]
+fn a_torn_tail_is_cut_off() {
+    let disk = Disk::with_blocks(&[SMALL, SMALL]);
+    let torn_at = disk.position_of(1) + SMALL / 2;
+    fs::File::options().write(true).open(disk.log_file()).unwrap().set_len(torn_at as u64).unwrap();
+    let entries = disk.recovered_entries().unwrap();
+    assert!(disk.entries.starts_with(&entries));
+    assert_eq!(entries.iter().filter_map(Entry::placement).count(), 1);
+}
+
+#[test]
+fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
+    let harms: [fn(&Disk); 2] = [
+        |disk| flip_byte(&disk.log_file(), disk.position_of(0)),
+        |disk| flip_byte(&files(&disk.folder.tape(BULK), ".segment")[0], SMALL + 1),
+    ];
+    for harm in harms {
+        let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
+        harm(&disk);
+        assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+        assert_eq!(disk.recovered_entries(), None);
+    }
+}
