@@ -4,7 +4,7 @@
 //! suspect's never counts beyond what is committed already. Nobody's counts beyond what the leader's
 //! own disk has, so every committed entry is on the tape of the store that answers for it.
 //!
-//! This is also where a follower that lags is fed from the disk, and where the leadership is handed on.
+//! This is also where a follower that lags is fed from the disk.
 
 use crate::context::Context;
 use crate::log::Raft;
@@ -22,46 +22,50 @@ pub(crate) const APPENDS_IN_FLIGHT: usize = 256;
 pub(crate) struct Followers {
     partition: PartitionId,
     all: BTreeMap<NodeId, Follower>,
-    handover: Option<Handover>,
-    /// The last entry on the leader's own disk, and for how long that has kept a follower waiting.
-    own_disk: (u64, Duration),
 }
 
 #[derive(Default)]
-struct Follower {
+pub(super) struct Follower {
     /// The life that all the rest is about.
     life: Option<u64>,
     trusted: bool,
     heard_at: Duration,
-    acknowledged: u64,
-    applied: u64,
+    pub acknowledged: u64,
+    pub applied: u64,
     /// The last index and the size of each append in flight.
     window: VecDeque<(u64, usize)>,
-    window_full: bool,
+    full: bool,
+    moved_at: Duration,
     /// While the host reads old entries for it: when to give up on that.
     reading_until: Duration,
     /// It is sent no checkpoint before this.
     installing_until: Duration,
-    /// An entry for it to apply, and when that was set. It is healthy while it reaches each in time.
-    goal: (u64, Duration),
-    healthy_since: Duration,
-}
-
-struct Handover {
-    to: NodeId,
-    until: Duration,
-    /// Whether the calls in flight are answered first.
-    orderly: bool,
-    invited: bool,
 }
 
 impl Follower {
     fn new(cx: &Context, life: Option<u64>) -> Follower {
-        Follower { life, heard_at: cx.now, goal: (0, cx.now), healthy_since: cx.now, ..Follower::default() }
+        Follower { life, heard_at: cx.now, ..Follower::default() }
     }
 
     fn is_alive(&self, cx: &Context) -> bool {
         cx.since(self.heard_at) < cx.config.election
+    }
+
+    /// Makes Raft's window of messages close when ours of bytes does.
+    fn throttle(&mut self, cx: &Context, progress: &mut Progress) {
+        while self.window.pop_front_if(|(index, _)| *index <= self.acknowledged).is_some() {
+            self.moved_at = cx.now;
+        }
+        // A full window that does not move was probably lost, and only another append can tell.
+        if self.full && cx.since(self.moved_at) > cx.config.election / 2 {
+            progress.become_probe();
+        }
+        let bytes: usize = self.window.iter().map(|(_, bytes)| bytes).sum();
+        let full = bytes >= cx.config.follower_window_bytes && progress.state == ProgressState::Replicate;
+        if full != self.full {
+            (self.full, self.moved_at) = (full, cx.now);
+            progress.ins.set_cap(if full { 1 } else { APPENDS_IN_FLIGHT });
+        }
     }
 }
 
@@ -73,7 +77,7 @@ impl Followers {
     pub fn new(cx: &Context, partition: PartitionId, raft: &Raft) -> Followers {
         let others = raft.store().voters.iter().filter(|&&voter| voter != cx.node);
         let all = others.map(|&node| (node, Follower::new(cx, None))).collect();
-        Followers { partition, all, handover: None, own_disk: (0, Duration::ZERO) }
+        Followers { partition, all }
     }
 
     /// Takes a follower's response in this term, and returns whether Raft should see it too.
@@ -133,6 +137,12 @@ impl Followers {
         suspects.filter_map(|(&node, follower)| Some((node, follower.life?))).collect()
     }
 
+    /// Those that could lead: trusted, and heard of lately.
+    pub(super) fn fit(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &Follower)> {
+        let fit = self.all.iter().filter(|(_, follower)| follower.trusted && follower.is_alive(cx));
+        fit.map(|(&node, follower)| (node, follower))
+    }
+
     /// Every follower has the log up to here.
     pub fn everywhere(&self) -> u64 {
         self.all.values().map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)
@@ -179,69 +189,14 @@ impl Followers {
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {
             let progress = progress(raft, node);
-            while follower.window.pop_front_if(|(index, _)| *index <= follower.acknowledged).is_some() {}
-            let bytes: usize = follower.window.iter().map(|(_, bytes)| bytes).sum();
-            let full = bytes >= cx.config.follower_window_bytes && progress.state == ProgressState::Replicate;
-            if std::mem::replace(&mut follower.window_full, full) != full {
-                progress.ins.set_cap(if full { 1 } else { APPENDS_IN_FLIGHT });
-            }
-            let hungry = !full && !progress.is_paused() && follower.is_alive(cx);
+            follower.throttle(cx, progress);
+            let hungry = !progress.is_paused() && follower.is_alive(cx);
             if hungry && on_disk.contains(&progress.next_idx) && cx.now >= follower.reading_until {
                 follower.reading_until = cx.now + cx.config.election;
                 let (range, max_bytes) = (progress.next_idx..on_disk.end, cx.config.append_bytes);
                 let read = LogRead { partition: self.partition, range, max_bytes, follower: Some(node) };
                 cx.effects.push(Effect::ReadLog(read));
             }
-        }
-        if cx.beat {
-            self.consider_handover(cx, raft);
-        }
-        self.hand_over(raft);
-    }
-
-    pub fn is_handing_over(&self) -> bool {
-        self.handover.is_some()
-    }
-
-    fn consider_handover(&mut self, cx: &Context, raft: &Raft) {
-        let (config, log) = (&cx.config, &raft.raft_log);
-        for follower in self.all.values_mut() {
-            if follower.applied >= follower.goal.0 {
-                follower.goal = (log.committed, cx.now);
-            }
-            if !follower.trusted || cx.since(follower.goal.1.min(follower.heard_at)) > config.election / 2 {
-                follower.healthy_since = cx.now;
-            }
-        }
-        if let Some(failed) = self.handover.take_if(|handover| cx.now >= handover.until) {
-            self.all.entry(failed.to).and_modify(|follower| follower.healthy_since = cx.now);
-        }
-
-        let ahead =
-            self.all.iter().find(|(_, it)| it.trusted && it.is_alive(cx) && it.acknowledged > log.persisted);
-        let stuck = ahead.is_some() && self.own_disk.0 == log.persisted;
-        self.own_disk = (log.persisted, if stuck { self.own_disk.1 + config.beat } else { Duration::ZERO });
-        let preferred = cx.replicas(self.partition).first().and_then(|node| self.all.get_key_value(node));
-        let (to, orderly) = match (ahead, preferred) {
-            (Some((&to, _)), _) if self.own_disk.1 >= config.election => (to, false),
-            (_, Some((&to, follower))) if cx.since(follower.healthy_since) >= config.hand_back => (to, true),
-            _ => return,
-        };
-        self.handover.get_or_insert(Handover {
-            to,
-            until: cx.now + config.election / 2,
-            orderly,
-            invited: false,
-        });
-    }
-
-    fn hand_over(&mut self, raft: &mut Raft) {
-        let Some(handover) = self.handover.as_mut().filter(|handover| !handover.invited) else { return };
-        let last = raft.raft_log.last_index();
-        let caught_up = self.all.get(&handover.to).is_some_and(|follower| follower.acknowledged == last);
-        if caught_up && (!handover.orderly || raft.raft_log.applied == last) {
-            handover.invited = true;
-            raft.send_timeout_now(handover.to.0.into());
         }
     }
 }

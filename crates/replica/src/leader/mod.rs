@@ -3,6 +3,7 @@
 
 mod calls;
 mod followers;
+mod handover;
 mod images;
 mod orders;
 mod reads;
@@ -12,7 +13,7 @@ mod tape;
 pub(crate) use followers::APPENDS_IN_FLIGHT;
 
 use crate::context::{Asker, Context};
-use crate::entry::{Body, LoggedCall};
+use crate::entry::Body;
 use crate::log::Raft;
 use crate::peer::Parcels;
 use crate::{ConnectionId, Entry, Kernel};
@@ -42,6 +43,7 @@ pub(crate) struct Leader {
     tape: tape::Tape,
     routes: orders::Routes,
     receipts: streams::Receipts,
+    handover: handover::Handover,
     pub senders: streams::Senders,
     pub followers: followers::Followers,
     pub reads: reads::Reads,
@@ -61,6 +63,7 @@ impl Leader {
             tape: tape::Tape::new(partition, raft.term),
             routes: orders::Routes::default(),
             receipts: streams::Receipts::new(partition),
+            handover: handover::Handover::new(cx, partition),
             senders: streams::Senders::new(partition),
             followers: followers::Followers::new(cx, partition, raft),
             reads: reads::Reads::default(),
@@ -103,6 +106,7 @@ impl Leader {
 
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, kernel: &Kernel) {
         self.followers.poll(cx, raft);
+        self.handover.poll(cx, raft, &self.followers);
         if !self.is_ready(raft) {
             return;
         }
@@ -111,7 +115,7 @@ impl Leader {
         self.reads.poll(cx, raft, kernel);
         self.images.poll(cx, kernel);
         self.routes.poll(cx);
-        if self.followers.is_handing_over() {
+        if self.handover.is_under_way() {
             return;
         }
         let limit = cx.config.entries_in_flight;
@@ -147,7 +151,7 @@ impl Leader {
             header: Header { stamp: cx.stamp(), term: self.term, leader: cx.node, tick },
             suspects: self.followers.suspects(),
             busy,
-            calls: batch.iter().map(Queued::logged).collect::<Vec<LoggedCall>>(),
+            calls: batch.iter().map(Queued::logged).collect(),
         };
         let mut encoded =
             Vec::with_capacity(128 + batch.iter().map(|call| call.invocation.len() + 16).sum::<usize>());

@@ -72,7 +72,7 @@ impl Senders {
             while sender.next() < outbox.end() && sender.has_room(cx) {
                 let Some(node) = cx.likely_leader(to) else { break };
                 if node != sender.node {
-                    sender.go_back(sender.pace);
+                    sender.go_back(if sender.in_flight.is_empty() { sender.pace } else { Pace::Probing });
                     sender.node = node;
                 }
                 let parcels = sender.pack(cx, self.source, outbox.iter_from(sender.next()));

@@ -102,3 +102,13 @@ fn a_crash_at_any_moment_of_catching_up_does_no_harm() {
         cluster.converge();
     }
 }
+
+#[test]
+fn a_follower_whose_whole_window_was_lost_is_soon_sent_it_again() {
+    let mut cluster = Cluster::with(3, Config { follower_window_bytes: 3_000, ..Config::default() });
+    cluster.cut(A, C);
+    (0..200).for_each(|_| cluster.save(A, "word"));
+    cluster.heal();
+    let (goal, _) = cluster.kernel(A, HOME);
+    assert!(cluster.run_until(|cluster| cluster.kernel(C, HOME).0 >= goal) < seconds(1.0));
+}
