@@ -43,7 +43,8 @@ pub(crate) struct Placement {
     placed: u64,
     /// Ties go to the first partition from here on, so that small jobs do not all meet on one.
     start: usize,
-    run: (Position, u64),
+    /// The partition of the current run, and the load at which that ends.
+    run: (Position, u32),
     hubs: usize,
 }
 
@@ -126,12 +127,14 @@ impl Placement {
     }
 
     /// Neighbouring lines tend to be related, hence runs. They start short, so that a small job spreads.
+    /// Followers count toward a run, or it would put the whole of many chains on one partition.
     fn next_in_run(&mut self) -> Position {
-        if self.run.1 == 0 || self.is_overloaded(self.run.0) {
+        let (position, ends_at) = self.run;
+        if self.loads[position as usize] >= ends_at {
             let length = (self.placed / (4 * self.loads.len() as u64)).clamp(1, LONGEST_RUN);
-            self.run = (lightest(&self.loads, self.start), length);
+            let position = lightest(&self.loads, self.start);
+            self.run = (position, self.loads[position as usize] + length as u32);
         }
-        self.run.1 -= 1;
         self.run.0
     }
 
