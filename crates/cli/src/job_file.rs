@@ -10,6 +10,7 @@ use std::path::Path;
 use std::thread;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error};
+use tablestack_jobfile::generate::Recipe;
 use tablestack_jobfile::plan::plan_in_parallel;
 use tablestack_protocol::Refusal;
 use tablestack_protocol::jobs::Job;
@@ -73,4 +74,12 @@ pub async fn run(client: &Client, name: &str, input: Input, pace: Pace) -> anyho
     };
     drop(bar);
     report::wait(client, &job).await
+}
+
+/// Writes a generated job to disk. It is synced, so that its writing does not slow the run that follows.
+pub async fn generate(recipe: Recipe, path: &Path) -> anyhow::Result<()> {
+    let cannot = || format!("cannot write {}", path.display());
+    let mut file = File::create(path).with_context(cannot)?;
+    let write = move || recipe.write(&mut file).and_then(|()| file.sync_all());
+    tokio::task::spawn_blocking(write).await?.with_context(cannot)
 }

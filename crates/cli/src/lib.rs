@@ -12,6 +12,7 @@ pub mod local;
 pub mod output;
 pub mod report;
 pub mod survey;
+pub mod usage;
 
 pub use exit::{Exit, OrExit};
 pub use global::Global;

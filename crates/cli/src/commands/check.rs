@@ -19,16 +19,22 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let input = job_file::open(&args.job)?;
     let checked = match args.digest {
-        true => Expected::of(input).map(|expected| (expected.task_count(), Some(expected.digest.to_string()))),
+        true => {
+            Expected::of(input).map(|expected| (expected.task_count(), Some(expected.digest.to_string())))
+        }
         false => check(input).map(|tasks| (tasks, None)),
     };
     match &checked {
-        Ok((tasks, digest)) if global.json => output::json(&json!({"valid": true, "tasks": tasks, "digest": digest}))?,
-        Ok((tasks, Some(digest))) => output::line(format_args!("a valid job of {tasks} tasks, with the digest {digest}"))?,
-        Ok((tasks, None)) => output::line(format_args!("a valid job of {tasks} tasks"))?,
-        Err(Error::Invalid(flaw)) if global.json => {
-            output::json(&json!({"valid": false, "line": flaw.line, "task": flaw.task, "error": flaw.to_string()}))?
+        Ok((tasks, digest)) if global.json => {
+            output::json(&json!({"valid": true, "tasks": tasks, "digest": digest}))?
         }
+        Ok((tasks, Some(digest))) => {
+            output::line(format_args!("a valid job of {tasks} tasks, with the digest {digest}"))?
+        }
+        Ok((tasks, None)) => output::line(format_args!("a valid job of {tasks} tasks"))?,
+        Err(Error::Invalid(flaw)) if global.json => output::json(
+            &json!({"valid": false, "line": flaw.line, "task": flaw.task, "error": flaw.to_string()}),
+        )?,
         Err(_) => {}
     }
     checked.map(drop).map_err(job_file::blame)

@@ -19,7 +19,9 @@ macro_rules! commands {
     };
 }
 
+pub mod bench;
 pub mod check;
+pub mod demo;
 pub mod down;
 pub mod fs;
 pub mod generate;
@@ -37,6 +39,7 @@ pub mod worker;
 
 // In the order of `--help`, which describes each by the comment on its `Args`.
 commands! {
+    Demo => demo,
     Up => up,
     Down => down,
     Status => status,
@@ -49,6 +52,7 @@ commands! {
     Mail => mail,
     Generate => generate,
     Verify => verify,
+    Bench => bench,
     Init => init,
     Store => store,
     Worker => worker,

@@ -1,0 +1,181 @@
+//! `tablestack bench`
+
+use super::generate::{self, Measures};
+use super::verify::{Allowances, Verification};
+use crate::local::{self, LocalCluster, Role};
+use crate::report::JobReport;
+use crate::usage::Usage;
+use crate::{Global, block_on, global, job_file, output};
+use anyhow::{Context, bail};
+use serde_json::{Value, json};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, process, thread};
+use tablestack_client::Client;
+use tablestack_client::submit::Pace;
+use tablestack_jobfile::generate::Shape;
+use tablestack_net::Access;
+use tablestack_protocol::Inode;
+use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
+
+const JOB: &str = "bench";
+
+/// Time and verify one job on a fresh local cluster, and print the figures as a line of JSON
+#[derive(clap::Args)]
+pub struct Args {
+    /// What kind of job to generate
+    #[arg(long, default_value = "night", value_parser = generate::shape())]
+    shape: Shape,
+    #[command(flatten)]
+    measures: Measures,
+    /// Run this job file instead
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["shape", "tasks", "seed"])]
+    job: Option<PathBuf>,
+    /// Submit no faster than this
+    #[arg(long, value_name = "TASKS_PER_S")]
+    rate: Option<NonZeroU32>,
+    /// Where to make the cluster's folder; it should be on a real disk [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    allowances: Allowances,
+    #[command(flatten)]
+    cluster: local::Shape,
+}
+
+/// A folder whose cluster is stopped, and which is deleted, however the command ends.
+struct Scratch(TempDir);
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if let Err(error) = LocalCluster::down(self.0.path()) {
+            tracing::debug!("{error:#}");
+        }
+    }
+}
+
+/// What was measured between the first byte of the job file and the news of its last result.
+struct Run {
+    report: JobReport,
+    seconds: f64,
+    done_each_second: Vec<u64>,
+    stores: Usage,
+    workers: Usage,
+    submitter: Usage,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let parent = args.dir.clone().unwrap_or_else(env::temp_dir);
+    let scratch = TempDir::with_prefix_in("tablestack-bench-", &parent).map(Scratch);
+    let scratch = scratch.with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+    let folder = scratch.0.path();
+    let (figures, verification) = block_on(async {
+        // These are heard from now on, and acted on once the cluster is up, and so can be stopped.
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let cluster =
+            tokio::task::block_in_place(|| LocalCluster::up(folder, &args.cluster, global.timeout))?;
+        tokio::select! {
+            outcome = bench(&args, &cluster, folder, global.timeout) => outcome,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    })?;
+    drop(scratch);
+    output::json(&figures)?;
+    verification.outcome()
+}
+
+async fn bench(
+    args: &Args,
+    cluster: &LocalCluster,
+    folder: &Path,
+    timeout: Duration,
+) -> anyhow::Result<(Value, Verification)> {
+    let file = args.job.clone().unwrap_or_else(|| folder.join("job.jsonl"));
+    if args.job.is_none() {
+        eprintln!("generating the job");
+        job_file::generate(args.measures.recipe(args.shape), &file).await?;
+    }
+    eprintln!("running it on {}", cluster.shape());
+    let client = global::connect(&Access::load(&cluster.access_file())?, timeout).await?;
+    let run = measure(&client, cluster, &file, Pace { rate: args.rate, ..Pace::default() }).await?;
+    eprintln!("{}", run.report);
+    run.report.outcome()?;
+    let verification = Verification::of(&client, JOB, job_file::open(&file)?, args.allowances.into()).await?;
+    eprintln!("{verification}");
+    let replicas = client.map().partitions.get(&Inode::ROOT.maker()).map_or(1, |first| first.replicas.len());
+    Ok((figures(args, &run, replicas, &verification), verification))
+}
+
+async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pace) -> anyhow::Result<Run> {
+    let pids =
+        |role| cluster.nodes().iter().filter(|node| node.role == role).filter_map(|node| node.pid).collect();
+    let groups: [Vec<u32>; 3] = [pids(Role::Store), pids(Role::Worker), vec![process::id()]];
+    let before = groups.each_ref().map(|pids| Usage::of(pids));
+    let (started, mut done_each_second) = (Instant::now(), Vec::new());
+    let input = job_file::open(file)?;
+    let report = tokio::select! {
+        report = job_file::run(client, JOB, input, pace) => report?,
+        never = keep_count(client, &mut done_each_second) => match never {},
+    };
+    let seconds = started.elapsed().as_secs_f64();
+    let [stores, workers, submitter] = [0, 1, 2].map(|group| Usage::of(&groups[group]).since(before[group]));
+    Ok(Run { report, seconds, done_each_second, stores, workers, submitter })
+}
+
+async fn keep_count(client: &Client, done_each_second: &mut Vec<u64>) -> std::convert::Infallible {
+    let (mut seconds, mut counted) = (tokio::time::interval(Duration::from_secs(1)), 0);
+    seconds.tick().await;
+    loop {
+        seconds.tick().await;
+        let done = client.jobs().get(JOB).await.map_or(counted, |job| job.progress.done.max(counted));
+        done_each_second.push(done - counted);
+        counted = done;
+    }
+}
+
+fn figures(args: &Args, run: &Run, replicas: usize, verification: &Verification) -> Value {
+    let (report, recipe) = (&run.report, args.measures.recipe(args.shape));
+    let round = |figure: f64| (figure * 1e3).round() / 1e3;
+    let a_second = |total: u64| (total as f64 / run.seconds).round();
+    let a_task = |total: Option<u64>| Some(round(total? as f64 / report.tasks.max(1) as f64));
+    let job = match &args.job {
+        Some(file) => json!({"file": file}),
+        None => json!({"shape": recipe.shape.name(), "seed": recipe.seed}),
+    };
+    json!({
+        "verified": verification.verified,
+        "tasks": report.tasks,
+        "seconds": round(run.seconds),
+        "tasks_per_s": a_second(report.done),
+        "messages_per_s": a_second(report.messages),
+        "file_bytes_per_s": a_second(report.file_bytes),
+        "wait_p99_ms": report.wait_p99_ms,
+        "reruns": report.reruns,
+        "remote_message_share": round(report.remote_message_share),
+        "remote_effect_share": round(report.remote_effect_share),
+        "remote_commit_share": round(report.remote_commit_share),
+        "store_cpu_us_per_task": a_task(run.stores.cpu_micros),
+        "worker_cpu_us_per_task": a_task(run.workers.cpu_micros),
+        "submitter_cpu_us_per_task": a_task(run.submitter.cpu_micros),
+        "store_memory_per_task_replica": a_task(run.stores.peak_memory_bytes.map(|bytes| bytes / replicas as u64)),
+        "disk_bytes_written": run.stores.disk_bytes_written,
+        "files_read_back": verification.files_read,
+        "digest": report.digest,
+        "done_each_second": run.done_each_second,
+        "conditions": {
+            "job": job,
+            "rate": args.rate,
+            "cores": thread::available_parallelism().ok(),
+            "replicas": replicas,
+            "partitions": report.partitions,
+            "cluster": args.cluster,
+            "fsync": true,
+            "tls": true,
+            "operator_query": false,
+        },
+    })
+}

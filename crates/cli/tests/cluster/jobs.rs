@@ -1,0 +1,211 @@
+//! Jobs, from their files to their verified results.
+
+use crate::harness::*;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::fs;
+use std::io::Write;
+use std::process::{Child, Stdio};
+use tablestack_jobfile::BLOCK_LINES;
+use tablestack_jobfile::generate::{Recipe, Shape};
+
+const SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../reference/small.jsonl");
+/// Enough slots that sleeping is not what a test waits for.
+const WIDE: &str = "--slots=1024";
+
+/// Lines are written with single quotes, to be readable.
+fn file(lines: &[&str]) -> Vec<u8> {
+    lines.iter().map(|line| line.replace('\'', "\"") + "\n").collect::<String>().into()
+}
+
+fn run(cluster: &Cluster, name: &str, file: &[u8]) -> Outcome {
+    cluster.run_with_input(&["run", "-", "--name", name, "--json"], file)
+}
+
+fn verify(cluster: &Cluster, name: &str, file: &[u8]) -> Outcome {
+    cluster.run_with_input(&["verify", "-", "--name", name, "--json"], file)
+}
+
+fn show(cluster: &Cluster, name: &str) -> Option<Value> {
+    let shown = cluster.run(&["job", "show", name, "--json"]);
+    (shown.code == Some(0)).then(|| shown.json())
+}
+
+/// Submits all but the end of a file, and returns once its first block is saved.
+fn begin_submitting(cluster: &Cluster, name: &str, file: &[u8]) -> Child {
+    let mut command = cluster.command(&["submit", "-", "--name", name]);
+    let mut submitter = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    submitter.stdin.as_mut().unwrap().write_all(&file[..file.len() - 10]).unwrap();
+    eventually("a block is saved", || show(cluster, name).is_some_and(|job| job["tasks"] == BLOCK_LINES));
+    submitter
+}
+
+#[test]
+fn the_test_vector_gives_its_digest() {
+    let cluster = Cluster::start(&[]);
+    let report = cluster.run(&["run", SMALL, "--json"]).ok().json();
+    let expected = include_str!("../../../../reference/small.expected").lines().last().unwrap();
+    for (field, value) in expected.parse::<Value>().unwrap().as_object().unwrap() {
+        assert_eq!(&report[field], value, "{field}");
+    }
+    assert_eq!(cluster.run(&["verify", SMALL, "--json"]).ok().json()["files_read"], 4);
+    assert_eq!(run(&cluster, "empty", b"").ok().json()["state"], "done");
+}
+
+#[test]
+fn every_shape_is_verified() {
+    let cluster = Cluster::start(&[WIDE]);
+    for &shape in Shape::ALL {
+        let tasks = match shape {
+            Shape::Bytes => 100,
+            Shape::Chain => 200,
+            _ => 5_000,
+        };
+        let file = Recipe::new(shape, tasks, 1).to_vec();
+        assert_eq!(run(&cluster, shape.name(), &file).ok().json()["done"], tasks);
+        verify(&cluster, shape.name(), &file).ok();
+    }
+}
+
+#[test]
+fn a_paced_job_in_small_blocks_is_verified() {
+    let (cluster, file) = (Cluster::start(&[]), Recipe::new(Shape::Shuffled, 300, 1).to_vec());
+    let report =
+        cluster.run_with_input(&["run", "-", "--name=paced", "--rate=200", "--json"], &file).ok().json();
+    assert!(report["seconds"].as_f64().unwrap() > 1.4);
+    verify(&cluster, "paced", &file).ok();
+}
+
+#[test]
+fn an_invalid_job_is_explained_and_harms_no_other() {
+    let cluster = Cluster::start(&[WIDE]);
+    let night = Recipe::new(Shape::Night, u64::from(BLOCK_LINES) + 100, 1).to_vec();
+    cluster.run_with_input(&["submit", "-", "--name=bystander"], &night).ok();
+    let first = "{'id':'a','messages':1,'sim':{}}";
+    let cases = [
+        ("{'id':'b',", "line 2, task \"b\": not JSON"),
+        ("{'id':'b','colour':1,'sim':{}}", "line 2, task \"b\": unknown field `colour`"),
+        ("{'id':'b','priority':101,'sim':{}}", "line 2, task \"b\": `priority`"),
+        ("{'id':'a','sim':{}}", "line 2, task \"a\": duplicate id"),
+        ("{'id':'b','after':['c'],'sim':{}}", "line 2, task \"b\": unknown id \"c\""),
+        ("{'id':'b','after':['a'],'sim':{'sends':[{'to':'a','bytes':1}]}}", "line 2, task \"b\": a cycle"),
+        ("{'id':'b','sim':{}}", "line 1, task \"a\": its `messages` count is 1, but it is sent 0"),
+        ("{'id':'b','sim':{'sends':[{'to':'b','bytes':1}]}}", "line 2, task \"b\": it sends task \"b\""),
+    ];
+    for (number, (second, complaint)) in cases.into_iter().enumerate() {
+        let (name, file) = (format!("bad{number}"), file(&[first, second]));
+        cluster.run_with_input(&["check", "-"], &file).fails(2, complaint);
+        assert_eq!(run(&cluster, &name, &file).fails(2, complaint).json()["state"], "invalid");
+        cluster.run_with_input(&["submit", "-", "--name", &name], &file).fails(2, complaint);
+    }
+    let late = [Recipe::new(Shape::Night, 5_000, 2).to_vec(), b"\xff\n".into()].concat();
+    run(&cluster, "late", &late).fails(2, "line 5001: not UTF-8");
+    cluster.run(&["run", "/nonexistent"]).fails(2, "cannot read");
+    verify(&cluster, "bystander", &night).ok();
+}
+
+#[test]
+fn only_the_same_file_resumes_an_interrupted_submission() {
+    let cluster = Cluster::start(&[WIDE]);
+    let night = Recipe::new(Shape::Shuffled, 6_000, 1).to_vec();
+    let mut submitter = begin_submitting(&cluster, "night", &night);
+    submitter.kill().and_then(|()| submitter.wait()).unwrap();
+
+    let refuses = |other: &[u8]| run(&cluster, "night", other).fails(2, "a different file");
+    let others = [Recipe::new(Shape::Shuffled, 6_000, 2).to_vec(), b"not JSON\n".into(), Vec::new()];
+    others.iter().for_each(|other| _ = refuses(other));
+    assert_eq!(show(&cluster, "night").unwrap()["state"], "running");
+
+    let report = run(&cluster, "night", &night).ok().json();
+    verify(&cluster, "night", &night).ok();
+    others.iter().for_each(|other| _ = refuses(other));
+    refuses(&[&night[..], &file(&["{'id':'more','sim':{}}"])].concat());
+    refuses(
+        &night.split_inclusive(|&byte| byte == b'\n').take(BLOCK_LINES as usize).collect::<Vec<_>>().concat(),
+    );
+    assert_eq!(run(&cluster, "night", &night).ok().json(), report);
+}
+
+#[test]
+fn cancelling_ends_a_submission_that_waits_for_its_file() {
+    let cluster = Cluster::start(&[]);
+    let mut submitter = begin_submitting(&cluster, "night", &Recipe::new(Shape::Night, 6_000, 1).to_vec());
+    cluster.run(&["job", "cancel", "night"]).ok();
+    eventually("the submitter has stopped", || submitter.try_wait().unwrap().is_some());
+    assert_eq!(submitter.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_failure_skips_what_waits_for_it_until_a_retry() {
+    let cluster = Cluster::start(&[]);
+    let job = file(&[
+        "{'id':'reader','retries':2,'sim':{'reads':['/input'],'writes':[{'path':'/out','bytes':9}],'sends':[{'to':'sum','bytes':1}]}}",
+        "{'id':'sum','messages':1,'collect':{}}",
+        "{'id':'last','after':['sum','apart'],'sim':{}}",
+        "{'id':'apart','sim':{}}",
+    ]);
+    let report = run(&cluster, "job", &job).fails(1, "job retry").json();
+    assert_eq!(["done", "failed", "skipped", "reruns"].map(|field| report[field].clone()), [1, 1, 2, 2]);
+    assert_eq!(report["failures"][0]["task"], "reader");
+    assert!(cluster.run(&["task", "explain", "job", "last"]).ok().text().contains("reader"));
+    cluster.run(&["fs", "stat", "/out"]).fails(1, "no such file");
+
+    cluster.run_with_input(&["fs", "put", "-", "/input"], b"at last").ok();
+    cluster.run(&["job", "retry", "job"]).ok();
+    assert_eq!(cluster.run(&["job", "wait", "job", "--json"]).ok().json()["done"], 4);
+}
+
+/// The cluster cannot be made to misbehave, so it is held to files that ask for more than it was given.
+#[test]
+fn verify_catches_what_a_run_did_not_do() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=8"]);
+    let job = |slow: &str, fast: &str| {
+        let writes = "'writes':[{'path':'/small','bytes':9},{'path':'/large','bytes':2000000}]";
+        file(&[
+            &format!("{{'id':'slow','sim':{{'sleep_ms':300,{writes}{slow}}}}}"),
+            &format!("{{'id':'fast',{fast}}}"),
+        ])
+    };
+    let true_job = job("", "'priority':9,'sim':{}");
+    run(&cluster, "job", &true_job).ok();
+    verify(&cluster, "job", &true_job).ok();
+    let catches = |file: &[u8], words: &str| {
+        let found = verify(&cluster, "job", file).fails(1, "not verified").json();
+        assert!(found["first_violations"].to_string().contains(words), "{found}");
+    };
+    catches(&job("", "'after':['slow'],'sim':{}"), "before \\\"slow\\\" had finished");
+    catches(&job("", "'sim':{'sleep_ms':1000000}"), "must sleep");
+    catches(&job("", "'slots':9,'sim':{}"), "has 8 slots");
+    catches(&job(",'sends':[{'to':'fast','bytes':1}]", "'messages':1,'sim':{}"), "wrong result");
+
+    for path in ["/small", "/large"] {
+        let mut bytes = cluster.run(&["fs", "get", path, "-"]).ok().stdout;
+        *bytes.last_mut().unwrap() ^= 1;
+        cluster.run(&["fs", "rm", path]).ok();
+        catches(&true_job, &format!("{path} cannot be read"));
+        cluster.run_with_input(&["fs", "put", "-", path], &bytes).ok();
+        catches(&true_job, &format!("{path} has the wrong bytes"));
+    }
+}
+
+#[test]
+fn bench_reports_and_cleans_up_even_when_interrupted() {
+    let place = Cluster::unstarted();
+    let folder = place.path("");
+    let bench = |flags: &[&str]| {
+        let common = ["bench", "--dir", &folder, "--partitions=4", "--workers=2", WIDE, "--disk-reserve=16M"];
+        place.command(&[&common, flags].concat())
+    };
+    let figures = Outcome::of(&mut bench(&["--tasks=500"]), b"").ok().json();
+    assert!(figures["verified"] == true && figures["tasks"] == 500, "{figures}");
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+
+    let mut slow = bench(&["--tasks=500", "--rate=1"]).stderr(Stdio::null()).spawn().unwrap();
+    let listing = || files_under(folder.as_ref()).into_iter().find(|file| file.ends_with("nodes.json"));
+    eventually("its cluster is launched", || listing().is_some());
+    let nodes: Vec<Node> = serde_json::from_slice(&fs::read(listing().unwrap()).unwrap()).unwrap();
+    kill_process(Pid::from_child(&slow), Signal::INT).unwrap();
+    assert_eq!(slow.wait().unwrap().code(), Some(1));
+    assert!(!nodes.iter().any(|node| is_running(node.pid.unwrap())));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+}
