@@ -1,6 +1,11 @@
 //! Tests on real processes. They share one binary, and [`harness`] gives each a cluster of its own.
 
+mod driving;
+mod files;
 mod harness;
 mod jobs;
+mod mailboxes;
 mod nodes;
 mod recovery;
+mod steering;
+mod workers;

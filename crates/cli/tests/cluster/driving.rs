@@ -1,0 +1,72 @@
+//! More ways to drive a [`Cluster`]: through the client library, with jobs, and with workers of a test's own.
+
+use crate::harness::{Cluster, Outcome, eventually};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::process::Child;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_net::Access;
+
+/// A `sleep_ms` that outlasts any test.
+pub const FOR_EVER: u64 = 3_600_000;
+
+impl Cluster {
+    pub fn with_client<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> T {
+        let access = Access::load(self.path("access.toml").as_ref()).unwrap();
+        let connected = tablestack::global::connect(&access, Duration::from_secs(120));
+        tablestack::block_on(async { work(connected.await?).await }).unwrap()
+    }
+
+    /// Saves a job file, and runs a command of the form `VERB FILE --name NAME` on it.
+    pub fn with_job(&self, verb: &str, name: &str, tasks: impl IntoIterator<Item = Value>) -> Outcome {
+        let file = self.path(&format!("{name}.jsonl"));
+        std::fs::write(&file, tasks.into_iter().map(|task| format!("{task}\n")).collect::<String>()).unwrap();
+        self.run(&[verb, &file, "--name", name, "--json"])
+    }
+
+    #[track_caller]
+    pub fn verify(&self, name: &str) {
+        self.run(&["verify", &self.path(&format!("{name}.jsonl")), "--name", name]).ok();
+    }
+
+    #[track_caller]
+    pub fn explain(&self, job: &str, task: &str) -> Value {
+        self.run(&["task", "explain", job, task, "--json"]).ok().json()
+    }
+
+    #[track_caller]
+    pub fn await_state(&self, job: &str, task: &str, state: &str) {
+        eventually(&format!("{task} is {state}"), || self.explain(job, task)["state"] == state);
+    }
+
+    pub fn start_worker(&self, flags: &[&str]) -> WorkerProcess {
+        WorkerProcess(
+            self.command(&[&["worker"], flags].concat()).env("TABLESTACK_LOG", "error").spawn().unwrap(),
+        )
+    }
+}
+
+/// It is killed when dropped.
+pub struct WorkerProcess(Child);
+
+impl WorkerProcess {
+    /// Sends SIGTERM, and returns whether the process then ended well.
+    pub fn terminate(mut self) -> bool {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for WorkerProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Microseconds since 1970, from a time as the commands print it.
+#[track_caller]
+pub fn micros(time: &Value) -> u64 {
+    time.as_str().unwrap().parse::<jiff::Timestamp>().unwrap().as_microsecond() as u64
+}

@@ -1,0 +1,170 @@
+//! The `fs` commands, and the library under them.
+
+use crate::harness::{Cluster, noise};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use std::fs;
+use tablestack_client::Error;
+use tablestack_client::files::WriteOptions;
+use tablestack_protocol::files::List;
+use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, PAGE_ROWS};
+use tablestack_protocol::{Name, Path};
+
+fn put(cluster: &Cluster, path: &str, bytes: &[u8]) {
+    cluster.run_with_input(&["fs", "put", "-", path], bytes).ok();
+}
+
+fn get(cluster: &Cluster, path: &str) -> Vec<u8> {
+    cluster.run(&["fs", "get", path, "-"]).ok().stdout
+}
+
+#[test]
+fn files_of_every_size_come_back_whole_and_in_ranges() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (local, copy) = (cluster.path("local"), cluster.path("copy"));
+    for size in [0, 1, ATTACHED_BYTES, ATTACHED_BYTES + 1, BLOCK_BYTES, BLOCK_BYTES + 1, 9 * BLOCK_BYTES + 7]
+    {
+        let (path, bytes) = (format!("/sizes/{size}"), noise(size as u64, size));
+        fs::write(&local, &bytes).unwrap();
+        cluster.run(&["fs", "put", &local, &path]).ok();
+        cluster.run(&["fs", "get", &path, &copy]).ok();
+        assert!(fs::read(&copy).unwrap() == bytes, "{path}");
+        assert_eq!(cluster.run(&["fs", "stat", &path, "--json"]).ok().json()["size"], size);
+
+        for (offset, length) in
+            [(0, 0), (1, 9), (size / 2, size), (BLOCK_BYTES - 3, BLOCK_BYTES + 6), (size + 1, 1)]
+        {
+            let range = [format!("--offset={offset}"), format!("--length={length}")];
+            let got = cluster.run(&["fs", "get", &path, "-", &range[0], &range[1]]).ok().stdout;
+            assert!(got == bytes[offset.min(size)..(offset + length).min(size)], "{path} {range:?}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_command_says_why_and_changes_nothing() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    put(&cluster, "/a/b/file", b"first");
+    put(&cluster, "/a/other", b"second");
+    let tree = || ["/", "/a", "/a/b"].map(|path| cluster.run(&["fs", "ls", path, "--json"]).ok().json());
+    let (before, local) = (tree(), cluster.path("never-written"));
+
+    let refused: [(&[&str], i32, &str); 16] = [
+        (&["put", "-", "a/file"], 2, "must start with /"),
+        (&["put", "-", "/a/../file"], 2, ". or .."),
+        (&["put", &local, "/new/file"], 1, "cannot read"),
+        (&["put", "-", "/a/b/file"], 1, "/a/b/file: exists already"),
+        (&["put", "-", "/a/b", "--force"], 1, "/a/b: is a directory"),
+        (&["put", "-", "/a/other/file"], 1, "not a directory"),
+        (&["get", "/a/missing", &local], 1, "/a/missing: no such file"),
+        (&["get", "/a/b", &local], 1, "/a/b: is a directory"),
+        (&["ls", "/missing"], 1, "no such file"),
+        (&["mkdir", "/a/b"], 1, "/a/b: exists already"),
+        (&["mv", "/a", "/a/b/new/inside"], 1, "into itself"),
+        (&["mv", "/missing", "/new/place"], 1, "/missing: no such file"),
+        (&["mv", "/a/other", "/a/b/file"], 1, "/a/b/file: exists already"),
+        (&["rm", "/a/b"], 1, "--recursive"),
+        (&["rm", "/a/missing"], 1, "no such file"),
+        (&["rm", "/", "--recursive"], 1, "root directory"),
+    ];
+    for (arguments, code, words) in refused {
+        cluster.run_with_input(&[&["fs"], arguments].concat(), b"new").fails(code, words);
+    }
+    cluster.run_with_input(&["fs", "put", "-", "/a/other"], &noise(1, 2 * BLOCK_BYTES)).fails(1, "--force");
+    assert_eq!(tree(), before);
+    assert!(!fs::exists(local).unwrap());
+}
+
+#[test]
+fn names_are_replaced_moved_and_deleted() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let list = |path| cluster.run(&["fs", "ls", path]).ok().text();
+    put(&cluster, "/run/in/one", b"old");
+    put(&cluster, "/run/in/two", b"two");
+    cluster.run_with_input(&["fs", "put", "-", "/run/in/one", "--force"], b"new").ok();
+    cluster.run(&["fs", "mkdir", "/run/out/deep"]).ok();
+    cluster.run(&["fs", "mkdir", "/run/out", "-p"]).ok();
+    cluster.run(&["fs", "mv", "/run", "/archive/7"]).ok();
+    assert_eq!([list("/"), list("/archive/7")], ["archive\n", "in\nout\n"]);
+    assert_eq!(get(&cluster, "/archive/7/in/one"), b"new");
+
+    cluster.run(&["fs", "mv", "/archive/7/in/two", "/archive/7/in/one", "--force"]).ok();
+    assert_eq!(get(&cluster, "/archive/7/in/one"), b"two");
+    cluster.run(&["fs", "rm", "/archive/7/in/one"]).ok();
+    assert_eq!(cluster.run(&["fs", "ls", "/archive/7/in", "--json"]).ok().json(), json!([]));
+    cluster.run(&["fs", "rm", "/archive", "--recursive"]).ok();
+    assert_eq!(list("/"), "");
+}
+
+#[test]
+fn a_spread_directory_is_listed_in_order() {
+    let cluster = Cluster::start(&[]);
+    let (tasks, files_each) = (400, 50);
+    let name = |task: usize, file: usize| format!("{file}-{task}");
+    let task = |task| {
+        let writes: Vec<_> = (0..files_each)
+            .map(|file| json!({"path": format!("/busy/{}", name(task, file)), "bytes": 1}))
+            .collect();
+        json!({"id": format!("t{task}"), "group": format!("g{task}"), "sim": {"writes": writes}})
+    };
+    cluster.with_job("run", "busy", (0..tasks).map(task)).ok();
+
+    let mut expected: Vec<Name> =
+        (0..tasks).flat_map(|task| (0..files_each).map(move |file| name(task, file).into())).collect();
+    expected.sort();
+    assert!(expected.len() > 4 * PAGE_ROWS, "some partition has more than a page");
+    cluster.with_client(async |client| {
+        let path = "/busy".parse()?;
+        let directory = client.files().stat(&path).await?.inode;
+        let page = client.read(directory.maker(), List { directory, after: None, limit: 1 }).await?;
+        assert!(page.spread.is_some());
+        let listed: Vec<_> =
+            client.files().list(&path).await?.map_ok(|entry| entry.name).try_collect().await?;
+        assert!(listed == expected);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_open_file_survives_a_move_and_a_reader_is_told_of_its_end() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.with_client(async |client| {
+        let (files, bytes) = (client.files(), noise(1, 3 * BLOCK_BYTES));
+        let (path, moved): (Path, Path) = ("/big".parse()?, "/moved/big".parse()?);
+        files.write(&path, &bytes[..], WriteOptions::default()).await?;
+        let (file, content) = (files.open(&path).await?, files.stat(&path).await?.content.unwrap());
+        files.rename(&path, &moved, false).await?;
+        assert!(file.read(0..u64::MAX).await? == bytes);
+
+        files.write(&moved, &b"replaced"[..], WriteOptions { replace: true, expected_size: None }).await?;
+        // Its blocks are freed a little later. Until then, a reader gets them all.
+        loop {
+            match files.open_content(&moved, content.clone()).read(0..u64::MAX).await {
+                Ok(read) => assert!(read == bytes),
+                Err(Error::FileChanged(_)) => return Ok(()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    });
+}
+
+#[test]
+fn writes_and_reads_get_round_a_paused_store() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let paused = cluster.leader(1);
+    cluster.with_client(async |client| {
+        let files = client.files();
+        let content = |number: u64| noise(number, [100, BLOCK_BYTES + 100][number as usize % 2]);
+        let path = |number: u64| format!("/d{number}/file").parse::<Path>().unwrap();
+        let write =
+            async |number| files.write(&path(number), &content(number)[..], WriteOptions::default()).await;
+        stream::iter(0..8).map(write).buffered(8).try_collect::<Vec<_>>().await?;
+        cluster.pause(&paused);
+        stream::iter(8..16).map(write).buffered(8).try_collect::<Vec<_>>().await?;
+        for number in 0..16 {
+            assert!(files.read(&path(number)).await? == content(number));
+        }
+        Ok(())
+    });
+    cluster.resume(&paused);
+}

@@ -1,0 +1,106 @@
+//! Named mailboxes, from the command line and through the library.
+
+use crate::harness::{Cluster, noise};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use std::collections::BTreeMap;
+use tablestack_client::Error;
+use tablestack_client::mail::Mailbox;
+use tablestack_protocol::Refusal;
+use tablestack_protocol::limits::{INLINE_BODY_BYTES, MAX_MESSAGE_BYTES};
+
+#[test]
+fn the_commands_send_wait_consume_and_remove() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let peek = || cluster.run(&["mail", "receive", "box", "--peek", "--limit=9"]).ok().text();
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| cluster.run(&["mail", "receive", "box", "--json"]).ok().json());
+        cluster.run(&["mail", "send", "box", "one", "--from", "me"]).ok();
+        let letter = waiting.join().unwrap();
+        assert_eq!([&letter["sender"], &letter["body"]], ["me", "one"]);
+    });
+    cluster.run(&["mail", "send", "box", "two"]).ok();
+    cluster.run_with_input(&["mail", "send", "box", "-"], b"three").ok();
+    cluster.run_with_input(&["mail", "send", "box", "-"], &[0; MAX_MESSAGE_BYTES + 1]).fails(1, "at most");
+    assert_eq!([peek(), peek()], ["two\nthree\n"; 2]);
+    cluster.run(&["mail", "rm", "box"]).ok();
+    assert_eq!(peek(), "");
+}
+
+#[test]
+fn bodies_of_every_size_are_forwarded_in_order_and_a_stale_step_does_nothing() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.with_client(async |client| {
+        let sizes = [0, 1, INLINE_BODY_BYTES, INLINE_BODY_BYTES + 1, MAX_MESSAGE_BYTES].repeat(20);
+        let bodies: Vec<Bytes> = (0..).zip(sizes).map(|(seed, size)| noise(seed, size).into()).collect();
+        let (relay, end) = (client.mailbox("relay"), client.mailbox("end"));
+        relay.send_all("test", &bodies).await?;
+        while relay.peek(0).await?.waiting > 0 {
+            let delivery = relay.receive(30).await?;
+            let letters = delivery.letters.iter();
+            let step = letters.fold(delivery.step(), |step, letter| step.send("end", letter.body.clone()));
+            relay.commit(step.clone().state("won")).await?;
+            let stale = relay.commit(step.state("lost")).await;
+            assert!(matches!(stale, Err(Error::Refused(Refusal::MailboxChanged(_)))));
+        }
+        assert_eq!(relay.peek(0).await?.state, "won");
+        assert!(drain(&end, bodies.len()).await? == bodies);
+        Ok(())
+    });
+}
+
+#[test]
+fn racing_receivers_forward_each_message_once_while_the_leader_dies() {
+    const SENDERS: u8 = 4;
+    const EACH: u8 = 100;
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.with_client(async |client| {
+        let leader = cluster.leader(client.map().mailbox_home("relay").0.into());
+        let (relay, end) = (client.mailbox("relay"), client.mailbox("end"));
+        let send = async |sender: u8| {
+            for number in 0..EACH {
+                relay.send(&sender.to_string(), vec![sender, number]).await?;
+                if (sender, number) == (0, EACH / 2) {
+                    cluster.kill(&[&leader]);
+                }
+            }
+            Ok(())
+        };
+        let total = usize::from(SENDERS) * usize::from(EACH);
+        let exchanged = async { tokio::try_join!(try_join_all((0..SENDERS).map(send)), drain(&end, total)) };
+        let received = tokio::select! {
+            exchanged = exchanged => exchanged?.1,
+            failed = try_join_all([forward(&relay), forward(&relay)]) => failed?.remove(0),
+        };
+
+        let mut by_sender = BTreeMap::<u8, Vec<u8>>::new();
+        received.iter().for_each(|body| by_sender.entry(body[0]).or_default().push(body[1]));
+        assert_eq!(by_sender, (0..SENDERS).map(|sender| (sender, (0..EACH).collect())).collect());
+        let relayed = relay.peek(0).await?;
+        assert_eq!((relayed.waiting, relayed.state.len()), (0, total));
+        Ok(())
+    });
+}
+
+/// Passes every message on to `end`, and adds a byte to the state for each. It returns only an error.
+async fn forward<Never>(relay: &Mailbox) -> Result<Never, Error> {
+    loop {
+        let delivery = relay.receive(7).await?;
+        let step = delivery.step().state(vec![0; delivery.state.len() + delivery.letters.len()]);
+        let step = delivery.letters.into_iter().fold(step, |step, letter| step.send("end", letter.body));
+        match relay.commit(step).await {
+            Ok(_) | Err(Error::Refused(Refusal::MailboxChanged(_))) => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+async fn drain(mailbox: &Mailbox, count: usize) -> Result<Vec<Bytes>, Error> {
+    let mut bodies = Vec::new();
+    while bodies.len() < count {
+        let delivery = mailbox.receive(1000).await?;
+        mailbox.commit(delivery.step()).await?;
+        bodies.extend(delivery.letters.into_iter().map(|letter| letter.body));
+    }
+    Ok(bodies)
+}
