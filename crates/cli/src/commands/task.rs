@@ -114,8 +114,9 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
             format!("{} and {}", count(tasks, "earlier task"), count(messages, "message"))
         }
         Obstacle::Slots => format!("its turn for {}", count(slots, "free slot")),
-        Obstacle::TooWide { widest_worker } => {
-            format!("a worker with {}; the widest has {widest_worker}", count(slots, "slot"))
+        // A partition knows only the workers that have come to it, so its widest may not be the cluster's.
+        Obstacle::TooWide { .. } => {
+            format!("a worker with {}; none so wide has been found", count(slots, "slot"))
         }
         Obstacle::Names => "the names of its files, which another partition holds".into(),
         Obstacle::Congestion => "a partition that it sends to, which is not taking mail".into(),

@@ -68,7 +68,7 @@ fn higher_priorities_start_first() {
 fn a_task_wider_than_every_worker_says_so_and_waits_for_a_wider_one() {
     let cluster = Cluster::start(&["--slots=4"]);
     cluster.with_job("submit", "wide", [json!({"id": "wide", "slots": 9, "sim": {}})]).ok();
-    let reason = "a worker with 9 slots; the widest has 4";
+    let reason = "a worker with 9 slots; none so wide has been found";
     eventually("the task says why it waits", || cluster.explain("wide", "wide")["waits_for"] == reason);
     let _worker = cluster.start_worker(&["--slots=9", "--name=big"]);
     cluster.run(&["job", "wait", "wide"]).ok();
