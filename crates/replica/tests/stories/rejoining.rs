@@ -1,7 +1,7 @@
 use crate::cluster::{Cluster, Disks, seconds};
 use crate::{A, B, C, D, E, HOME};
 use tablestack_protocol::Refusal;
-use tablestack_protocol::cluster::ReplicaRole::{Follower, Rejoining};
+use tablestack_protocol::cluster::ReplicaRole::{Candidate, Follower, Leader, Rejoining};
 use tablestack_replica::Config;
 
 #[test]
@@ -107,20 +107,51 @@ fn an_entry_that_the_others_commit_clears_it_while_one_is_down() {
 
 #[test]
 fn an_old_disk_does_not_apply_a_tail_that_was_overwritten() {
-    let mut cluster = Cluster::with(3, Config { hand_back: seconds(60.0), ..Config::default() });
-    cluster.isolate(A);
-    let stale = cluster.post(A, "stale");
-    cluster.answer(stale).unwrap_err();
-    let with_stale_tail = cluster.copy_disks(A);
-    cluster.run_until(|cluster| cluster.leader() == Some(B));
-    cluster.heal();
-    cluster.save(B, "true");
-    cluster.converge();
+    // Whether the first thing that it hears is a heartbeat depends on the moment.
+    for steps in 0..20 {
+        let mut cluster = Cluster::with(3, Config { hand_back: seconds(60.0), ..Config::default() });
+        cluster.isolate(A);
+        let stale = cluster.post(A, "stale");
+        cluster.answer(stale).unwrap_err();
+        let with_stale_tail = cluster.copy_disks(A);
+        cluster.run_until(|cluster| cluster.leader() == Some(B));
+        cluster.heal();
+        cluster.save(B, "true");
+        cluster.converge();
+        (0..steps).for_each(|_| cluster.step());
 
-    // B remembers that A has its entries, and says in each heartbeat that they are committed.
-    cluster.restart_from(A, with_stale_tail);
-    cluster.converge();
-    assert_eq!(cluster.words(), ["true"]);
+        // B remembers that A has its entries, and says in each heartbeat that they are committed.
+        cluster.restart_from(A, with_stale_tail);
+        cluster.converge();
+        assert_eq!(cluster.words(), ["true"]);
+    }
+}
+
+#[test]
+fn a_forgotten_vote_is_not_given_to_another() {
+    let mut cluster = Cluster::unborn(3, Config::default());
+    cluster.cut(A, C);
+    cluster.delays.extend([(A, B), (C, B)]);
+    cluster.found();
+    cluster.store(B).paused = true;
+    cluster.run(seconds(0.6));
+    let old = cluster.copy_disks(B);
+
+    // Both win B's pre-vote, and stand in the same term.
+    cluster.delays.clear();
+    cluster.store(B).paused = false;
+    let term = |cluster: &Cluster, node| cluster.statuses(HOME)[&node].term;
+    cluster.run_until(|cluster| term(cluster, A) == 2 && term(cluster, C) == 2);
+    cluster.delays.extend([(C, B), (B, A)]);
+    cluster.run(seconds(0.05));
+    let vote_for_a_and_request_of_c = std::mem::take(&mut cluster.network);
+
+    cluster.delays.clear();
+    cluster.restart_from(B, old);
+    cluster.run_until(|cluster| cluster.role(B) == Follower);
+    cluster.network.extend(vote_for_a_and_request_of_c);
+    cluster.run(seconds(0.03));
+    assert_eq!((cluster.role(A), cluster.role(C)), (Leader, Candidate));
 }
 
 #[test]
