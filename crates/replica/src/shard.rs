@@ -115,6 +115,13 @@ impl Shard {
         }
     }
 
+    /// The host would like to delete this partition's oldest entries, which hold up its whole log.
+    pub fn hasten_checkpoint(&mut self, partition: PartitionId) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.hasten_checkpoint();
+        }
+    }
+
     /// Answers [`Effect::SendCheckpoint`], whether or not it arrived.
     pub fn checkpoint_sent(&mut self, partition: PartitionId, to: NodeId) {
         if let Some(replica) = self.replicas.get_mut(&partition) {

@@ -33,8 +33,6 @@ pub enum StoreError {
     Disk { path: PathBuf, cause: io::Error },
     #[error("cannot start a thread: {0}")]
     NoThread(io::Error),
-    #[error("the thread {0} crashed; start the store again")]
-    Crashed(String),
 }
 
 impl StoreError {

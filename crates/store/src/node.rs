@@ -7,10 +7,9 @@ use crate::{Settings, pressure, sockets};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant, SystemTime};
-use std::{io, thread};
+use std::{io, panic, process, thread};
 use tablestack_net::{Acceptor, Connector};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::PartitionKind;
@@ -54,6 +53,7 @@ pub fn found(settings: &Settings) -> Result<()> {
 
 /// Runs a store until something fails. The process must then end, which stops the other threads.
 pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
+    end_on_panic();
     let acceptor = Acceptor::new(&settings.access)?;
     let address = address(&settings)?;
     let folder = patiently(|| Folder::lock(&settings.data))?;
@@ -94,10 +94,8 @@ impl Node {
         work: impl FnOnce(&Arc<Node>) -> Result<()> + Send + 'static,
     ) {
         let node = self.clone();
-        let spawned = thread::Builder::new().name(name.clone()).spawn(move || {
-            let outcome = catch_unwind(AssertUnwindSafe(|| work(&node)));
-            outcome.unwrap_or(Err(StoreError::Crashed(name))).unwrap_or_else(|error| node.stop(error));
-        });
+        let body = move || work(&node).unwrap_or_else(|error| node.stop(error));
+        let spawned = thread::Builder::new().name(name).spawn(body);
         if let Err(error) = spawned {
             self.stop(StoreError::NoThread(error));
         }
@@ -131,6 +129,19 @@ impl Node {
         let here = self.settings.map.of_kind(PartitionKind::Bulk).filter(|id| self.shard_of.contains_key(id));
         self.settings.cache_bytes / here.count().max(1) as u64
     }
+}
+
+/// A store that lacks one of its threads would be worse than a dead one.
+fn end_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        // A panic is the log engine's only way to say that a sync has failed.
+        if panic.location().is_some_and(|location| location.file().contains("raft-engine")) {
+            tracing::error!("the log cannot be written; check the disk, then start the store again");
+        }
+        process::abort();
+    }));
 }
 
 fn address(settings: &Settings) -> Result<String> {

@@ -1,9 +1,10 @@
 //! What was saved is still there after crashes, and after lost or damaged disks.
 
 use crate::harness::*;
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
+use std::{fs, thread};
 
 /// Checkpoints come so often that a test meets several.
 const CHECKPOINT_OFTEN: &str = "--checkpoint-after=64K";
@@ -130,5 +131,25 @@ fn deleted_files_give_their_disk_back() {
     eventually("every store has it", || STORES.iter().all(|store| tape_bytes(&cluster, store) > 35_000_000));
     cluster.run(&["fs", "rm", "/large"]).ok();
     eventually("it has gone", || STORES.iter().all(|store| tape_bytes(&cluster, store) < 6_000_000));
+    check_files(&cluster, 1);
+}
+
+#[test]
+fn a_write_that_fails_stops_the_store_and_loses_nothing() {
+    let cluster = Cluster::start(&[]);
+    cluster.kill(&["store-1"]);
+    // Writes beyond this limit on a file's size fail, as on a full disk.
+    let script =
+        r#"trap '' XFSZ; ulimit -f 1000; exec timeout 120 "$0" store --config "$1" --node 1 --data "$2""#;
+    let mut cramped = Command::new("sh");
+    cramped.args(["-c", script, env!("CARGO_BIN_EXE_tablestack")]);
+    cramped.args([cluster.path("store.toml"), cluster.path("store-1")]);
+    let outcome = thread::scope(|scope| {
+        scope.spawn(|| put_files(&cluster, 0));
+        Outcome::of(&mut cramped, &[])
+    });
+    outcome.fails(1, "the disk failed at");
+    cluster.heal();
+    rebuild_from(&cluster, "store-1");
     check_files(&cluster, 1);
 }

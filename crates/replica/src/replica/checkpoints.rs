@@ -26,6 +26,8 @@ pub(super) struct Checkpoints {
     latest: Taken,
     /// When an entry last had real work to do, if that was after the latest checkpoint.
     busy_at: Option<Duration>,
+    /// Whether the host has asked for the next one.
+    hastened: bool,
     /// The one that the host is writing.
     writing: Option<Checkpoint>,
     /// Whether that one came from another store.
@@ -54,6 +56,7 @@ impl Checkpoints {
             logged: 0,
             latest: Taken { index: 0, logged: 0, at: cx.now },
             busy_at: None,
+            hastened: false,
             writing: None,
             installing: false,
             received: None,
@@ -79,6 +82,7 @@ impl Checkpoints {
             return logged > config.kept_log_bytes;
         }
         wanted_by_follower
+            || self.hastened
             || logged as f64 > config.checkpoint_bytes as f64 * self.stretch
             || logged > 0 && cx.since(self.latest.at) > config.checkpoint_interval.mul_f64(self.stretch)
             || self.busy_at.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(self.stretch))
@@ -86,7 +90,7 @@ impl Checkpoints {
 
     fn write(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
         self.latest = Taken { index: checkpoint.mark.index, logged: self.logged, at: cx.now };
-        self.busy_at = None;
+        (self.busy_at, self.hastened) = (None, false);
         self.writing = Some(checkpoint.clone());
         cx.effects.push(Effect::Checkpoint(checkpoint));
     }
@@ -128,6 +132,12 @@ impl Replica {
                 cx.effects.push(Effect::SendCheckpoint { to, checkpoint: checkpoint.clone() });
             }
         }
+    }
+
+    /// Another checkpoint frees nothing while the log is being kept behind an earlier one.
+    pub fn hasten_checkpoint(&mut self) {
+        let checkpoints = &mut self.checkpoints;
+        checkpoints.hastened = checkpoints.writing.is_none() && checkpoints.uncompacted.is_empty();
     }
 
     pub fn checkpoint_sent(&mut self, cx: &Context, to: NodeId) {

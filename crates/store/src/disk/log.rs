@@ -12,6 +12,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::thread;
 use tablestack_net::private;
 use tablestack_protocol::{FORMAT_VERSION, PartitionId, codec};
 use tablestack_replica::{Entry, LogState, Write};
@@ -105,7 +106,7 @@ impl Log {
                 }
             }
         }
-        must_sync.into_iter().try_for_each(|partition| tape_of(partition).sync())?;
+        sync_together(must_sync.into_iter().map(tape_of))?;
         self.commit(|batch| writes.iter().try_for_each(|write| self.add(write, batch)))
     }
 
@@ -184,6 +185,16 @@ impl Log {
         }
         Ok(Logged { entry, apart })
     }
+}
+
+/// Syncs tapes side by side, so that a batch waits for the slowest and not for their sum.
+fn sync_together<'a>(mut tapes: impl Iterator<Item = &'a Tape>) -> Result<()> {
+    let Some(first) = tapes.next() else { return Ok(()) };
+    thread::scope(|scope| {
+        let others: Vec<_> = tapes.map(|tape| scope.spawn(|| tape.sync())).collect();
+        first.sync()?;
+        others.into_iter().try_for_each(|other| other.join().expect("a panic ends the process"))
+    })
 }
 
 fn group(partition: PartitionId) -> u64 {

@@ -25,8 +25,9 @@ const BATCH_BYTES: usize = 16 << 20;
 /// A tape is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
 const UNSYNCED_TAPE_BYTES: u64 = 2 << 20;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// The engine copies the entries that outlast ten purges, so purges leave time for a checkpoint.
-const SWEEPS_PER_PURGE: usize = 6;
+/// The engine copies the entries that outlast ten purges, so ten must take longer than a checkpoint, and
+/// than a log is kept for a replica that is down.
+const SWEEPS_PER_PURGE: usize = 16;
 
 pub enum DiskWork {
     Write(Write),
@@ -147,7 +148,7 @@ fn read(disk: &ShardDisk, inbox: &Inbox, reads: Receiver<LogRead>) -> Result<()>
     Ok(())
 }
 
-fn sweep(disk: &ShardDisk, _inbox: &Inbox) -> Result<()> {
+fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {
     loop {
         for _ in 0..SWEEPS_PER_PURGE {
             thread::sleep(SWEEP_INTERVAL);
@@ -156,6 +157,6 @@ fn sweep(disk: &ShardDisk, _inbox: &Inbox) -> Result<()> {
                 .filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES)
                 .try_for_each(|tape| tape.sync())?;
         }
-        disk.log.purge()?;
+        disk.log.purge()?.into_iter().for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
     }
 }

@@ -28,6 +28,7 @@ pub enum Input {
     PeerLost(NodeId),
     Written(u64),
     LogRead(LogRead, Vec<Entry>),
+    CheckpointWanted(PartitionId),
     CheckpointWritten(PartitionId),
     CheckpointSent(PartitionId, NodeId),
     CheckpointReceived(Checkpoint),

@@ -95,6 +95,7 @@ impl Host<'_> {
             Input::PeerLost(peer) => shard.peer_lost(peer),
             Input::Written(number) => shard.written(number),
             Input::LogRead(read, entries) => shard.log_read(read, entries),
+            Input::CheckpointWanted(partition) => shard.hasten_checkpoint(partition),
             Input::CheckpointWritten(partition) => shard.checkpoint_written(partition),
             Input::CheckpointSent(partition, to) => shard.checkpoint_sent(partition, to),
             Input::CheckpointReceived(checkpoint) => shard.checkpoint_received(checkpoint),
