@@ -88,7 +88,7 @@ impl Default for Config {
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_idle: Duration::from_secs(5),
             keep_log: Duration::from_secs(30),
-            kept_log_bytes: 2 << 30,
+            kept_log_bytes: 1 << 30,
             image_life: Duration::from_secs(3),
         }
     }

@@ -1,7 +1,8 @@
-use crate::cluster::{Cluster, seconds, words};
+use crate::client::words;
+use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use tablestack_protocol::cluster::OpenEpoch;
-use tablestack_protocol::mail::RemoveMailbox;
+use tablestack_protocol::mail::{Receive, RemoveMailbox};
 use tablestack_protocol::procedures::Call;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
@@ -102,7 +103,7 @@ fn an_image_holds_what_came_before_its_epoch_until_it_expires() {
     let epoch: Epoch = codec::decode(&cluster.answer(open).unwrap()).unwrap();
     cluster.save(A, "after");
 
-    let read = tablestack_protocol::mail::Receive { mailbox: "words".into(), limit: 9, wait: false };
+    let read = Receive { mailbox: "words".into(), limit: 9, wait: false };
     let frozen = image(&mut cluster, A, HOME, epoch).unwrap();
     assert_eq!(words(&frozen.read(&read.into()).unwrap()), ["before"]);
     assert!(image(&mut cluster, C, PartitionId::MAP, epoch).is_ok());

@@ -1,8 +1,5 @@
 use crate::cluster::{Cluster, Disks, seconds};
 use crate::{A, B, C, HOME};
-use tablestack_protocol::content::NewContent;
-use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_protocol::{NodeId, codec};
 use tablestack_replica::Config;
 
 /// Everything is small, so that a short story has checkpoints, segments and reads of the disk.
@@ -20,17 +17,10 @@ pub fn cramped() -> Config {
     }
 }
 
-pub fn write_file(cluster: &mut Cluster, node: NodeId, path: &str, bytes: &[u8]) -> u64 {
-    let content =
-        NewContent::Attached { offset: 0, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
-    let write = FileOp::Write { path: path.parse().unwrap(), content, replace: true };
-    cluster.call(node, HOME, Transact { ops: vec![write] }, bytes)
-}
-
 /// Writes 40 times, to 10 files of 100 bytes.
 fn churn(cluster: &mut Cluster) {
     for round in 0..40 {
-        let call = write_file(cluster, A, &format!("/file-{}", round % 10), &[round + 1; 100]);
+        let call = cluster.write_file(A, &format!("/file-{}", round % 10), &[round + 1; 100]);
         cluster.answer(call).unwrap();
     }
 }

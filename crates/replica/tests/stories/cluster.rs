@@ -2,24 +2,19 @@
 
 use crate::HOME;
 use crate::disk::Disk;
-use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, ReplicaStatus};
-use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Orders;
-use tablestack_protocol::mail::{Body, Inbox, Receive, SendMail};
-use tablestack_protocol::procedures::{Answer, Call, CallId, Invocation, Read};
-use tablestack_protocol::wire::{Ask, Request, Response, Tell};
+use tablestack_protocol::procedures::Answer;
+use tablestack_protocol::wire::{Response, Tell};
 use tablestack_protocol::{Name, NodeId, PartitionId, Refusal, Stamp};
-use tablestack_replica::{
-    Checkpoint, Config, ConnectionId, Effect, Kernel, PeerMessage, Shard, Start, Write,
-};
+use tablestack_replica::{Checkpoint, Config, Effect, Kernel, PeerMessage, Shard, Start, Write};
 
 pub const STEP: Duration = Duration::from_millis(5);
-pub const CLIENT: ConnectionId = ConnectionId(1);
 
 pub type Disks = BTreeMap<PartitionId, Disk>;
 
@@ -52,7 +47,8 @@ pub struct Cluster {
     pub checkpoints_sent: usize,
     /// The latest that the client has heard.
     pub stamp: Stamp,
-    serial: u64,
+    /// The last number given to a request or a life.
+    pub serial: u64,
 }
 
 pub fn seconds(seconds: f64) -> Duration {
@@ -277,67 +273,6 @@ impl Cluster {
             }
         }
     }
-
-    pub fn ask(&mut self, node: NodeId, ask: Ask) -> u64 {
-        self.serial += 1;
-        let (now, request) = (self.now, Request { id: self.serial, stamp: self.stamp, ask });
-        self.shard(node).request(now, CLIENT, request);
-        self.serial
-    }
-
-    pub fn call(
-        &mut self,
-        node: NodeId,
-        partition: PartitionId,
-        call: impl Into<Call>,
-        attachment: &[u8],
-    ) -> u64 {
-        let (call, id) = (call.into(), CallId { at: self.stamp.time, nonce: (self.serial + 1).into() });
-        let orders_for = if let Call::Exchange(exchange) = &call { Some(exchange.grant) } else { None };
-        let (class, attachment) = (call.class(), Bytes::copy_from_slice(attachment));
-        let invocation = Encoded::new(&Invocation { id: call.needs_id().then_some(id), call });
-        self.ask(node, Ask::Call { partition, class, orders_for, invocation, attachment })
-    }
-
-    #[track_caller]
-    pub fn answer(&mut self, id: u64) -> Answer {
-        self.run_until(|cluster| cluster.answers.contains_key(&id));
-        self.answers[&id].clone()
-    }
-
-    /// Begins to add a word to the one mailbox that the stories use.
-    pub fn post(&mut self, node: NodeId, word: &str) -> u64 {
-        let bodies = vec![Body::Inline(Bytes::copy_from_slice(word.as_bytes()))];
-        self.call(node, HOME, SendMail { sender: "teller".into(), mailbox: "words".into(), bodies }, &[])
-    }
-
-    #[track_caller]
-    pub fn save(&mut self, node: NodeId, word: &str) {
-        let id = self.post(node, word);
-        self.answer(id).unwrap();
-    }
-
-    /// Begins to read the mailbox. With a wait, it waits for a first word.
-    pub fn look(&mut self, node: NodeId, wait_ms: u32) -> u64 {
-        let read = Read::Receive(Receive { mailbox: "words".into(), limit: u32::MAX, wait: wait_ms > 0 });
-        self.ask(node, Ask::Read { partition: HOME, read, wait_ms })
-    }
-
-    /// All the words, from whoever leads.
-    #[track_caller]
-    pub fn words(&mut self) -> Vec<String> {
-        let leader = self.await_leader();
-        let id = self.look(leader, 0);
-        words(&self.answer(id).unwrap())
-    }
-}
-
-pub fn words(inbox: &[u8]) -> Vec<String> {
-    let word = |body| match body {
-        Body::Inline(bytes) => String::from_utf8(bytes.into()).unwrap(),
-        Body::Stored(_) => unreachable!("words are short"),
-    };
-    codec::decode::<Inbox>(inbox).unwrap().messages.into_iter().map(|message| word(message.body)).collect()
 }
 
 impl Store {

@@ -2,10 +2,12 @@
 
 mod calls;
 mod catching_up;
+mod client;
 mod cluster;
 mod disk;
 mod elections;
 mod mayhem;
+mod orders;
 mod rejoining;
 mod streams;
 

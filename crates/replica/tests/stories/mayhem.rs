@@ -1,7 +1,8 @@
 //! Stories that a seed makes up. A minority of the disks may go back in time, and all else may fail.
 
-use crate::catching_up::{cramped, write_file};
-use crate::cluster::{Cluster, Disks, seconds, words};
+use crate::catching_up::cramped;
+use crate::client::words;
+use crate::cluster::{Cluster, Disks, seconds};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -33,7 +34,7 @@ fn tell(random: &mut SmallRng) {
         if cluster.store(node).shard.is_some() {
             match random.random_range(0..20) {
                 0..4 => posts.push((step.to_string(), cluster.post(node, &step.to_string()))),
-                4 => drop(write_file(&mut cluster, node, &format!("/{}", step % 5), &[step as u8; 50])),
+                4 => drop(cluster.write_file(node, &format!("/{}", step % 5), &[step as u8; 50])),
                 5 => {
                     let saved =
                         posts.iter().rfind(|(_, call)| matches!(cluster.answers.get(call), Some(Ok(_))));

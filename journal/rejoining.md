@@ -1,0 +1,45 @@
+# Rejoining: every start is suspect
+
+**Problem.** Raft assumes that a disk keeps what was synced. Ours may come back empty, or as an old copy,
+and the store cannot tell. Let a write be on A and B only, roll B back and cut A off: plain Raft elects C
+with B's vote, and the write is gone. `raft` adds a trap of its own. A heartbeat commits by index with no
+check of terms, so an old disk with an overwritten tail silently applies stale entries
+(`spikes/raft-rs-old-disk`).
+
+**Options.** This choice rests on reasoning, and on the stories in `crates/replica/tests`.
+
+1. *Detect the old disk*, by a counter or a clean-shutdown mark. Whatever is on the disk is copied with it.
+2. *Catch up from a leader before voting.* Safe, but after a power cut nobody may vote, so there is no leader.
+3. *Ask a majority how far they got.* In the case above B and C are that majority.
+4. *Either of two proofs:* an entry that the others committed after this start, or answers from **all** the others.
+
+**Choice.** 4. The first proof works while a minority is down, and the second after a power cut. The price:
+with two of three down and only one back, the partition waits for the other.
+
+Raft has no member that takes entries and does not count. Making a suspect a learner shrinks the quorum:
+with two suspects of three, the leader would commit alone. So the leader keeps acknowledgements back, and
+credits a suspect with no more than is committed already.
+
+**What the first design lacked.**
+
+- *One round of answers is not enough for five replicas.* B acknowledges an entry and is rolled back. C
+  answers B, and only then receives the entry, which commits on A, the old B and C. A is rolled back too, and
+  answers last. Only a minority was harmed, yet no answer has the entry. Dropping an earlier life's
+  acknowledgements does not help, since A never heard of the new B. Now an inquiry ends only when the same
+  lives answer two rounds in a row.
+- *Lives have no order*, being random, so a leader cannot tell which of two is the earlier. It starts a
+  follower's progress again at any change. A late acknowledgement of a dead life may then count, which is
+  safe: the leader had sent that entry before it answered the new life, so its answer covers it.
+- *The best log can be lost.* After a power cut all wait for the longest log, committed or not. If that one
+  disk is then wiped, they would wait for ever. So a replica that is behind and has no leader asks again.
+
+**Bugs that the stories found.**
+
+- Asking again made a replica give up its vote in every new term, not only the term of its clearing; and a
+  leader that had stepped down waited exactly as long as the next in line. Together they split 20 elections in a row.
+- A leader sent checkpoints only once its term's first entry had committed. With a majority of followers in
+  need of one, that never happened.
+
+**The stories can fail.** Thirteen safeguards were taken out, one at a time. Eleven made a story fail at once. The
+story of the overwritten tail passed without its safeguard, because an append happened to arrive before the
+heartbeat; it now restarts at each of 20 moments. The forgotten vote had no story, and now has.
