@@ -8,6 +8,7 @@ and choose alike when it resumes. `crates/jobfile/src/placement.rs` has the rule
 that cross partitions, and then the busiest partition's load over the mean, averaged over stretches of
 131,072 tasks. Both follow from the file alone, so the machine's load does not matter. The night sends
 6.25% of its messages to collectors, so about 6% is the floor. The first four files have the same lines.
+All blocks then had 4,096 lines, and only a task's first prerequisite was tried as its neighbour.
 
 | option | night | reversed | stage by stage | shuffled | one group | chains |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -17,6 +17,8 @@ use crate::names::{Key, Names};
 
 const GROUP_TASKS: u32 = 2048;
 const FOLLOWERS: u8 = 16;
+/// A task's first prerequisite may be one that the whole job shares.
+const PREREQUISITES_TRIED: usize = 4;
 const LONGEST_RUN: u64 = 32;
 
 /// A position in the job's list of partitions.
@@ -90,10 +92,10 @@ impl Placement {
             return;
         }
         let first_to_mention = &block.tasks[block.names[task.name as usize].first_by as usize];
-        let neighbours = [block.after(task).first(), Some(&first_to_mention.name)];
+        let neighbours = block.after(task).iter().take(PREREQUISITES_TRIED).chain([&first_to_mention.name]);
         let index_of = |&local: &Local| indexes[local as usize];
         let position = home
-            .or_else(|| neighbours.into_iter().flatten().map(index_of).find_map(|other| self.follow(other)))
+            .or_else(|| neighbours.map(index_of).find_map(|other| self.follow(other)))
             .unwrap_or_else(|| self.next_in_run());
         self.put(index, position);
     }

@@ -17,6 +17,10 @@ use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
 use tablestack_protocol::{JobId, PartitionId, TaskRef};
 
+/// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
+/// resumed by a program that would place its tasks differently.
+pub const PLAN_VERSION: u32 = 1;
+
 /// Generous sizes of the encodings, by which chunks are cut.
 const TASK_BYTES: usize = 24;
 const REFERENCE_BYTES: usize = 6;

@@ -3,14 +3,17 @@
 //! Where a block ends depends on the file's bytes alone, never on how they arrived, so that a resumed
 //! submission cuts the same blocks.
 
+use crate::plan::PLAN_VERSION;
 use std::io::{self, BufRead};
 use std::sync::mpsc;
 use std::{iter, thread};
 use tablestack_protocol::jobs::BlockHash;
 use tablestack_protocol::limits::{CALL_BYTES, MAX_FRAME_BYTES};
 
-/// The lines in a block, unless a submission is paced.
+/// The most lines in a block, unless a submission is paced.
 pub const BLOCK_LINES: u32 = 4096;
+/// Blocks start at this size and double, so that the first tasks of a slow writer start early.
+const FIRST_BLOCK_LINES: u32 = 256;
 /// A block of long lines ends early, with the line that takes it to this size.
 const BLOCK_BYTES: usize = 8 << 20;
 /// A task's encoding is never longer than its line, so one of this size fits in a frame.
@@ -27,7 +30,7 @@ pub(crate) struct Text {
 impl Text {
     pub fn hash(&self) -> BlockHash {
         let mut hash = BlockHash::default();
-        blake3::Hasher::new().update(&self.bytes).finalize_xof().fill(&mut hash);
+        blake3::Hasher::new().update(&PLAN_VERSION.to_le_bytes()).update(&self.bytes).finalize_xof().fill(&mut hash);
         hash
     }
 
@@ -46,7 +49,8 @@ pub(crate) fn texts(mut input: impl BufRead, block_lines: u32) -> impl Iterator<
     let (mut next_line, mut usual_size, mut ended) = (1u32, 0, false);
     iter::from_fn(move || {
         let mut text = Text { first_line: next_line, bytes: Vec::with_capacity(usual_size) };
-        while !ended && next_line - text.first_line < block_lines.max(1) && text.bytes.len() < BLOCK_BYTES {
+        let lines = (next_line - 1).max(FIRST_BLOCK_LINES).min(block_lines.max(1));
+        while !ended && next_line - text.first_line < lines && text.bytes.len() < BLOCK_BYTES {
             let mut limited = io::Read::take(&mut input, MAX_LINE_BYTES as u64 + 1);
             match limited.read_until(b'\n', &mut text.bytes) {
                 Ok(read) => ended = read == 0 || !text.bytes.ends_with(b"\n"),

@@ -115,3 +115,10 @@ fn a_deep_cycle_needs_no_deep_stack() {
     assert!(matches!(&flaw.problem, Problem::Cycle(ring) if ring.len() == TASKS as usize));
     assert!(flaw.line == TASKS && flaw.to_string().len() < 400);
 }
+
+#[test]
+fn a_line_without_end_is_refused_before_it_fills_memory() {
+    let endless = Cursor::new(r#"{"id":"big","group":""#).chain(io::repeat(b'x'));
+    let error = check(BufReader::new(endless)).unwrap_err().to_string();
+    assert!(error.contains("line 1, task \"big\": a line may have at most"), "{error}");
+}

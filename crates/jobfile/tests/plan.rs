@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
 use tablestack_jobfile::generate::{Recipe, Shape};
-use tablestack_jobfile::plan::{Chunk, Layout, Planned, plan, plan_in_parallel};
+use tablestack_jobfile::plan::{Chunk, Layout, PLAN_VERSION, Planned, plan, plan_in_parallel};
 use tablestack_protocol::limits::CALL_BYTES;
 use tablestack_protocol::{JobId, PartitionId, TaskRef, codec};
 
@@ -93,6 +93,23 @@ fn the_cores_do_not_change_the_plan() {
         |chunks: Vec<Chunk>| chunks.into_iter().map(|chunk| (chunk.partition, codec::encode(&chunk.call)));
     let alone = encoded(chunks(plan(&file[..], layout(7, 100))));
     assert!(alone.eq(encoded(chunks(plan_in_parallel(Cursor::new(file), layout(7, 100))))));
+}
+
+#[test]
+fn a_change_of_plan_has_a_new_version() {
+    let line = |task: u32| {
+        let group = if task % 5 < 3 { format!(r#""group":"{}","#, task.trailing_zeros()) } else { String::new() };
+        let after = if task > 0 { format!(r#""0","{}""#, task / 3) } else { String::new() };
+        format!(r#"{{"id":"{task}",{group}"after":[{after}],"sim":{{}}}}"#) + "\n"
+    };
+    let (file, mut hasher) = ((0..20_000).map(line).collect::<String>(), blake3::Hasher::new());
+    for file in [file.as_bytes(), &reversed(file.as_bytes())] {
+        for Chunk { partition, call, .. } in chunks(plan(file, layout(4, 1000))) {
+            let tasks: Vec<_> = call.tasks.iter().map(|task| (task.number, &task.id)).collect();
+            hasher.update(&codec::encode(&(partition, call.chunk, tasks, &call.edges)));
+        }
+    }
+    assert_eq!((PLAN_VERSION, &hasher.finalize().to_hex()[..16]), (1, "5488cd0152304d57"));
 }
 
 #[test]

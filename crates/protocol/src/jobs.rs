@@ -1,6 +1,6 @@
 //! A job's life, on the map partition.
 //!
-//! A submitter opens the job, and cuts its file into blocks of `block_lines` lines. It pins each
+//! A submitter opens the job, and cuts its file into blocks of up to `block_lines` lines. It pins each
 //! block's hash before it sends any of that block's tasks, so that a resumed submission is known to be
 //! the same file, and places alike. When every chunk is saved and the graph is sound, it seals the job.
 

@@ -12,6 +12,8 @@ use tablestack_jobfile::generate::{Recipe, Shape};
 const SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../reference/small.jsonl");
 /// Enough slots that sleeping is not what a test waits for.
 const WIDE: &str = "--slots=1024";
+/// The bytes that [`begin_submitting`] leaves unwritten.
+const HELD_BACK: usize = 10;
 
 /// Lines are written with single quotes, to be readable.
 fn file(lines: &[&str]) -> Vec<u8> {
@@ -31,12 +33,12 @@ fn show(cluster: &Cluster, name: &str) -> Option<Value> {
     (shown.code == Some(0)).then(|| shown.json())
 }
 
-/// Submits all but the end of a file, and returns once its first block is saved.
+/// Submits all but the end of a file, and returns once its full blocks are saved.
 fn begin_submitting(cluster: &Cluster, name: &str, file: &[u8]) -> Child {
     let mut command = cluster.command(&["submit", "-", "--name", name]);
-    let mut submitter = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    submitter.stdin.as_mut().unwrap().write_all(&file[..file.len() - 10]).unwrap();
-    eventually("a block is saved", || show(cluster, name).is_some_and(|job| job["tasks"] == BLOCK_LINES));
+    let mut submitter = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    submitter.stdin.as_mut().unwrap().write_all(&file[..file.len() - HELD_BACK]).unwrap();
+    eventually("the blocks are saved", || show(cluster, name).is_some_and(|job| job["tasks"] == BLOCK_LINES));
     submitter
 }
 
@@ -127,12 +129,31 @@ fn only_the_same_file_resumes_an_interrupted_submission() {
 }
 
 #[test]
+fn a_submission_goes_on_through_the_death_of_the_store_that_leads_the_jobs() {
+    let cluster = Cluster::start(&[WIDE]);
+    let night = Recipe::new(Shape::Night, 6_000, 1).to_vec();
+    let mut submitter = begin_submitting(&cluster, "night", &night);
+    cluster.kill(&[&cluster.leader(0)]);
+    submitter.stdin.take().unwrap().write_all(&night[night.len() - HELD_BACK..]).unwrap();
+    assert!(submitter.wait().unwrap().success());
+    cluster.run_with_input(&["verify", "-", "--name=night", "--allow-reruns"], &night).ok();
+}
+
+#[test]
 fn cancelling_ends_a_submission_that_waits_for_its_file() {
     let cluster = Cluster::start(&[]);
     let mut submitter = begin_submitting(&cluster, "night", &Recipe::new(Shape::Night, 6_000, 1).to_vec());
     cluster.run(&["job", "cancel", "night"]).ok();
     eventually("the submitter has stopped", || submitter.try_wait().unwrap().is_some());
     assert_eq!(submitter.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn the_demo_can_be_repeated() {
+    let cluster = Cluster::start(&[WIDE]);
+    for _ in 0..2 {
+        assert!(cluster.run(&["demo", "--dir", &cluster.path("")]).ok().text().contains("verified"));
+    }
 }
 
 #[test]
