@@ -30,7 +30,11 @@ pub(crate) struct Text {
 impl Text {
     pub fn hash(&self) -> BlockHash {
         let mut hash = BlockHash::default();
-        blake3::Hasher::new().update(&PLAN_VERSION.to_le_bytes()).update(&self.bytes).finalize_xof().fill(&mut hash);
+        blake3::Hasher::new()
+            .update(&PLAN_VERSION.to_le_bytes())
+            .update(&self.bytes)
+            .finalize_xof()
+            .fill(&mut hash);
         hash
     }
 

@@ -98,7 +98,8 @@ fn the_cores_do_not_change_the_plan() {
 #[test]
 fn a_change_of_plan_has_a_new_version() {
     let line = |task: u32| {
-        let group = if task % 5 < 3 { format!(r#""group":"{}","#, task.trailing_zeros()) } else { String::new() };
+        let group =
+            if task % 5 < 3 { format!(r#""group":"{}","#, task.trailing_zeros()) } else { String::new() };
         let after = if task > 0 { format!(r#""0","{}""#, task / 3) } else { String::new() };
         format!(r#"{{"id":"{task}",{group}"after":[{after}],"sim":{{}}}}"#) + "\n"
     };

@@ -36,7 +36,8 @@ fn show(cluster: &Cluster, name: &str) -> Option<Value> {
 /// Submits all but the end of a file, and returns once its full blocks are saved.
 fn begin_submitting(cluster: &Cluster, name: &str, file: &[u8]) -> Child {
     let mut command = cluster.command(&["submit", "-", "--name", name]);
-    let mut submitter = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let mut submitter =
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     submitter.stdin.as_mut().unwrap().write_all(&file[..file.len() - HELD_BACK]).unwrap();
     eventually("the blocks are saved", || show(cluster, name).is_some_and(|job| job["tasks"] == BLOCK_LINES));
     submitter
@@ -180,24 +181,24 @@ fn a_failure_skips_what_waits_for_it_until_a_retry() {
 #[test]
 fn verify_catches_what_a_run_did_not_do() {
     let cluster = Cluster::start(&["--workers=1", "--slots=8"]);
-    let job = |slow: &str, fast: &str| {
+    let job = |first: &str, second: &str| {
         let writes = "'writes':[{'path':'/small','bytes':9},{'path':'/large','bytes':2000000}]";
         file(&[
-            &format!("{{'id':'slow','sim':{{'sleep_ms':300,{writes}{slow}}}}}"),
-            &format!("{{'id':'fast',{fast}}}"),
+            &format!("{{'id':'first',{first}}}"),
+            &format!("{{'id':'second',{second}'sim':{{{writes}}}}}"),
         ])
     };
-    let true_job = job("", "'priority':9,'sim':{}");
+    let true_job = job("'sim':{'sleep_ms':1}", "'after':['first'],");
     run(&cluster, "job", &true_job).ok();
     verify(&cluster, "job", &true_job).ok();
     let catches = |file: &[u8], words: &str| {
         let found = verify(&cluster, "job", file).fails(1, "not verified").json();
         assert!(found["first_violations"].to_string().contains(words), "{found}");
     };
-    catches(&job("", "'after':['slow'],'sim':{}"), "before \\\"slow\\\" had finished");
-    catches(&job("", "'sim':{'sleep_ms':1000000}"), "must sleep");
-    catches(&job("", "'slots':9,'sim':{}"), "has 8 slots");
-    catches(&job(",'sends':[{'to':'fast','bytes':1}]", "'messages':1,'sim':{}"), "wrong result");
+    catches(&job("'after':['second'],'sim':{}", ""), "had finished");
+    catches(&job("'sim':{'sleep_ms':1000000}", ""), "must sleep");
+    catches(&job("'slots':9,'sim':{}", ""), "has 8 slots");
+    catches(&job("'sim':{'sends':[{'to':'second','bytes':1}]}", "'messages':1,"), "wrong result");
 
     for path in ["/small", "/large"] {
         let mut bytes = cluster.run(&["fs", "get", path, "-"]).ok().stdout;
