@@ -1,0 +1,151 @@
+//! The frozen images of one epoch are a state that the whole cluster could have been in.
+//!
+//! Every parcel has been sent if it has been received; every name and message is in exactly one place,
+//! be that a table, a loan or a parcel; directories form a tree; and no worker has lent more than it has.
+
+use crate::Promise;
+use crate::record::{count, ensure, violate};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use tablestack_kernel::files::Key;
+use tablestack_kernel::record::Record;
+use tablestack_kernel::streams::records;
+use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, PartitionId, WorkerId};
+use tablestack_replica::Kernel;
+
+/// A record that has been posted and not yet received.
+struct InFlight {
+    to: PartitionId,
+    record: Record,
+}
+
+/// There is one image for each partition, in order.
+pub fn check_cut(images: &[Arc<Kernel>]) {
+    count("check: snapshots");
+    for image in images {
+        image.check().unwrap_or_else(|what| violate(Promise::Invariants, what));
+    }
+    let in_flight = check_streams(images);
+    check_capacity(images);
+    check_mail(images, &in_flight);
+    check_loans(images, &in_flight);
+    check_tree(images, &in_flight);
+}
+
+fn check_streams(images: &[Arc<Kernel>]) -> Vec<InFlight> {
+    let mut in_flight = Vec::new();
+    for (sender, receiver) in images.iter().flat_map(|sender| images.iter().map(move |other| (sender, other)))
+    {
+        let (from, to) = (sender.partition(), receiver.partition());
+        let outbox = sender.streams.outboxes.get(&to).cloned().unwrap_or_default();
+        let received = if from == to {
+            outbox.first()
+        } else {
+            receiver.streams.received.get(&from).copied().unwrap_or(0)
+        };
+        let held = outbox.first()..=outbox.end();
+        ensure!(
+            Snapshot,
+            held.contains(&received),
+            "{to} has {received} parcels from {from}, which holds {held:?}"
+        );
+        in_flight.extend(outbox.iter_from(received).flat_map(records).map(|record| InFlight { to, record }));
+    }
+    in_flight
+}
+
+fn check_capacity(images: &[Arc<Kernel>]) {
+    let mut lent = BTreeMap::<WorkerId, u64>::new();
+    for (id, grant) in images.iter().flat_map(|image| image.scheduler.grants.iter()) {
+        let slots = lent.entry(id.worker).or_default();
+        *slots += grant.lent - grant.released;
+        ensure!(Snapshot, *slots <= grant.capacity.into(), "worker {} has lent {slots} slots", id.worker);
+    }
+}
+
+fn check_mail(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
+    let mut for_tasks = Vec::new();
+    for image in images {
+        for (&job, part) in &image.scheduler.parts {
+            for_tasks.extend(
+                part.mail.iter().map(|((task, _), message)| (job, image.partition(), *task, message)),
+            );
+        }
+    }
+    let mut forwarded = 0;
+    for InFlight { to, record } in in_flight {
+        match record {
+            Record::TaskMail { job, task, message } => for_tasks.push((*job, *to, *task, message)),
+            Record::MailboxMail { .. } => forwarded += 1,
+            _ => {}
+        }
+    }
+    let mut seen = BTreeSet::new();
+    for (job, partition, task, message) in for_tasks {
+        let is_new = seen.insert((job, partition, task, &message.sender, message.seq));
+        ensure!(Snapshot, is_new, "message {} of task {} exists twice", message.seq, message.sender);
+    }
+
+    // The mail workload's first mailbox forwards all that it consumes to its second.
+    let mailboxes = || images.iter().flat_map(|image| image.mail.mailboxes.iter());
+    let [first, second] = crate::workloads::MAILBOXES.map(|name| mailboxes().find(|row| row.0 == name));
+    let (consumed, arrived) = (first.map_or(0, |row| row.1.consumed), second.map_or(0, |row| row.1.arrived));
+    ensure!(
+        Snapshot,
+        consumed == forwarded + arrived,
+        "{consumed} messages were forwarded, but {forwarded} are on their way and {arrived} have arrived"
+    );
+}
+
+/// A name that is lent exclusively is with its borrower, on its way there, or on its way back.
+fn check_loans(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
+    let mut places = BTreeMap::<&Key, usize>::new();
+    for (key, _) in
+        images.iter().flat_map(|image| image.files.loans.iter()).filter(|row| row.1.held().is_some())
+    {
+        *places.entry(key).or_default() += 1;
+    }
+    for InFlight { record, .. } in in_flight {
+        if let Record::Lend { key, .. } | Record::Return(key, _) = record {
+            *places.entry(key).or_default() += 1;
+        }
+    }
+    for (key, lent) in images.iter().flat_map(|image| image.files.lent.iter()) {
+        let found = places.get(key).copied().unwrap_or(0);
+        ensure!(
+            Snapshot,
+            !lent.exclusive || found == 1,
+            "{key:?} is lent exclusively, and in {found} places"
+        );
+    }
+}
+
+fn check_tree(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
+    let mut names: Vec<(&Key, &Node)> = Vec::new();
+    for files in images.iter().map(|image| &image.files) {
+        names.extend(files.entries.iter().map(|(key, node)| (key, node)));
+        let owned = files
+            .loans
+            .iter()
+            .filter_map(|(key, loan)| Some((key, loan.held().filter(|held| held.exclusive)?)));
+        names.extend(owned.filter_map(|(key, held)| Some((key, held.node.as_ref()?))));
+    }
+    for InFlight { record, .. } in in_flight {
+        if let Record::Lend { key, exclusive: true, node: Some(node) } | Record::Return(key, Some(node)) =
+            record
+        {
+            names.push((key, node));
+        }
+    }
+    let (mut keys, mut parents) = (BTreeSet::new(), BTreeMap::<Inode, Inode>::new());
+    for (key, node) in names {
+        ensure!(Snapshot, keys.insert(key), "{key:?} exists twice");
+        ensure!(Snapshot, parents.insert(node.inode, key.directory).is_none(), "{node:?} has two names");
+    }
+    // A walk ends at the root, or at a directory that has been deleted and is being purged.
+    for &inode in parents.keys() {
+        let mut ancestors = std::iter::successors(Some(inode), |inode| parents.get(inode).copied());
+        ensure!(Snapshot, ancestors.nth(parents.len() + 1).is_none(), "directory {inode} is in a loop");
+    }
+}

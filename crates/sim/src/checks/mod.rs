@@ -1,0 +1,13 @@
+//! The checks that look inside the cluster. Those on what clients see are with their workloads.
+
+mod cut;
+mod emptiness;
+mod leases;
+mod majority;
+mod replicas;
+
+pub use cut::check_cut;
+pub use emptiness::{await_emptiness, describe_stall};
+pub use leases::{Leases, await_reassignment};
+pub use majority::Majority;
+pub use replicas::Replicas;

@@ -1,0 +1,91 @@
+//! Replicas are equal at equal indexes, in all their lives, and each keeps the kernel's invariants.
+//!
+//! A fingerprint reads every row, so it is taken only at some indexes. A difference does not go away.
+
+use crate::Promise;
+use crate::record::{self, count, ensure, violate};
+use crate::world::Store;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use tablestack_kernel::record::Record;
+use tablestack_kernel::streams::records;
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::Kernel;
+
+const FINGERPRINT_EVERY: u64 = 48;
+
+#[derive(Default)]
+pub struct Replicas {
+    applied: BTreeMap<(NodeId, PartitionId), u64>,
+    /// For each partition and index, the term and time of its entry. These are cheap, and taken always.
+    headers: BTreeMap<PartitionId, Vec<(u64, u64)>>,
+    fingerprints: BTreeMap<(PartitionId, u64), [u8; 32]>,
+    /// How far each stream's records have been counted.
+    counted: BTreeMap<(PartitionId, PartitionId), u64>,
+}
+
+impl Replicas {
+    pub fn watch(&mut self, store: &Store) {
+        for &partition in &store.partitions {
+            let Some((index, kernel)) = store.shard().and_then(|shard| shard.kernel(partition)) else {
+                continue;
+            };
+            if self.applied.insert((store.node, partition), index) == Some(index) {
+                continue;
+            }
+            let headers = self.headers.entry(partition).or_default();
+            let is_new = headers.len() <= index as usize;
+            headers.resize(headers.len().max(index as usize + 1), (0, 0));
+            let header = (kernel.header().term, kernel.stamp().time.0);
+            let before = std::mem::replace(&mut headers[index as usize], header);
+            ensure!(
+                Agreement,
+                before == (0, 0) || before == header,
+                "store {} has applied another entry {index} of partition {partition}",
+                store.node
+            );
+            if is_new {
+                self.count_records(kernel);
+            }
+            if index.is_multiple_of(FINGERPRINT_EVERY) {
+                self.compare(store.node, index, kernel);
+            }
+        }
+    }
+
+    fn compare(&mut self, node: NodeId, index: u64, kernel: &Kernel) {
+        let (partition, fingerprint) = (kernel.partition(), kernel.fingerprint());
+        match self.fingerprints.entry((partition, index)) {
+            Entry::Occupied(other) => {
+                count("check: fingerprints compared");
+                let agrees = *other.get() == fingerprint;
+                ensure!(Agreement, agrees, "store {node} differs at entry {index} of partition {partition}");
+            }
+            Entry::Vacant(first) => {
+                first.insert(fingerprint);
+                let mix = |history: u64, &byte: &u8| history.rotate_left(5) ^ u64::from(byte);
+                record::amend(|outcome| outcome.history = fingerprint.iter().fold(outcome.history, mix));
+                kernel.check().unwrap_or_else(|what| violate(Promise::Invariants, what));
+            }
+        }
+    }
+
+    fn count_records(&mut self, kernel: &Kernel) {
+        for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
+            let from = self.counted.insert((kernel.partition(), to), outbox.end()).unwrap_or(0);
+            for record in outbox.iter_from(from).flat_map(records) {
+                count(match record {
+                    Record::Borrow(..) => "stream: a name was asked for",
+                    Record::Recall(..) => "stream: a loan was recalled",
+                    Record::Spread(..) => "stream: a directory has spread",
+                    Record::Purge(..) => "stream: a directory was purged",
+                    Record::Doomed { .. } => "stream: a task was doomed",
+                    Record::UploadLinked(..) => "stream: an upload was linked",
+                    Record::UploadAbandoned(..) => "stream: an upload was abandoned",
+                    Record::TaskMail { .. } | Record::MailboxMail { .. } => "stream: a message crossed",
+                    _ => continue,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! What goes wrong. Each fault is a short story that ends by mending what it broke.
+//!
+//! **The rule on disks.** A disk is *harmed* from the moment that it is emptied, rolled back or damaged
+//! until all its store's replicas have rejoined. Fewer than half as many disks as a partition has
+//! replicas are ever harmed at once. No promise covers more, and nothing else is held back.
+
+use crate::checks;
+use crate::scenario::{a_while, pick};
+use crate::workers::Workers;
+use crate::world::{Disk, LONGEST_DELAY, Place, Sim, Wear, Weather, World, lock};
+use crate::{Climate, STORM};
+use futures::future::join_all;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::time::Duration;
+use tablestack_protocol::cluster::ReplicaRole;
+use tablestack_protocol::{NodeId, PartitionId};
+use tokio::time::sleep;
+
+/// The longest fault: well beyond a lease.
+const LONGEST: Duration = Duration::from_secs(14);
+/// In the milder climates, a store has this long to come back before the next is harmed.
+const RESPITE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    KillStore,
+    CutStoresPower,
+    KillLeaderAndWorkers,
+    PauseStore,
+    IsolateStore,
+    HarmDisk,
+    KillWorker,
+    PauseWorker,
+    DismissWorker,
+    CutAllPower,
+    CutAtRandom,
+    BadWeather,
+    SlowDisk,
+    FullDisk,
+    WrongClock,
+    /// A write is on A and B only; B is rolled back, and A is cut off.
+    RollBackWitness,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Emptied,
+    RolledBack,
+    Damaged,
+}
+
+use Fault::*;
+
+const ON_ONE_STORE: &[Fault] =
+    &[KillStore, CutStoresPower, KillLeaderAndWorkers, PauseStore, IsolateStore, HarmDisk];
+const ON_WORKERS: &[Fault] = &[KillWorker, KillWorker, PauseWorker, DismissWorker];
+const ON_ALL: &[Fault] =
+    &[CutAllPower, CutAtRandom, BadWeather, SlowDisk, FullDisk, WrongClock, RollBackWitness];
+
+struct Faults<'a> {
+    sim: &'a Sim,
+    workers: &'a Workers,
+    harmed: Mutex<BTreeSet<NodeId>>,
+    /// An earlier state of each disk.
+    copies: Mutex<BTreeMap<NodeId, Disk>>,
+}
+
+/// Returns when the storm is over, and all is mended.
+pub async fn strike(sim: &Sim, workers: &Workers) {
+    let random = &mut sim.random();
+    let on_stores = |faults: &[Fault]| if sim.scenario.replicas > 1 { faults.to_vec() } else { Vec::new() };
+    let lanes = match sim.scenario.climate {
+        Climate::Calm => vec![],
+        Climate::Failovers => vec![on_stores(&[KillStore, CutStoresPower])],
+        Climate::Minority => vec![on_stores(ON_ONE_STORE), ON_WORKERS.to_vec()],
+        // A few kinds that strike again and again get deeper than all kinds once.
+        Climate::Storm => {
+            let (all, lanes) =
+                ([ON_ONE_STORE, ON_WORKERS, ON_ALL, ON_ALL].concat(), random.random_range(1..=4));
+            (0..lanes).map(|_| all.choose_multiple(random, 3).copied().collect()).collect()
+        }
+    };
+    let faults = Faults { sim, workers, harmed: Mutex::default(), copies: Mutex::default() };
+    join_all(lanes.iter().filter(|lane| !lane.is_empty()).map(|lane| faults.one_after_another(lane))).await;
+}
+
+impl Faults<'_> {
+    async fn one_after_another(&self, kinds: &[Fault]) {
+        let random = &mut self.sim.random();
+        let respite = if self.sim.scenario.climate == Climate::Storm { Duration::ZERO } else { RESPITE };
+        // A store that dies before it has written anything must be founded again, which is not simulated.
+        sleep(Duration::from_millis(100)).await;
+        loop {
+            sleep(a_while(random, LONGEST / 2)).await;
+            let Some(left) = STORM.checked_sub(self.sim.now()) else { return };
+            let (fault, time) = (pick(random, kinds), a_while(random, LONGEST).min(left));
+            self.inflict(fault, time, random).await;
+            sleep(respite).await;
+        }
+    }
+
+    async fn inflict(&self, fault: Fault, time: Duration, random: &mut SmallRng) {
+        let (sim, workers) = (self.sim, self.workers);
+        let (stores, worker) = (self.choose_stores(random), random.random_range(0..workers.count()));
+        let node = stores[0];
+        if random.random() {
+            lock(&self.copies).insert(node, sim.world().store(node).disk.clone());
+        }
+        tracing::info!(target: "fault", store = %node, worker, ?time, "{fault:?}");
+        match fault {
+            KillStore => self.crash(node, true, time).await,
+            CutStoresPower => self.crash(node, false, time).await,
+            KillLeaderAndWorkers => {
+                tokio::join!(biased; self.crash(node, random.random(), time), self.kill_worker(worker, time));
+            }
+            PauseStore => {
+                sim.world().network.pause(Place::Store(node), time);
+                sleep(time).await;
+            }
+            IsolateStore => self.cut(&self.around(node, random.random()), time).await,
+            HarmDisk => {
+                self.harm_disk(node, random);
+                self.crash(node, true, time / 4).await;
+            }
+            KillWorker => self.kill_worker(worker, time).await,
+            PauseWorker => {
+                workers.pause(worker, time);
+                sleep(time).await;
+            }
+            DismissWorker => {
+                workers.dismiss(worker).await;
+                workers.restart(worker);
+            }
+            CutAllPower => {
+                let all: Vec<NodeId> = sim.world().stores.keys().copied().collect();
+                let stores = all.iter().map(|&node| self.crash(node, false, a_while(random, time)));
+                let killed = (0..workers.count()).filter(|&other| other != worker || time < LONGEST / 4);
+                tokio::join!(biased; join_all(stores), join_all(killed.map(|worker| self.kill_worker(worker, time))));
+            }
+            CutAtRandom => self.cut(&self.random_pairs(random), time).await,
+            BadWeather => {
+                sim.world().network.weather = draw_weather(random);
+                sleep(time).await;
+                sim.world().network.weather = Weather::default();
+            }
+            SlowDisk => {
+                sim.world().store(node).wear.sync_ms = pick(random, &[100, 500, 3000]);
+                sleep(time).await;
+                sim.world().store(node).wear.sync_ms = sim.scenario.sync_ms;
+            }
+            FullDisk => {
+                sim.world().store(node).set_full(true);
+                sleep(time).await;
+                sim.world().store(node).set_full(false);
+            }
+            WrongClock => {
+                let wall_error_s = pick(random, &[-86_400, -3, 3, 400, 86_400]) * random.random_range(1..4);
+                let (sync_ms, drift) = (sim.scenario.sync_ms, random.random_range(-10..=10));
+                sim.world().store(node).wear = Wear { sync_ms, wall_error_s, drift };
+                self.crash(node, true, time / 8).await;
+            }
+            RollBackWitness => self.roll_back_witness(&stores, time, random).await,
+        }
+    }
+
+    /// The replicas of some partition, most often with its leader first.
+    fn choose_stores(&self, random: &mut SmallRng) -> Vec<NodeId> {
+        let world = self.sim.world();
+        let partition = PartitionId(random.random_range(0..world.map.partitions.len() as u16));
+        let mut replicas = world.map.partitions[&partition].replicas.clone();
+        replicas.shuffle(random);
+        if let Some(leader) = world.leader(partition).filter(|_| random.random_ratio(3, 4)) {
+            replicas.sort_by_key(|&node| node != leader);
+        }
+        replicas
+    }
+
+    async fn crash(&self, node: NodeId, machine_lives: bool, time: Duration) {
+        self.sim.world().crash(node, machine_lives);
+        self.cut(&if machine_lives { Vec::new() } else { self.around(node, true) }, time).await;
+        self.sim.world().restart(node);
+    }
+
+    async fn kill_worker(&self, number: usize, time: Duration) {
+        let grants = self.workers.kill(number);
+        let restart = async {
+            sleep(time).await;
+            self.workers.restart(number);
+        };
+        if self.sim.scenario.climate == Climate::Minority {
+            tokio::join!(biased; restart, checks::await_reassignment(self.sim, &grants));
+        } else {
+            restart.await;
+        }
+    }
+
+    async fn cut(&self, pairs: &[(Place, Place)], time: Duration) {
+        self.sim.world().network.cut(pairs);
+        sleep(time).await;
+        self.sim.world().network.mend(pairs);
+    }
+
+    fn places(&self, with_clients: bool) -> Vec<Place> {
+        let world = self.sim.world();
+        let clients = world.network.processes().filter(|_| with_clients);
+        world.stores.keys().copied().map(Place::Store).chain(clients).collect()
+    }
+
+    /// Both ways between a store and all others.
+    fn around(&self, node: NodeId, with_clients: bool) -> Vec<(Place, Place)> {
+        let here = Place::Store(node);
+        self.places(with_clients).into_iter().flat_map(|other| [(here, other), (other, here)]).collect()
+    }
+
+    /// A split in two, which may work one way only, or else any pairs at all.
+    fn random_pairs(&self, random: &mut SmallRng) -> Vec<(Place, Place)> {
+        let sides: Vec<(Place, bool)> =
+            self.places(true).into_iter().map(|place| (place, random.random())).collect();
+        let style = random.random_range(0..3);
+        let pairs = sides.iter().flat_map(|from| sides.iter().map(move |to| (from, to)));
+        let cut = pairs.filter(|(from, to)| match (from.0, to.0, style) {
+            (Place::Process(_), Place::Process(_), _) => false,
+            (_, _, 0) => from.1 != to.1,
+            (_, _, 1) => from.1 && !to.1,
+            _ => random.random_ratio(1, 4),
+        });
+        cut.map(|(from, to)| (from.0, to.0)).collect()
+    }
+
+    /// Kills the store and harms its disk, if the rule on disks allows.
+    fn harm_disk(&self, node: NodeId, random: &mut SmallRng) {
+        let (mut world, mut harmed) = (self.sim.world(), lock(&self.harmed));
+        harmed.retain(|&other| !has_rejoined(&world, other));
+        if harmed.iter().filter(|&&other| other != node).count() >= (self.sim.scenario.replicas - 1) / 2 {
+            return;
+        }
+        harmed.insert(node);
+        world.crash(node, true);
+        let disk = &mut world.store(node).disk;
+        let harm = pick(random, &[Harm::Emptied, Harm::RolledBack, Harm::RolledBack, Harm::Damaged]);
+        tracing::info!(target: "fault", store = %node, "Disk{harm:?}");
+        match harm {
+            Harm::Emptied => *disk = Disk::default(),
+            Harm::RolledBack => *disk = lock(&self.copies).get(&node).cloned().unwrap_or_default(),
+            Harm::Damaged if random.random() => disk.lose_logs(),
+            Harm::Damaged => disk.lose_checkpoints(),
+        }
+    }
+
+    async fn roll_back_witness(&self, stores: &[NodeId], time: Duration, random: &mut SmallRng) {
+        let [leader, witness, ..] = *stores else { return };
+        let behind = stores[stores.len() / 2 + 1..].iter().flat_map(|&node| self.around(node, false));
+        lock(&self.copies).insert(witness, self.sim.world().store(witness).disk.clone());
+        self.cut(&behind.collect::<Vec<_>>(), time / 3).await;
+        self.harm_disk(witness, random);
+        self.sim.world().restart(witness);
+        self.cut(&self.around(leader, true), time / 3 * 2).await;
+    }
+}
+
+fn has_rejoined(world: &World, node: NodeId) -> bool {
+    let status = world.stores[&node].status();
+    !status.is_empty() && status.iter().all(|replica| replica.role != ReplicaRole::Rejoining)
+}
+
+fn draw_weather(random: &mut SmallRng) -> Weather {
+    Weather {
+        lost: pick(random, &[0, 1, 10, 30]),
+        repeated: pick(random, &[0, 5, 30]),
+        delayed: pick(random, &[2, 20, 100]),
+        delay: pick(random, &[Duration::from_millis(10), Duration::from_millis(300), LONGEST_DELAY / 8 * 7]),
+    }
+}

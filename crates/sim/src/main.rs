@@ -1,0 +1,74 @@
+//! Runs seeds of the simulator, and says how to replay each that fails.
+
+use clap::Parser;
+use std::ops::Range;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+use tablestack_sim::{Counts, Scenario};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs whole clusters under faults, and checks every promise
+#[derive(Parser)]
+struct Arguments {
+    /// Runs one seed, and tells its story
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// Runs the seeds from A up to, but not including, B
+    #[arg(long, value_name = "A..B", value_parser = parse_range, default_value = "0..1000")]
+    seeds: Range<u64>,
+    /// How many seeds run at a time [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+#[derive(Default)]
+struct Totals {
+    counts: Counts,
+    failures: u64,
+    slowest_reassignment: Duration,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let bounds = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    bounds.ok_or("write it like 0..1000")
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, seeds, threads } = Arguments::parse();
+    let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
+    let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+    let (next, totals, started) = (AtomicU64::new(seeds.start), Mutex::<Totals>::default(), Instant::now());
+    let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+    thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| std::iter::from_fn(take).for_each(|next| run(next, seed.is_some(), &totals)));
+        }
+    });
+
+    let Totals { counts, failures, slowest_reassignment } =
+        totals.into_inner().expect("no thread has panicked");
+    counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    println!("slowest reassignment: {slowest_reassignment:.2?}");
+    println!("{} seeds in {:.1?}, of which {failures} failed", seeds.count(), started.elapsed());
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(seed: u64, narrate: bool, totals: &Mutex<Totals>) {
+    let scenario = Scenario::draw(seed);
+    if narrate {
+        println!("{scenario:?}");
+    }
+    let outcome = tablestack_sim::run(&scenario, narrate);
+    let mut totals = totals.lock().expect("no thread has panicked");
+    if let Some(violation) = outcome.violation {
+        totals.failures += 1;
+        println!("seed {seed} ({:?}): {violation}\n    {}", scenario.climate, scenario.replay_command());
+    }
+    totals.slowest_reassignment = totals.slowest_reassignment.max(outcome.slowest_reassignment);
+    outcome.counts.into_iter().for_each(|(what, count)| *totals.counts.entry(what).or_default() += count);
+}

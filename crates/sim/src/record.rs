@@ -1,0 +1,155 @@
+//! What a run leaves behind: counts, the first violation, and on request a narration.
+//!
+//! A run has its thread to itself, so the record is the thread's. That lets it hear the system's own
+//! log and its panics too. Every line of the log is counted, which shows the rare paths being reached.
+
+use crate::Outcome;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
+use std::sync::Once;
+use std::time::Duration;
+use tracing::field::{Field, Visit};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+
+pub type Counts = BTreeMap<String, u64>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Jobs end as they should, with the right results, order and files.
+    RightResults,
+    /// A task runs on one worker at a time, and a worker within its slots.
+    OneLease,
+    /// A dead worker loses its tasks within ten seconds.
+    Reassignment,
+    /// Acknowledged mail arrives in order, and is consumed exactly once.
+    Mail,
+    /// File operations are linearizable, and acknowledged bytes stay readable.
+    Files,
+    /// The frozen images of an epoch are one consistent cut.
+    Snapshot,
+    /// A replica without its majority answers nothing fresh.
+    Majority,
+    /// Replicas are equal at equal indexes.
+    Agreement,
+    /// The kernel's own invariants hold.
+    Invariants,
+    /// A healed cluster finishes its work.
+    Progress,
+    /// What is deleted gives back its rows and its disk.
+    NoLeak,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub at: Duration,
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} at {:.3?}: {}", self.promise, self.at, self.what)
+    }
+}
+
+#[derive(Default)]
+struct Record {
+    /// While a run is under way.
+    seed: Option<u64>,
+    narrate: bool,
+    now: Duration,
+    outcome: Outcome,
+}
+
+thread_local!(static RECORD: RefCell<Record> = RefCell::default());
+
+pub fn begin(seed: u64, narrate: bool) {
+    static LISTEN: Once = Once::new();
+    LISTEN.call_once(|| {
+        let _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(Listener));
+        let print = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            let (seed, narrate) = RECORD.with_borrow(|record| (record.seed, record.narrate));
+            violate(Promise::NoPanic, panic);
+            match seed {
+                Some(seed) if cfg!(panic = "abort") => eprintln!("seed {seed}: {panic}"),
+                Some(_) if !narrate => {}
+                _ => print(panic),
+            }
+        }));
+    });
+    RECORD.set(Record { seed: Some(seed), narrate, ..Record::default() });
+}
+
+pub fn end() -> Outcome {
+    RECORD.take().outcome
+}
+
+pub fn set_time(now: Duration) {
+    RECORD.with_borrow_mut(|record| record.now = now);
+}
+
+pub fn amend<T>(change: impl FnOnce(&mut Outcome) -> T) -> T {
+    RECORD.with_borrow_mut(|record| change(&mut record.outcome))
+}
+
+pub fn count(what: &str) {
+    add(what, 1);
+}
+
+pub fn add(what: &str, times: u64) {
+    amend(|outcome| match outcome.counts.get_mut(what) {
+        Some(count) => *count += times,
+        None => _ = outcome.counts.insert(what.into(), times),
+    });
+}
+
+/// Ends the run at its next step.
+pub fn violate(promise: Promise, what: impl fmt::Display) {
+    let violation =
+        Violation { promise, at: RECORD.with_borrow(|record| record.now), what: what.to_string() };
+    amend(|outcome| _ = outcome.violation.get_or_insert(violation));
+}
+
+/// Breaks a promise unless the condition holds.
+macro_rules! ensure {
+    ($promise:ident, $condition:expr, $($what:tt)*) => {
+        if !$condition {
+            $crate::record::violate($crate::Promise::$promise, format_args!($($what)*));
+        }
+    };
+}
+pub(crate) use ensure;
+
+struct Listener;
+
+impl<S: tracing::Subscriber> Layer<S> for Listener {
+    fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
+        let (narrate, now) = RECORD.with_borrow(|record| (record.narrate, record.now));
+        let mut line = Line { message: String::new(), fields: narrate.then(String::new) };
+        event.record(&mut line);
+        let target = event.metadata().target();
+        let part = target.trim_start_matches("tablestack_").split("::").next().unwrap_or(target);
+        if let Some(fields) = line.fields {
+            println!("{:8.3} {part}: {}{fields}", now.as_secs_f64(), line.message);
+        }
+        count(&format!("{part}: {}", line.message));
+    }
+}
+
+struct Line {
+    message: String,
+    fields: Option<String>,
+}
+
+impl Visit for Line {
+    fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        let _ = match (field.name(), &mut self.fields) {
+            ("message", _) => write!(self.message, "{value:?}"),
+            (name, Some(fields)) => write!(fields, " {name}={value:?}"),
+            (_, None) => Ok(()),
+        };
+    }
+}

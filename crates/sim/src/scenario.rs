@@ -1,0 +1,124 @@
+//! All that a seed decides before the run: the cluster's shape, its limits, its work and its climate.
+//!
+//! Limits are often tiny, so that a minute of light work goes where only a night of heavy work would.
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_replica::Config;
+
+/// How hard faults strike. The milder it is, the more is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Climate {
+    /// Nothing fails.
+    Calm,
+    /// Stores are killed, one at a time. No task may run twice.
+    Failovers,
+    /// Workers fail, and one store at a time. Tasks must be reassigned within ten seconds.
+    Minority,
+    /// Anything, and all at once. Only time may be lost.
+    Storm,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub climate: Climate,
+    pub stores: u32,
+    pub replicas: usize,
+    pub work_partitions: u16,
+    pub bulk_partitions: u16,
+    pub config: Config,
+    /// Each worker process's number of workers, and their slots.
+    pub workers: Vec<(usize, u32)>,
+    /// One way, in fair weather.
+    pub latency_ms: u64,
+    /// The longest fsync of a healthy disk.
+    pub sync_ms: u64,
+    pub submitters: usize,
+    pub file_clients: usize,
+    pub mail_senders: usize,
+    pub crowded_directory: bool,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64) -> Scenario {
+        use Climate::{Calm, Failovers, Minority, Storm};
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let replicas = pick(random, &[1, 3, 3, 3, 3, 3, 3, 5]);
+        let processes = random.random_range(1..=3);
+        Scenario {
+            seed,
+            climate: pick(random, &[Calm, Failovers, Failovers, Minority, Minority, Minority, Storm, Storm])
+                .max(pick(random, &[Calm, Storm])),
+            stores: replicas as u32 + pick(random, &[0, 0, 0, 1, 2]),
+            replicas,
+            work_partitions: pick(random, &[1, 2, 2, 2, 3, 3, 4, 6]),
+            bulk_partitions: pick(random, &[1, 1, 2]),
+            config: draw_config(random),
+            workers: (0..processes)
+                .map(|_| (random.random_range(1..=2), pick(random, &[1, 2, 4, 16])))
+                .collect(),
+            latency_ms: pick(random, &[1, 1, 2, 5]),
+            sync_ms: pick(random, &[0, 2, 5, 20]),
+            submitters: pick(random, &[0, 1, 1, 2, 3]),
+            file_clients: pick(random, &[0, 2, 3, 4]),
+            mail_senders: pick(random, &[0, 1, 3]),
+            crowded_directory: random.random_ratio(1, 6),
+        }
+    }
+
+    pub fn replay_command(&self) -> String {
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {}", self.seed)
+    }
+
+    pub(crate) fn map(&self) -> ClusterMap {
+        let store =
+            |number: u32| Store { name: format!("store{number}").into(), address: number.to_string().into() };
+        let stores = (1..=self.stores).map(store).collect();
+        ClusterMap::founding(stores, self.replicas, self.work_partitions, self.bulk_partitions)
+    }
+
+    pub(crate) fn slots(&self) -> u64 {
+        self.workers.iter().map(|&(workers, slots)| workers as u64 * u64::from(slots)).sum()
+    }
+
+    pub(crate) fn widest_worker(&self) -> u32 {
+        self.workers.iter().map(|&(_, slots)| slots).max().unwrap_or(1)
+    }
+}
+
+/// The timings that the promises rest on are left as users get them.
+fn draw_config(random: &mut SmallRng) -> Config {
+    let (usual, seconds) = (Config::default(), Duration::from_secs);
+    Config {
+        entries_in_flight: pick(random, &[1, usual.entries_in_flight, 8]),
+        entry_bytes: pick(random, &[1 << 10, usual.entry_bytes]),
+        entry_growth_bytes: pick(random, &[256, usual.entry_growth_bytes]),
+        queue_bytes: pick(random, &[64 << 10, usual.queue_bytes, usual.queue_bytes]),
+        append_bytes: pick(random, &[2 << 10, usual.append_bytes]),
+        follower_window_bytes: pick(random, &[16 << 10, usual.follower_window_bytes]),
+        tail_bytes: pick(random, &[0, 4 << 10, usual.tail_bytes]),
+        apply_bytes: pick(random, &[512, usual.apply_bytes]),
+        stream_window_bytes: pick(random, &[256, usual.stream_window_bytes]),
+        segment_bytes: pick(random, &[4 << 10, usual.segment_bytes]),
+        recent_bytes: pick(random, &[0, 4 << 10, usual.recent_bytes]),
+        checkpoint_bytes: pick(random, &[8 << 10, 64 << 10, usual.checkpoint_bytes]),
+        checkpoint_interval: pick(random, &[seconds(3), seconds(10), usual.checkpoint_interval]),
+        keep_log: pick(random, &[seconds(0), seconds(2), usual.keep_log]),
+        kept_log_bytes: pick(random, &[32 << 10, usual.kept_log_bytes, usual.kept_log_bytes]),
+        ..usual
+    }
+}
+
+pub(crate) fn pick<T: Clone>(random: &mut SmallRng, choices: &[T]) -> T {
+    choices.choose(random).expect("there is always a choice").clone()
+}
+
+/// Up to `longest`, with short times as likely as long ones on a logarithmic scale.
+pub(crate) fn a_while(random: &mut SmallRng, longest: Duration) -> Duration {
+    let limit = longest.as_millis() as u64 >> random.random_range(0..5);
+    Duration::from_millis(random.random_range(limit / 2..=limit))
+}

@@ -1,0 +1,230 @@
+//! A user who submits one job after another, and judges each as `tablestack verify` would.
+
+use super::scripts::{self, Obstructed, Script};
+use super::{PATIENT, delete, insist, list, path};
+use crate::Climate;
+use crate::Promise::RightResults;
+use crate::record::{self, count, ensure};
+use crate::scenario::{a_while, pick};
+use crate::world::{Place, Sim};
+use futures::TryStreamExt;
+use futures::future::join_all;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::files::WriteOptions;
+use tablestack_client::submit::{Pace, submit};
+use tablestack_client::{Client, Error, Result};
+use tablestack_jobfile::audit::{Audit, check_file};
+use tablestack_jobfile::expected::Expected;
+use tablestack_protocol::jobs::{GetJob, Job, JobState};
+use tablestack_protocol::tasks::{TaskFilter, TaskState};
+use tablestack_protocol::{PartitionId, Refusal};
+use tokio::time::{sleep, timeout};
+
+/// How many of a job's files are read back.
+const FILES_READ: usize = 12;
+
+struct User<'a> {
+    sim: &'a Arc<Sim>,
+    place: Place,
+    client: Client,
+    random: SmallRng,
+}
+
+pub async fn run(sim: &Arc<Sim>, number: usize) {
+    let place = sim.new_process();
+    let mut user = User { sim, place, client: sim.connect(place, PATIENT).await, random: sim.random() };
+    for serial in (0..).take_while(|_| sim.is_stormy()) {
+        let name = format!("job{number}-{serial}");
+        match user.random.random_range(0..10) {
+            0 | 1 => user.fail_and_retry(&name).await,
+            2 => user.race(&name).await,
+            3 => user.stop_early(&name).await,
+            _ => user.run_generated(&name).await,
+        }
+        sleep(a_while(&mut user.random, Duration::from_secs(8))).await;
+    }
+}
+
+impl User<'_> {
+    async fn run_generated(&mut self, name: &str) {
+        let (script, expected) = scripts::generated(&self.sim.scenario, &mut self.random);
+        let job = self.submit(name, &script).await;
+        self.audit(&self.finish(&job).await, &expected, self.sim.scenario.climate > Climate::Failovers).await;
+        self.tidy(&job, &script).await;
+    }
+
+    async fn fail_and_retry(&mut self, name: &str) {
+        let Obstructed { script, obstacles, failed, skipped } =
+            scripts::obstructed(format!("/{name}"), &mut self.random);
+        let (files, replace) = (self.client.files(), WriteOptions { replace: true, expected_size: None });
+        for obstacle in obstacles.iter().map(|obstacle| path(obstacle)) {
+            insist(RightResults, || files.write(&obstacle, &b"in the way"[..], replace)).await;
+        }
+        let job = self.submit(name, &script).await;
+        let mut job = self.finish(&job).await;
+        let found = (job.progress.failed, job.progress.skipped);
+        ensure!(
+            RightResults,
+            found == (failed, skipped),
+            "{name} has {found:?} failed and skipped, not {failed} and {skipped}"
+        );
+        if job.state == JobState::Failed {
+            count("job: failed and was retried");
+            join_all(obstacles.iter().map(|obstacle| delete(&self.client, obstacle))).await;
+            self.retry(&job).await;
+            job = self.finish(&job).await;
+        }
+        self.audit(&job, &script.expected(), true).await;
+        self.tidy(&job, &script).await;
+    }
+
+    async fn race(&mut self, name: &str) {
+        count("job: raced");
+        let racers = self.random.random_range(2..6);
+        let script = scripts::race(format!("/{name}"), racers, &mut self.random);
+        let job = self.submit(name, &script).await;
+        let job = self.finish(&job).await;
+        let done = TaskFilter::InState(TaskState::Done);
+        let winners = insist(RightResults, || self.client.jobs().find(&job, done, usize::MAX)).await;
+        let mut winners: Vec<_> =
+            winners.into_iter().map(|task| task.id).filter(|id| id != "start").collect();
+        winners.sort();
+        let marks: Vec<_> =
+            list(&self.client, &format!("/{name}/marks")).await.into_iter().map(|it| it.name).collect();
+        let one_of_each =
+            matches!(&winners[..], [mover, writer] if mover.starts_with('m') && writer.starts_with('w'));
+        ensure!(
+            RightResults,
+            one_of_each && marks == winners,
+            "{winners:?} won {name}, and {marks:?} left marks"
+        );
+        self.tidy(&job, &script).await;
+    }
+
+    /// Cancels a job, or has it turn out invalid. It may be removed before it has settled.
+    async fn stop_early(&mut self, name: &str) {
+        let (mut script, _) = scripts::generated(&self.sim.scenario, &mut self.random);
+        let is_invalid = self.random.random_ratio(1, 3);
+        if is_invalid {
+            script.file.extend(pick(
+                &mut self.random,
+                &[&b"{\n"[..], b"{\"id\":\"?\",\"after\":[\"?!\"],\"sim\":{}}\n"],
+            ));
+        }
+        let job = self.submit(name, &script).await;
+        sleep(a_while(&mut self.random, Duration::from_secs(1))).await;
+        cancel(&self.client, &job).await;
+        if self.random.random() {
+            let state = self.settled(&job).await.state;
+            ensure!(RightResults, (state == JobState::Invalid) == is_invalid, "{name} is {state}");
+        }
+        count(if is_invalid { "job: was invalid" } else { "job: was cancelled" });
+        self.tidy(&job, &script).await;
+    }
+
+    /// In a storm the submitter is often killed, and another takes over.
+    async fn submit(&mut self, name: &str, script: &Script) -> Job {
+        let random = &mut self.random;
+        let pace = Pace {
+            rate: NonZeroU32::new(pick(random, &[0, 0, 50])),
+            follow_workers: random.random(),
+            block_lines: NonZeroU32::new(pick(random, &[3, 16, 4096])),
+        };
+        tracing::info!(target: "job", name, root = script.root, "submitted");
+        while self.sim.scenario.climate == Climate::Storm && random.random_ratio(1, 3) {
+            let doomed = self.sim.connect(self.place, PATIENT).await;
+            let life = a_while(random, Duration::from_millis(200));
+            if timeout(life, submit(&doomed, name, &script.file, pace)).await.is_err() {
+                count("fault: KillSubmitter");
+            }
+        }
+        insist(RightResults, || submit(&self.client, name, &script.file, pace)).await
+    }
+
+    async fn settled(&self, job: &Job) -> Job {
+        let get = || GetJob { name: job.name.clone(), settled: true };
+        insist(RightResults, || self.client.wait_for(PartitionId::MAP, get())).await
+    }
+
+    /// Waits for the end. In a storm a task may rightly be failed for all the workers that died under it.
+    async fn finish(&self, job: &Job) -> Job {
+        loop {
+            let job = self.settled(job).await;
+            if job.state != JobState::Failed || self.sim.scenario.climate < Climate::Storm {
+                return job;
+            }
+            let filter = TaskFilter::InState(TaskState::Failed);
+            let failed = insist(RightResults, || self.client.jobs().find(&job, filter, usize::MAX)).await;
+            if !failed
+                .iter()
+                .filter_map(|task| task.error.as_ref())
+                .any(|error| error.contains("workers died"))
+            {
+                return job;
+            }
+            count("job: a task outlived too many workers");
+            self.retry(&job).await;
+        }
+    }
+
+    async fn retry(&self, job: &Job) {
+        insist(RightResults, || async { or_already(self.client.jobs().retry(job.id).await) }).await;
+    }
+
+    async fn audit(&mut self, job: &Job, expected: &Expected, allow_reruns: bool) {
+        let (client, mut audit) = (&self.client, Audit::new(expected, allow_reruns));
+        audit.see_job(job);
+        for &partition in &job.partitions {
+            let read = || client.jobs().pages(job.id, partition, TaskFilter::All).try_collect::<Vec<_>>();
+            for page in insist(RightResults, read).await {
+                for task in page.tasks.iter().filter(|task| task.state == TaskState::Failed) {
+                    tracing::info!(target: "job", ?task, "has a failed task");
+                }
+                audit.see_page(partition, page);
+            }
+        }
+        let mut findings = audit.finish();
+        ensure!(RightResults, findings.count == 0, "{}: {:?}", job.name, findings.violations);
+        let read = |file: tablestack_jobfile::expected::ExpectedFile| async move {
+            let name = path(&file.path);
+            check_file(&file, blake3::hash(&insist(RightResults, || client.files().read(&name)).await))
+        };
+        let files =
+            join_all(expected.files().choose_multiple(&mut self.random, FILES_READ).into_iter().map(read));
+        files.await.into_iter().filter_map(Result::err).for_each(|violation| findings.add(violation));
+        ensure!(RightResults, findings.count == 0, "{}: {:?}", job.name, findings.violations);
+        count("job: was verified");
+        record::add("job: tasks verified", job.progress.done);
+        record::add("job: tasks rerun", job.progress.reruns);
+        record::add("job: commits parked", job.progress.remote_commits);
+    }
+
+    async fn tidy(&self, job: &Job, script: &Script) {
+        remove(&self.client, job).await;
+        delete(&self.client, &script.root).await;
+    }
+}
+
+pub async fn cancel(client: &Client, job: &Job) {
+    insist(RightResults, || async { or_already(client.jobs().cancel(job.id).await) }).await;
+}
+
+pub async fn remove(client: &Client, job: &Job) {
+    insist(RightResults, || async {
+        match client.jobs().remove(job.id).await {
+            Err(Error::Refused(Refusal::NoSuchJob)) => Ok(()),
+            removed => removed,
+        }
+    })
+    .await;
+}
+
+/// The job may have moved on by itself, or by an earlier try whose answer never came.
+fn or_already(answer: Result<()>) -> Result<()> {
+    if let Err(Error::Refused(Refusal::JobIs(_))) = answer { Ok(()) } else { answer }
+}

@@ -1,0 +1,116 @@
+//! What users do, through the real client library. Each workload checks what it is told.
+//!
+//! They begin new work while the storm lasts, and all of it must end after that.
+
+mod crowd;
+mod files;
+mod jobs;
+mod mail;
+mod scripts;
+mod tree;
+
+pub use mail::MAILBOXES;
+
+use crate::Promise;
+use crate::checks::check_cut;
+use crate::record::{count, violate};
+use crate::scenario::a_while;
+use crate::world::Sim;
+use futures::TryStreamExt;
+use futures::future::{join_all, pending};
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::{Client, Error, Result};
+use tablestack_protocol::cluster::OpenEpoch;
+use tablestack_protocol::files::FileError;
+use tablestack_protocol::{PartitionId, Path, Refusal};
+use tokio::time::{sleep, timeout};
+
+/// The timeout of a client that outlasts every fault.
+const PATIENT: Duration = Duration::from_secs(3600);
+
+pub async fn run(sim: &Arc<Sim>) {
+    let submitters = join_all((0..sim.scenario.submitters).map(|number| jobs::run(sim, number)));
+    tokio::join!(biased; submitters, files::run(sim), mail::run(sim), crowd::run(sim), take_snapshots(sim));
+}
+
+async fn take_snapshots(sim: &Arc<Sim>) {
+    let (client, random) = (patient_client(sim).await, &mut sim.random());
+    let map = client.map();
+    while sim.is_stormy() {
+        sleep(a_while(random, Duration::from_secs(6))).await;
+        let Ok(epoch) = client.call(PartitionId::MAP, OpenEpoch).await else { continue };
+        // Partitions that are asked late have heard of the epoch from others, or not at all.
+        let ask = |&partition| {
+            let delay = a_while(random, Duration::from_millis(400));
+            async move {
+                sleep(delay).await;
+                sim.image(partition, epoch).await
+            }
+        };
+        let images = timeout(Duration::from_secs(5), join_all(map.partitions.keys().map(ask))).await;
+        match images.ok().and_then(|images| images.into_iter().collect::<Option<Vec<_>>>()) {
+            Some(images) => check_cut(&images),
+            None => count("check: snapshots that could not be taken"),
+        }
+    }
+}
+
+pub async fn delete_everything(sim: &Arc<Sim>) {
+    let client = &patient_client(sim).await;
+    // A submitter that was killed may have opened its job again, after it was removed.
+    for job in insist(Promise::RightResults, || client.jobs().list()).await {
+        jobs::cancel(client, &job).await;
+        jobs::remove(client, &job).await;
+    }
+    for name in MAILBOXES {
+        let mailbox = client.mailbox(name);
+        insist(Promise::Mail, || mailbox.remove()).await;
+    }
+    for entry in list(client, "/").await {
+        delete(client, &format!("/{}", entry.name)).await;
+    }
+}
+
+async fn patient_client(sim: &Arc<Sim>) -> Client {
+    sim.connect(sim.new_process(), PATIENT).await
+}
+
+/// Repeats a request for as long as the cluster's health is to blame. Any other error breaks `promise`.
+async fn insist<T, F: Future<Output = Result<T>>>(promise: Promise, request: impl Fn() -> F) -> T {
+    loop {
+        match request().await {
+            Ok(output) => return output,
+            Err(error) if error.is_unavailable() => sleep(Duration::from_millis(100)).await,
+            Err(error) => {
+                violate(promise, format_args!("a request failed: {error}"));
+                pending().await
+            }
+        }
+    }
+}
+
+fn path(text: &str) -> Path {
+    text.parse().expect("workloads make good paths")
+}
+
+async fn list(client: &Client, directory: &str) -> Vec<tablestack_client::files::Entry> {
+    insist(Promise::Files, || async {
+        match client.files().list(&path(directory)).await {
+            Err(Error::Refused(Refusal::File(FileError::NotFound(_)))) => Ok(Vec::new()),
+            entries => entries?.try_collect().await,
+        }
+    })
+    .await
+}
+
+/// Makes sure that there is nothing of this name.
+async fn delete(client: &Client, name: &str) {
+    insist(Promise::Files, || async {
+        match client.files().delete(&path(name), true).await {
+            Err(Error::Refused(Refusal::File(FileError::NotFound(_)))) => Ok(()),
+            deleted => deleted,
+        }
+    })
+    .await
+}

@@ -1,0 +1,125 @@
+//! Job files: those of the real generator, and some that are meant to go wrong.
+
+use crate::Scenario;
+use crate::scenario::pick;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde_json::{Value, json};
+use std::io::Cursor;
+use tablestack_jobfile::expected::Expected;
+use tablestack_jobfile::generate::{Recipe, Shape};
+
+/// A job that writes more than this is drawn again.
+const MAX_FILE_BYTES: u64 = 6 << 20;
+
+pub struct Script {
+    pub file: Vec<u8>,
+    /// The directory that all its files are in.
+    pub root: String,
+}
+
+impl Script {
+    fn new(root: String, lines: impl IntoIterator<Item = Value>) -> Script {
+        Script { root, file: lines.into_iter().flat_map(|line| format!("{line}\n").into_bytes()).collect() }
+    }
+
+    pub fn expected(&self) -> Expected {
+        Expected::of(Cursor::new(self.file.clone())).expect("the script is a valid job")
+    }
+}
+
+/// A job of any shape, of a size that the cluster gets through in some seconds.
+pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> (Script, Expected) {
+    loop {
+        let shape = pick(random, Shape::ALL);
+        let most = if shape == Shape::Bytes { 12 } else { (12 * scenario.slots()).clamp(24, 100) };
+        let mut recipe =
+            Recipe::new(shape, random.random_range(most / 4..=most), random.random::<u32>().into());
+        recipe.depth = 20;
+        // A group never changes a result, and smaller ones make most things cross partitions.
+        let groups = pick(random, &[None, Some(4), Some(1000)]);
+        let file = recipe.to_vec();
+        let lines =
+            serde_json::Deserializer::from_slice(&file).into_iter().flatten().map(|mut line: Value| {
+                if let Some(groups) = groups {
+                    line["group"] = random.random_range(0..groups).to_string().into();
+                }
+                if let Some(slots) = line["slots"].as_u64() {
+                    line["slots"] = slots.min(scenario.widest_worker().into()).into();
+                }
+                line
+            });
+        let script = Script::new(format!("/{shape}-{}", recipe.seed), lines);
+        let expected = script.expected();
+        if expected.file_bytes <= MAX_FILE_BYTES {
+            return (script, expected);
+        }
+    }
+}
+
+/// A random graph, some of whose tasks cannot write their files until `obstacles` are deleted.
+pub struct Obstructed {
+    pub script: Script,
+    pub obstacles: Vec<String>,
+    pub failed: u64,
+    pub skipped: u64,
+}
+
+pub fn obstructed(root: String, random: &mut SmallRng) -> Obstructed {
+    let (mut lines, mut stuck) = (Vec::<Value>::new(), Vec::new());
+    let (mut obstacles, mut failed, mut skipped) = (Vec::new(), 0, 0);
+    let file = |task: usize| format!("{root}/{}/{task}", task % 3);
+    for task in 0..random.random_range(4..20) {
+        let mut earlier = || -> Vec<usize> {
+            (0..random.random_range(0..=task.min(2))).map(|_| random.random_range(0..task)).collect()
+        };
+        let (after, senders) = (earlier(), earlier());
+        for &sender in &senders {
+            let work = if lines[sender]["sim"].is_null() { "collect" } else { "sim" };
+            let send = json!({"to": task.to_string(), "bytes": pick(random, &[0, 40, 3000])});
+            lines[sender][work]["sends"].as_array_mut().expect("every task has sends").push(send);
+        }
+        let mut line = json!({
+            "id": task.to_string(),
+            "group": task.to_string(),
+            "after": after.iter().map(usize::to_string).collect::<Vec<_>>(),
+            "messages": senders.len(),
+            "retries": random.random_range(0..2),
+        });
+        let writes = json!([{"path": file(task), "bytes": pick(random, &[0, 90, 90, 70_000])}]);
+        if senders.is_empty() || random.random() {
+            let (reads, sleep_ms): (Vec<_>, _) =
+                (after.iter().map(|&it| file(it)).collect(), pick(random, &[0, 50, 900]));
+            line["sim"] = json!({"sleep_ms": sleep_ms, "reads": reads, "writes": writes, "sends": []});
+        } else {
+            line["collect"] = json!({"writes": writes, "sends": []});
+        }
+        let (is_doomed, is_blocked) =
+            (after.iter().chain(&senders).any(|&it| stuck[it]), random.random_ratio(1, 6));
+        obstacles.extend(is_blocked.then(|| file(task)));
+        (failed, skipped) = (failed + u64::from(is_blocked && !is_doomed), skipped + u64::from(is_doomed));
+        stuck.push(is_doomed || is_blocked);
+        lines.push(line);
+    }
+    if random.random() {
+        lines.reverse();
+    }
+    Obstructed { script: Script::new(root, lines), obstacles, failed, skipped }
+}
+
+/// `racers` tasks write one name, and as many move one directory, each to a place of its own. One of
+/// each kind can win. Every racer also writes a mark in `marks`, which only a winner may leave.
+pub fn race(root: String, racers: u64, random: &mut SmallRng) -> Script {
+    let write = |name: String| json!({"path": format!("{root}/{name}"), "bytes": 20});
+    let mut lines = vec![json!({"id": "start", "sim": {"writes": [write("baton/file".into())]}})];
+    for racer in 0..racers {
+        let rename = json!({"from": format!("{root}/baton"), "to": format!("{root}/moved/{racer}")});
+        let writer = json!({"writes": [write(format!("marks/w{racer}")), write("prize".into())]});
+        let mover = json!({"reads": [format!("{root}/baton/file")], "writes": [write(format!("marks/m{racer}"))], "renames": [rename]});
+        for (id, mut sim) in [(format!("w{racer}"), writer), (format!("m{racer}"), mover)] {
+            sim["sleep_ms"] = pick(random, &[0, 5, 5, 100]).into();
+            lines.push(json!({"id": id, "group": id, "after": ["start"], "sim": sim}));
+        }
+    }
+    Script::new(root, lines)
+}

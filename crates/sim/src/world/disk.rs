@@ -1,0 +1,150 @@
+//! What a store has made durable. Checkpoints are really saved as pages and loaded again.
+
+use super::tape::{Tape, end_of};
+use crate::record::ensure;
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::content::Extent;
+use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, LogState, Start, Write};
+use tablestack_tables::{LoadError, MemoryPages, PageId, Persist, Sink, Source};
+
+#[derive(Clone, Default)]
+pub struct Disk(BTreeMap<PartitionId, Folder>);
+
+#[derive(Clone, Default)]
+pub struct Folder {
+    state: Option<LogState>,
+    /// Without their attachments, which are on the tape.
+    entries: BTreeMap<u64, Entry>,
+    /// The kernel in it is only for comparing with what the pages give back.
+    checkpoint: Option<Checkpoint>,
+    pages: MemoryPages,
+    pub tape: Tape,
+    /// Extents that came with another store's checkpoint, and that a crash would take.
+    unsynced: Vec<Extent>,
+}
+
+impl Disk {
+    pub fn folder(&mut self, partition: PartitionId) -> &mut Folder {
+        self.0.entry(partition).or_default()
+    }
+
+    pub fn tape_bytes(&self) -> usize {
+        self.0.values().map(|folder| folder.tape.bytes()).sum()
+    }
+
+    pub fn lose_unsynced(&mut self) {
+        for Folder { tape, unsynced, .. } in self.0.values_mut() {
+            unsynced
+                .drain(..)
+                .for_each(|extent| tape.punch(extent.address, end_of(extent.address, extent.len)));
+        }
+    }
+
+    /// As when a store finds that a log fails its checksums.
+    pub fn lose_logs(&mut self) {
+        self.0.values_mut().for_each(|folder| (folder.state, folder.entries) = Default::default());
+    }
+
+    pub fn lose_checkpoints(&mut self) {
+        self.0.values_mut().for_each(|folder| folder.checkpoint = None);
+    }
+}
+
+impl Folder {
+    pub fn write(&mut self, Write { clear, entries, state, .. }: Write) {
+        if clear {
+            self.entries.clear();
+        }
+        if let Some(first) = entries.first() {
+            self.entries.extract_if(first.index.., |_, _| true).for_each(drop);
+        }
+        for mut entry in entries {
+            if let Some((address, _)) = entry.placement() {
+                self.tape.write(address, std::mem::take(&mut entry.attachments));
+            }
+            self.entries.insert(entry.index, entry);
+        }
+        self.entries.extract_if(..state.range().start, |_, _| true).for_each(drop);
+        self.state = Some(state);
+    }
+
+    pub fn read_log(&self, read: &LogRead) -> Vec<Entry> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for mut entry in read.range.clone().map_while(|index| self.entries.get(&index).cloned()) {
+            if let Some((address, len)) = entry.placement().filter(|_| read.follower.is_some()) {
+                entry.attachments = self.tape.read(address, len);
+            }
+            bytes += entry.body.len() + entry.attachments.len();
+            if bytes > read.max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry);
+        }
+        entries
+    }
+
+    pub fn save(&mut self, checkpoint: Checkpoint) {
+        self.unsynced.clear();
+        self.pages.save(&*checkpoint.kernel);
+        self.checkpoint = Some(checkpoint);
+    }
+
+    pub fn start(&self) -> Start {
+        Start::Restart { log: self.state.clone(), checkpoint: self.load() }
+    }
+
+    fn load(&self) -> Option<Checkpoint> {
+        let Checkpoint { mark, kernel: saved } = self.checkpoint.clone()?;
+        let kernel: Kernel = self.pages.load().expect("these pages are intact");
+        ensure!(Agreement, kernel.fingerprint() == saved.fingerprint(), "{mark:?} loads as something else");
+        Some(Checkpoint { mark, kernel: Arc::new(kernel) })
+    }
+
+    /// The latest checkpoint as another store would load it, with the bytes of its extents.
+    pub fn export(&self) -> Option<(Checkpoint, Vec<(Extent, Bytes)>)> {
+        let Checkpoint { mark, kernel } = self.load()?;
+        let mut stream = Stream::default();
+        kernel.save(&mut stream);
+        let kernel = Kernel::load(&mut stream).expect("these pages are intact");
+        let bytes =
+            kernel.extents().map(|extent| (extent, self.tape.read(extent.address, extent.len))).collect();
+        Some((Checkpoint { mark, kernel: Arc::new(kernel) }, bytes))
+    }
+
+    pub fn import(&mut self, extents: Vec<(Extent, Bytes)>) {
+        for (extent, bytes) in extents {
+            self.unsynced.extend(self.tape.read_intact(extent).is_none().then_some(extent));
+            self.tape.write(extent.address, bytes);
+        }
+    }
+}
+
+/// Pages on their way to another disk, where their numbers must mean nothing.
+#[derive(Default)]
+struct Stream {
+    pages: Vec<Vec<u8>>,
+    read: usize,
+}
+
+const FOREIGN: PageId = PageId(u64::MAX - 1);
+
+impl Sink for Stream {
+    fn put(&mut self, bytes: &[u8]) -> PageId {
+        self.pages.push(bytes.to_vec());
+        FOREIGN
+    }
+
+    fn keep(&mut self, _: PageId) -> bool {
+        false
+    }
+}
+
+impl Source for Stream {
+    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+        self.read += 1;
+        Ok((FOREIGN, &self.pages[self.read - 1]))
+    }
+}

@@ -1,0 +1,187 @@
+//! All that is made up: the [`network`], and for each [`store`] a [`disk`] and a clock.
+//!
+//! Clients and workers are tokio tasks, on a runtime whose clock jumps to the next timer. Everything
+//! else that takes time is an [`Envelope`] in one calendar, which [`Sim::drive`] works through a
+//! millisecond at a time.
+
+mod disk;
+mod network;
+mod store;
+mod tape;
+
+pub use disk::Disk;
+pub use network::{LONGEST_DELAY, Network, Place, Weather};
+pub use store::{Store, Wear};
+
+use crate::checks::Replicas;
+use crate::record::{self, ensure};
+use crate::{STORM, Scenario};
+use network::{Envelope, Payload, Plug};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use tablestack_client::{Client, Options};
+use tablestack_protocol::cluster::{ClusterMap, ReplicaRole};
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal};
+use tablestack_replica::Kernel;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+/// More steps than this within one millisecond will never end.
+const STEPS_AN_INSTANT: u32 = 100_000;
+
+pub struct Sim {
+    pub scenario: Scenario,
+    origin: Instant,
+    world: Mutex<World>,
+    /// Tells the driver that the calendar may have an earlier date than it is waiting for.
+    changed: Notify,
+}
+
+pub struct World {
+    pub map: ClusterMap,
+    pub network: Network,
+    pub stores: BTreeMap<NodeId, Store>,
+    pub replicas: Replicas,
+}
+
+impl Sim {
+    pub fn new(scenario: Scenario) -> Arc<Sim> {
+        let (map, mut network) = (scenario.map(), Network::new(&scenario));
+        let found = |&node| (node, Store::found(node, &scenario, &mut network));
+        let stores = map.stores.keys().map(found).collect();
+        let world = Mutex::new(World { map, network, stores, replicas: Replicas::default() });
+        Arc::new(Sim { scenario, origin: Instant::now(), world, changed: Notify::new() })
+    }
+
+    pub fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        self.now() < STORM
+    }
+
+    /// The world, to look at or to change. It must not be held across an `await`.
+    pub fn world(&self) -> MutexGuard<'_, World> {
+        self.changed.notify_one();
+        self.lock()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, World> {
+        let (mut world, now) = (lock(&self.world), self.now());
+        world.network.now = now;
+        record::set_time(now);
+        world
+    }
+
+    /// A source of chance for one actor.
+    pub fn random(&self) -> SmallRng {
+        SmallRng::seed_from_u64(self.lock().network.random.random())
+    }
+
+    pub fn new_process(&self) -> Place {
+        self.lock().network.new_process()
+    }
+
+    /// Connects from `place`, however long that takes. Later requests give up after `timeout`.
+    pub async fn connect(self: &Arc<Sim>, place: Place, timeout: Duration) -> Client {
+        let addresses: Vec<_> = self.lock().map.stores.values().map(|store| store.address.clone()).collect();
+        loop {
+            let options = Options { timeout: STORM, seed: self.random().random() };
+            let plug = Arc::new(Plug { sim: self.clone(), place });
+            if let Ok(client) = Client::connect(plug, &addresses, options).await {
+                return client.with_timeout(timeout);
+            }
+        }
+    }
+
+    /// Asks a partition's leader for its frozen image, as a store's query engine would.
+    pub async fn image(&self, partition: PartitionId, epoch: Epoch) -> Option<Arc<Kernel>> {
+        let (answer, answered) = oneshot::channel::<Result<_, Refusal>>();
+        {
+            let mut world = self.world();
+            let leader = world.leader(partition)?;
+            world.network.after(Duration::ZERO, leader, Payload::WantImage { partition, epoch, answer });
+        }
+        answered.await.ok()?.ok()
+    }
+
+    /// Returns when a promise has been broken.
+    pub async fn drive(&self) {
+        let (mut instant, mut steps) = (Duration::ZERO, 0);
+        while record::amend(|outcome| outcome.violation.is_none()) {
+            let (now, next) = (self.now(), self.lock().step());
+            steps = if std::mem::replace(&mut instant, now) == now { steps + 1 } else { 0 };
+            ensure!(Progress, steps < STEPS_AN_INSTANT, "the cluster spins, and time stands still");
+            if next > now {
+                let _ = timeout_at(self.origin + next, self.changed.notified()).await;
+            }
+        }
+    }
+}
+
+impl World {
+    /// Does all that is due, and returns when there is more to do.
+    fn step(&mut self) -> Duration {
+        let network = &mut self.network;
+        for envelope in network.take_due() {
+            match network.admit(envelope) {
+                Some(Envelope { to: Place::Store(node), payload, .. }) => {
+                    self.stores.get_mut(&node).expect("it is in the map").receive(network, payload);
+                }
+                Some(Envelope { payload, .. }) => network.hand_to_client(payload),
+                None => {}
+            }
+        }
+        let mut next = network.now + Duration::from_secs(1);
+        for store in self.stores.values_mut() {
+            if store.poll(network) {
+                self.replicas.watch(store);
+            }
+            next = next.min(store.wake_at(network));
+        }
+        next.min(network.next_due())
+    }
+
+    /// The store that leads in the highest term, by its own account.
+    pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
+        let claims = self.stores.values().flat_map(|store| {
+            let leads = store.status().into_iter().filter(|it| it.role == ReplicaRole::Leader);
+            leads.filter(|it| it.partition == partition).map(|it| (it.term, store.node))
+        });
+        claims.max().map(|(_, node)| node)
+    }
+
+    /// The most advanced copy of a partition on any store that is up.
+    pub fn newest(&self, partition: PartitionId) -> Option<&Kernel> {
+        let copies = self.stores.values().filter_map(|store| store.shard()?.kernel(partition));
+        copies.max_by_key(|&(applied, _)| applied).map(|(_, kernel)| kernel)
+    }
+
+    pub fn store(&mut self, node: NodeId) -> &mut Store {
+        self.stores.get_mut(&node).expect("it is in the map")
+    }
+
+    /// Kills a store. If its machine lives on, the others hear its connections close.
+    pub fn crash(&mut self, node: NodeId, machine_lives: bool) {
+        let Some(store) = self.stores.get_mut(&node).filter(|store| store.shard().is_some()) else { return };
+        store.crash(&mut self.network);
+        if machine_lives {
+            self.network.close_all(node, self.map.stores.keys().copied());
+        }
+    }
+
+    pub fn restart(&mut self, node: NodeId) {
+        if let Some(store) = self.stores.get_mut(&node).filter(|store| store.shard().is_none()) {
+            store.restart(&mut self.network);
+        }
+    }
+}
+
+/// A panic has been recorded already, and must not be followed by more while the run unwinds.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,289 @@
+//! The network, and the calendar of all that is on its way.
+//!
+//! It is worse than TCP: in bad weather the frames of one connection are lost, repeated and reordered.
+//! A cut works in one direction, and takes whatever would arrive while it lasts. Whatever is for a
+//! paused process waits for it.
+
+use super::Sim;
+use super::store::{Chore, Transfer};
+use crate::Scenario;
+use futures::channel::mpsc;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, sink};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::network as client;
+use tablestack_protocol::wire::{Request, Response};
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal};
+use tablestack_replica::{ConnectionId, Kernel, PeerMessage};
+use tokio::sync::oneshot;
+
+/// No frame is under way for longer.
+pub const LONGEST_DELAY: Duration = Duration::from_secs(8);
+/// How often a connection that cannot be made is tried again.
+const REDIAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Store(NodeId),
+    /// A client or a worker process.
+    Process(u32),
+}
+
+/// What befalls each frame, in percent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost: u32,
+    pub repeated: u32,
+    pub delayed: u32,
+    pub delay: Duration,
+}
+
+pub struct Envelope {
+    pub from: Place,
+    pub to: Place,
+    pub payload: Payload,
+}
+
+pub enum Payload {
+    Peer(PeerMessage),
+    PeerLost(NodeId),
+    Checkpoint(Box<Transfer>),
+    Request(ConnectionId, Request),
+    Response(ConnectionId, Response),
+    Closed(ConnectionId),
+    /// A store's own work has ended. It is void if that life has too.
+    Done {
+        life: u64,
+        chore: Chore,
+    },
+    WantImage {
+        partition: PartitionId,
+        epoch: Epoch,
+        answer: oneshot::Sender<Result<Arc<Kernel>, Refusal>>,
+    },
+}
+
+struct Connection {
+    client: Place,
+    store: NodeId,
+    responses: mpsc::UnboundedSender<io::Result<Response>>,
+}
+
+pub struct Network {
+    pub now: Duration,
+    pub random: SmallRng,
+    pub weather: Weather,
+    pub latency: Duration,
+    calendar: BTreeMap<Duration, Vec<Envelope>>,
+    /// From where to where nothing gets through. One pair may be cut several times over.
+    cuts: Vec<(Place, Place)>,
+    /// Counts the times that cuts were mended.
+    pub mends: u64,
+    paused_until: BTreeMap<Place, Duration>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    connections_made: u64,
+    processes: u32,
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario) -> Network {
+        Network {
+            now: Duration::ZERO,
+            random: SmallRng::seed_from_u64(!scenario.seed),
+            weather: Weather::default(),
+            latency: Duration::from_millis(scenario.latency_ms),
+            calendar: BTreeMap::new(),
+            cuts: Vec::new(),
+            mends: 0,
+            paused_until: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            connections_made: 0,
+            processes: 0,
+        }
+    }
+
+    pub(super) fn new_process(&mut self) -> Place {
+        self.processes += 1;
+        Place::Process(self.processes)
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = Place> + use<> {
+        (1..=self.processes).map(Place::Process)
+    }
+
+    pub fn cut(&mut self, pairs: &[(Place, Place)]) {
+        self.cuts.extend(pairs);
+    }
+
+    pub fn mend(&mut self, pairs: &[(Place, Place)]) {
+        self.mends += 1;
+        for pair in pairs {
+            self.cuts.iter().position(|cut| cut == pair).map(|position| self.cuts.swap_remove(position));
+        }
+    }
+
+    pub fn is_cut(&self, from: Place, to: Place) -> bool {
+        from != to && self.cuts.contains(&(from, to))
+    }
+
+    pub fn pause(&mut self, place: Place, time: Duration) {
+        self.paused_until.insert(place, self.awake_at(place).max(self.now + time));
+    }
+
+    pub(super) fn awake_at(&self, place: Place) -> Duration {
+        self.paused_until.get(&place).copied().unwrap_or_default()
+    }
+
+    /// Has a store hear of something after a while, whatever the weather.
+    pub(super) fn after(&mut self, delay: Duration, node: NodeId, payload: Payload) {
+        self.schedule(
+            self.now + delay,
+            Envelope { from: Place::Store(node), to: Place::Store(node), payload },
+        );
+    }
+
+    pub(super) fn schedule(&mut self, at: Duration, envelope: Envelope) {
+        // Timers have a grain of a millisecond.
+        let at = Duration::from_millis(at.as_micros().div_ceil(1000) as u64);
+        self.calendar.entry(at).or_default().push(envelope);
+    }
+
+    pub(super) fn send<T: Clone>(&mut self, from: Place, to: Place, frame: T, wrap: impl Fn(T) -> Payload) {
+        if from == to {
+            return self.schedule(self.now, Envelope { from, to, payload: wrap(frame) });
+        }
+        if self.happens(self.weather.repeated) {
+            let at = self.arrival(from);
+            self.schedule(at, Envelope { from, to, payload: wrap(frame.clone()) });
+        }
+        if !self.happens(self.weather.lost) {
+            let at = self.arrival(from);
+            self.schedule(at, Envelope { from, to, payload: wrap(frame) });
+        }
+    }
+
+    pub(super) fn respond(&mut self, id: ConnectionId, response: Response) {
+        if let Some(&Connection { client, store, .. }) = self.connections.get(&id) {
+            self.send(Place::Store(store), client, response, |response| Payload::Response(id, response));
+        }
+    }
+
+    /// Tells a client that its connection has closed.
+    pub(super) fn close(&mut self, id: ConnectionId) {
+        if let Some(&Connection { client, store, .. }) = self.connections.get(&id) {
+            self.send(Place::Store(store), client, id, Payload::Closed);
+        }
+    }
+
+    pub(super) fn close_all(&mut self, dead: NodeId, stores: impl Iterator<Item = NodeId>) {
+        let open = self.connections.iter().filter(|(_, connection)| connection.store == dead);
+        open.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
+        for peer in stores.filter(|&peer| peer != dead) {
+            self.send(Place::Store(dead), Place::Store(peer), dead, Payload::PeerLost);
+        }
+    }
+
+    pub(super) fn next_due(&self) -> Duration {
+        self.calendar.keys().next().copied().unwrap_or(Duration::MAX)
+    }
+
+    pub(super) fn take_due(&mut self) -> Vec<Envelope> {
+        let first = self.calendar.first_entry().filter(|first| *first.key() <= self.now);
+        first.map(|first| first.remove()).unwrap_or_default()
+    }
+
+    /// Passes an envelope that is due, unless it must wait or is cut off.
+    pub(super) fn admit(&mut self, envelope: Envelope) -> Option<Envelope> {
+        let awake_at = self.awake_at(envelope.to);
+        if awake_at > self.now {
+            self.schedule(awake_at, envelope);
+            return None;
+        }
+        (!self.is_cut(envelope.from, envelope.to)).then_some(envelope)
+    }
+
+    pub(super) fn hand_to_client(&mut self, payload: Payload) {
+        match payload {
+            Payload::Response(id, response) => {
+                self.connections.get(&id).map(|connection| connection.responses.unbounded_send(Ok(response)));
+            }
+            Payload::Closed(id) => drop(self.connections.remove(&id)),
+            _ => unreachable!("the rest is for stores"),
+        }
+    }
+
+    fn happens(&mut self, percent: u32) -> bool {
+        percent > 0 && self.random.random_ratio(percent, 100)
+    }
+
+    fn arrival(&mut self, from: Place) -> Duration {
+        let longest =
+            if self.happens(self.weather.delayed) { self.weather.delay.as_millis() as u64 } else { 0 };
+        let delay = Duration::from_millis(self.random.random_range(0..=longest));
+        self.now.max(self.awake_at(from)) + self.latency + delay
+    }
+}
+
+/// One process's way into the network.
+pub(super) struct Plug {
+    pub sim: Arc<Sim>,
+    pub place: Place,
+}
+
+impl client::Network for Plug {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<client::Connection>> {
+        let store = NodeId(address.parse().expect("a store's address is its number"));
+        dial(self.sim.clone(), self.place, store).boxed()
+    }
+}
+
+async fn dial(sim: Arc<Sim>, client: Place, store: NodeId) -> io::Result<client::Connection> {
+    let server = Place::Store(store);
+    let is_blocked = |network: &Network| {
+        network.is_cut(client, server)
+            || network.is_cut(server, client)
+            || network.awake_at(server) > network.now
+    };
+    tokio::time::sleep(Duration::from_millis(2 * sim.scenario.latency_ms)).await;
+    while is_blocked(&sim.lock().network) {
+        tokio::time::sleep(REDIAL).await;
+    }
+    let (responses, received) = mpsc::unbounded();
+    let id = {
+        let mut world = sim.lock();
+        world.network.connections_made += 1;
+        let id = ConnectionId(world.network.connections_made);
+        world.store(store).accept(id)?;
+        world.network.connections.insert(id, Connection { client, store, responses });
+        id
+    };
+    let requests = sink::unfold(Socket { sim, id, client, server }, |socket, request: Request| async move {
+        let Socket { id, client, server, .. } = socket;
+        socket.sim.world().network.send(client, server, request, |request| Payload::Request(id, request));
+        Ok(socket)
+    });
+    Ok(client::Connection { requests: Box::pin(requests), responses: received.boxed() })
+}
+
+struct Socket {
+    sim: Arc<Sim>,
+    id: ConnectionId,
+    client: Place,
+    server: Place,
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        // The clock is gone when the runtime is, and then nobody is left to hear.
+        if tokio::runtime::Handle::try_current().is_ok() && !std::thread::panicking() {
+            let network = &mut self.sim.world().network;
+            network.connections.remove(&self.id);
+            network.send(self.client, self.server, self.id, Payload::Closed);
+        }
+    }
+}
