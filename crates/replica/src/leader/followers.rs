@@ -189,6 +189,9 @@ impl Followers {
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {
             let progress = progress(raft, node);
+            // Raft believes a late refusal, and goes back before what the follower has since
+            // acknowledged. Answers to those appends say nothing new, so it would send them for ever.
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
             follower.throttle(cx, progress);
             let hungry = !progress.is_paused() && follower.is_alive(cx);
             if hungry && on_disk.contains(&progress.next_idx) && cx.now >= follower.reading_until {

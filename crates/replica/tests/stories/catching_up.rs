@@ -102,3 +102,20 @@ fn a_follower_whose_whole_window_was_lost_is_soon_sent_it_again() {
     let (goal, _) = cluster.kernel(A, HOME);
     assert!(cluster.run_until(|cluster| cluster.kernel(C, HOME).0 >= goal) < seconds(1.0));
 }
+
+#[test]
+fn late_refusals_do_not_send_the_leader_back_for_ever() {
+    let mut cluster = Cluster::with(3, Config { append_bytes: 1_000, ..Config::default() });
+    cluster.cuts.insert((A, C));
+    cluster.save(A, "missed");
+    cluster.heal();
+    cluster.delays.insert((C, A));
+    churn(&mut cluster);
+    let refusals: Vec<_> = cluster.network.iter().filter(|(_, it)| it.from == C).rev().cloned().collect();
+    cluster.heal();
+    for _ in 0..20 {
+        cluster.step();
+        cluster.network.extend(refusals.clone());
+    }
+    cluster.converge();
+}
