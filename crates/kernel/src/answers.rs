@@ -8,6 +8,7 @@ use crate::procedure::{self, Query, require};
 use serde::Serialize;
 use std::time::Duration;
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::procedures::{Answer, AwaitAnswer, Call, CallId, Invocation};
 use tablestack_protocol::{Refusal, Time};
 use tablestack_tables::Tree;
@@ -74,7 +75,7 @@ impl Kernel {
             Err(Refusal::Parked) => true,
             _ => !looks_only,
         };
-        if worth_keeping {
+        if worth_keeping && !Bug::ForgetAnswers.is_planted() {
             self.answers.remember(id, answer.clone());
         }
         answer

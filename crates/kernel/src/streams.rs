@@ -10,6 +10,7 @@ use crate::record::Record;
 use serde::Serialize;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::streams::{Deliver, Parcel, Trim};
 use tablestack_protocol::{PartitionId, Refusal, Time, codec};
 use tablestack_tables::Tree;
@@ -191,6 +192,7 @@ impl Run for Deliver {
     fn run(self, kernel: &mut Kernel) -> Result<u64, Refusal> {
         let mut next = kernel.streams.received.get(&self.from).copied().unwrap_or(0);
         let Some(repeats) = next.checked_sub(self.first) else { return Ok(next) };
+        let repeats = if Bug::SkipStreamDedup.is_planted() { 0 } else { repeats };
         for parcel in self.parcels.iter().skip(repeats as usize) {
             kernel.open_parcel(self.from, parcel);
             next += 1;

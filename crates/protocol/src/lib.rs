@@ -13,6 +13,7 @@ pub mod jobs;
 pub mod limits;
 pub mod mail;
 pub mod path;
+pub mod planted;
 pub mod procedures;
 pub mod refusal;
 pub mod streams;

@@ -26,7 +26,7 @@ const LONGEST: Duration = Duration::from_secs(14);
 const RESPITE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub enum Fault {
     KillStore,
     CutStoresPower,
     KillLeaderAndWorkers,
@@ -35,6 +35,7 @@ enum Fault {
     HarmDisk,
     KillWorker,
     PauseWorker,
+    IsolateWorker,
     DismissWorker,
     CutAllPower,
     CutAtRandom,
@@ -57,7 +58,7 @@ use Fault::*;
 
 const ON_ONE_STORE: &[Fault] =
     &[KillStore, CutStoresPower, KillLeaderAndWorkers, PauseStore, IsolateStore, HarmDisk];
-const ON_WORKERS: &[Fault] = &[KillWorker, KillWorker, PauseWorker, DismissWorker];
+const ON_WORKERS: &[Fault] = &[KillWorker, KillWorker, PauseWorker, IsolateWorker, DismissWorker];
 const ON_ALL: &[Fault] =
     &[CutAllPower, CutAtRandom, BadWeather, SlowDisk, FullDisk, WrongClock, RollBackWitness];
 
@@ -69,23 +70,28 @@ struct Faults<'a> {
     copies: Mutex<BTreeMap<NodeId, Disk>>,
 }
 
-/// Returns when the storm is over, and all is mended.
-pub async fn strike(sim: &Sim, workers: &Workers) {
-    let random = &mut sim.random();
-    let on_stores = |faults: &[Fault]| if sim.scenario.replicas > 1 { faults.to_vec() } else { Vec::new() };
-    let lanes = match sim.scenario.climate {
+/// The faults of each lane strike one after another, and the lanes side by side.
+pub fn draw_lanes(climate: Climate, replicas: usize, random: &mut SmallRng) -> Vec<Vec<Fault>> {
+    let on_stores = |faults: &[Fault]| if replicas > 1 { faults.to_vec() } else { Vec::new() };
+    match climate {
         Climate::Calm => vec![],
         Climate::Failovers => vec![on_stores(&[KillStore, CutStoresPower])],
         Climate::Minority => vec![on_stores(ON_ONE_STORE), ON_WORKERS.to_vec()],
         // A few kinds that strike again and again get deeper than all kinds once.
         Climate::Storm => {
-            let (all, lanes) =
-                ([ON_ONE_STORE, ON_WORKERS, ON_ALL, ON_ALL].concat(), random.random_range(1..=4));
-            (0..lanes).map(|_| all.choose_multiple(random, 3).copied().collect()).collect()
+            let all = [ON_ONE_STORE, ON_WORKERS, ON_ALL, ON_ALL].concat();
+            (0..random.random_range(1..=4))
+                .map(|_| all.choose_multiple(random, 3).copied().collect())
+                .collect()
         }
-    };
+    }
+}
+
+/// Returns when the storm is over, and all is mended.
+pub async fn strike(sim: &Sim, workers: &Workers) {
     let faults = Faults { sim, workers, harmed: Mutex::default(), copies: Mutex::default() };
-    join_all(lanes.iter().filter(|lane| !lane.is_empty()).map(|lane| faults.one_after_another(lane))).await;
+    let lanes = sim.scenario.lanes.iter().filter(|lane| !lane.is_empty());
+    join_all(lanes.map(|lane| faults.one_after_another(lane))).await;
 }
 
 impl Faults<'_> {
@@ -121,7 +127,7 @@ impl Faults<'_> {
                 sim.world().network.pause(Place::Store(node), time);
                 sleep(time).await;
             }
-            IsolateStore => self.cut(&self.around(node, random.random()), time).await,
+            IsolateStore => self.cut(&self.around(Place::Store(node), random.random()), time).await,
             HarmDisk => {
                 self.harm_disk(node, random);
                 self.crash(node, true, time / 4).await;
@@ -130,6 +136,10 @@ impl Faults<'_> {
             PauseWorker => {
                 workers.pause(worker, time);
                 sleep(time).await;
+            }
+            IsolateWorker => {
+                let place = workers.place(worker);
+                self.cut(&place.map(|place| self.around(place, false)).unwrap_or_default(), time).await;
             }
             DismissWorker => {
                 workers.dismiss(worker).await;
@@ -181,7 +191,7 @@ impl Faults<'_> {
 
     async fn crash(&self, node: NodeId, machine_lives: bool, time: Duration) {
         self.sim.world().crash(node, machine_lives);
-        self.cut(&if machine_lives { Vec::new() } else { self.around(node, true) }, time).await;
+        self.cut(&if machine_lives { Vec::new() } else { self.around(Place::Store(node), true) }, time).await;
         self.sim.world().restart(node);
     }
 
@@ -210,9 +220,8 @@ impl Faults<'_> {
         world.stores.keys().copied().map(Place::Store).chain(clients).collect()
     }
 
-    /// Both ways between a store and all others.
-    fn around(&self, node: NodeId, with_clients: bool) -> Vec<(Place, Place)> {
-        let here = Place::Store(node);
+    /// Both ways between one place and all others.
+    fn around(&self, here: Place, with_clients: bool) -> Vec<(Place, Place)> {
         self.places(with_clients).into_iter().flat_map(|other| [(here, other), (other, here)]).collect()
     }
 
@@ -253,12 +262,13 @@ impl Faults<'_> {
 
     async fn roll_back_witness(&self, stores: &[NodeId], time: Duration, random: &mut SmallRng) {
         let [leader, witness, ..] = *stores else { return };
-        let behind = stores[stores.len() / 2 + 1..].iter().flat_map(|&node| self.around(node, false));
+        let behind =
+            stores[stores.len() / 2 + 1..].iter().flat_map(|&node| self.around(Place::Store(node), false));
         lock(&self.copies).insert(witness, self.sim.world().store(witness).disk.clone());
         self.cut(&behind.collect::<Vec<_>>(), time / 3).await;
         self.harm_disk(witness, random);
         self.sim.world().restart(witness);
-        self.cut(&self.around(leader, true), time / 3 * 2).await;
+        self.cut(&self.around(Place::Store(leader), true), time / 3 * 2).await;
     }
 }
 

@@ -13,6 +13,7 @@ mod workers;
 mod workloads;
 mod world;
 
+pub use faults::Fault;
 pub use record::{Counts, Promise, Violation};
 pub use scenario::{Climate, Scenario};
 
@@ -20,6 +21,7 @@ use record::violate;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_client::task::Owned;
 use tokio::time::{sleep, timeout};
 use workers::Workers;
 use world::Sim;
@@ -50,9 +52,11 @@ pub fn run(scenario: &Scenario, narrate: bool) -> Outcome {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         runtime.expect("a runtime without I/O needs nothing").block_on(async {
             let sim = Sim::new(scenario.clone());
+            // As a task of its own, it does not have the whole story polled at each step.
+            let driver = Owned::spawn(sim.clone().drive());
             tokio::select! {
                 biased;
-                () = sim.drive() => {}
+                () = driver => {}
                 () = story(&sim) => {}
             }
         });

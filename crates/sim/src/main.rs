@@ -42,6 +42,8 @@ fn main() -> ExitCode {
     let Arguments { seed, seeds, threads } = Arguments::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+    // Job files are tiny here, and a large pool would spend more time looking for work than on it.
+    let _ = rayon::ThreadPoolBuilder::new().num_threads(threads.div_ceil(8)).build_global();
     let (next, totals, started) = (AtomicU64::new(seeds.start), Mutex::<Totals>::default(), Instant::now());
     let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
     thread::scope(|scope| {

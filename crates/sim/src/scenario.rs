@@ -2,6 +2,7 @@
 //!
 //! Limits are often tiny, so that a minute of light work goes where only a night of heavy work would.
 
+use crate::faults::{self, Fault};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -26,6 +27,8 @@ pub enum Climate {
 pub struct Scenario {
     pub seed: u64,
     pub climate: Climate,
+    /// The kinds of fault. Those of one lane strike one after another.
+    pub lanes: Vec<Vec<Fault>>,
     pub stores: u32,
     pub replicas: usize,
     pub work_partitions: u16,
@@ -49,10 +52,12 @@ impl Scenario {
         let random = &mut SmallRng::seed_from_u64(seed);
         let replicas = pick(random, &[1, 3, 3, 3, 3, 3, 3, 5]);
         let processes = random.random_range(1..=3);
+        let climate =
+            pick(random, &[Calm, Failovers, Minority, Minority, Storm]).max(pick(random, &[Calm, Storm]));
         Scenario {
             seed,
-            climate: pick(random, &[Calm, Failovers, Failovers, Minority, Minority, Minority, Storm, Storm])
-                .max(pick(random, &[Calm, Storm])),
+            climate,
+            lanes: faults::draw_lanes(climate, replicas, random),
             stores: replicas as u32 + pick(random, &[0, 0, 0, 1, 2]),
             replicas,
             work_partitions: pick(random, &[1, 2, 2, 2, 3, 3, 4, 6]),

@@ -40,6 +40,10 @@ impl Workers {
         self.sim.scenario.workers.len()
     }
 
+    pub fn place(&self, number: usize) -> Option<Place> {
+        lock(&self.processes)[number].as_ref().map(|process| process.place)
+    }
+
     pub fn restart(&self, number: usize) {
         lock(&self.processes)[number].get_or_insert_with(|| self.spawn(number));
     }

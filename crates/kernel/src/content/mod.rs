@@ -16,6 +16,7 @@ use tablestack_protocol::content::{Address, Content, Extent};
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{Inode, Time};
 use tablestack_tables::Tree;
 
@@ -72,6 +73,7 @@ impl Kernel {
     pub(crate) fn free(&mut self, content: Content) {
         match content {
             Content::Empty => {}
+            _ if Bug::SkipFree.is_planted() => {}
             Content::Small { partition, extent } => self.post(partition, Record::FreeExtent(extent.address)),
             Content::Large(striped) => {
                 striped

@@ -28,6 +28,7 @@ pub(crate) use plan::{Plan, Stop};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_protocol::files::{Node, Spread};
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{Inode, Name, PartitionId, Time};
 use tablestack_tables::Tree;
 
@@ -42,7 +43,7 @@ pub struct Files {
     pub parked: Tree<Age, Parked>,
     pub claims: Tree<(Key, Age), Claim>,
     pub spreads: Tree<Inode, Arc<Spread>>,
-    /// How many new names other partitions have borrowed in each directory that has not spread.
+    /// How many new names other partitions have lately borrowed in each directory that has not spread.
     pub visits: Tree<Inode, u32>,
     inodes_made: u64,
     transactions_parked: u64,
@@ -124,7 +125,10 @@ impl Files {
             if lent.is_some_and(|lent| lent.exclusive) {
                 return None;
             }
-            (Row { node: self.entries.get(key), used: None }, lent.is_none())
+            (
+                Row { node: self.entries.get(key), used: None },
+                lent.is_none() || Bug::WriteSharedName.is_planted(),
+            )
         } else {
             let held = self.loans.get(key)?.held()?;
             (Row { node: held.node.as_ref(), used: Some(held.used) }, held.exclusive)

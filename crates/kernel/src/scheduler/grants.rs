@@ -13,6 +13,7 @@ use std::time::Duration;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worker};
 use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, QUIET_TICKS};
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket, Time};
 
 const REMEMBER_VISITORS: Duration = Duration::from_secs(600);
@@ -94,7 +95,10 @@ impl Grant {
     }
 
     pub(super) fn position(&self, ticket: Ticket) -> Option<usize> {
-        self.leases.binary_search_by_key(&ticket, |lease| lease.ticket).ok()
+        match self.leases.binary_search_by_key(&ticket, |lease| lease.ticket) {
+            Err(next) if Bug::AcceptStaleAttempt.is_planted() && next < self.leases.len() => Some(next),
+            found => found.ok(),
+        }
     }
 
     pub(super) fn renew(&mut self, ticks: u64) {
@@ -123,7 +127,11 @@ impl Scheduler {
     pub(crate) fn allow_for_election(&mut self, ticks: u64) {
         for id in self.grants_where(|grant| grant.deadline == grant.heard + LEASE_TICKS) {
             if let Some(grant) = self.grants.get_mut(&id) {
-                grant.deadline = grant.deadline.max(ticks + GRACE_TICKS);
+                grant.deadline = if Bug::ExpireAtElection.is_planted() {
+                    0
+                } else {
+                    grant.deadline.max(ticks + GRACE_TICKS)
+                };
             }
         }
     }
@@ -166,7 +174,8 @@ impl Kernel {
     }
 
     pub(crate) fn expire_grants(&mut self) {
-        for id in self.scheduler.grants_where(|grant| grant.deadline <= self.ticks) {
+        let late = if Bug::ExpireLate.is_planted() { LEASE_TICKS + GRACE_TICKS } else { 0 };
+        for id in self.scheduler.grants_where(|grant| grant.deadline + late <= self.ticks) {
             let leases = self.scheduler.grants.get(&id).into_iter().flat_map(|grant| &grant.leases);
             let tickets: Vec<Ticket> = leases.map(|lease| lease.ticket).collect();
             tickets.iter().rev().for_each(|&ticket| self.lose(id, ticket));

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{Epoch, Refusal};
 
 /// Each image keeps alive the pages that have changed since, so there cannot be many.
@@ -57,7 +58,7 @@ impl Images {
         for (epoch, token) in self.wanted.extract_if(.., |(epoch, _)| *epoch <= kernel.stamp().epoch) {
             let image = self.images.iter_mut().find(|image| image.epochs.contains(&epoch)).map(|image| {
                 image.used_at = cx.now;
-                image.kernel.clone()
+                if Bug::SkipFreeze.is_planted() { Arc::new(kernel.clone()) } else { image.kernel.clone() }
             });
             cx.effects.push(Effect::Image { token, image: image.ok_or(Refusal::NoSnapshot) });
         }

@@ -12,6 +12,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tablestack_protocol::Refusal;
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::procedures::Read;
 
 /// How many waiting reads are tried again after an entry, and on a beat. They take turns, so a crowd
@@ -74,7 +75,8 @@ impl Reads {
 
     fn begin_round(&mut self, raft: &mut Raft) {
         self.rounds += 1;
-        self.round = Some(Round { readers: std::mem::take(&mut self.gathering), confirmed: None });
+        let confirmed = Bug::ReadWithoutMajority.is_planted().then_some(0);
+        self.round = Some(Round { readers: std::mem::take(&mut self.gathering), confirmed });
         let name = Entry { data: Bytes::copy_from_slice(&self.rounds.to_le_bytes()), ..Default::default() };
         let entries = vec![name].into();
         let _ = raft.step(Message { msg_type: MessageType::MsgReadIndex, entries, ..Default::default() });

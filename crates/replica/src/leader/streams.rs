@@ -147,6 +147,7 @@ impl Sender {
         if self.pace == Pace::Resting {
             self.pace = Pace::Probing;
         } else if !self.in_flight.is_empty() && cx.since(self.since) >= cx.config.resend {
+            tracing::debug!(%to, "sending parcels again");
             cx.doubt_leader(to, self.node);
             self.go_back(Pace::Probing);
         }

@@ -13,6 +13,7 @@ use raft::StateRole;
 use std::collections::VecDeque;
 use std::mem;
 use tablestack_protocol::NodeId;
+use tablestack_protocol::planted::Bug;
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -184,7 +185,8 @@ impl Replica {
     }
 
     pub(super) fn take_written(&mut self, cx: &mut Context) {
-        while let Some(write) = self.writes.under_way.pop_front_if(|write| write.number <= cx.written) {
+        let written = if Bug::AcknowledgeBeforeSync.is_planted() { cx.last_write } else { cx.written };
+        while let Some(write) = self.writes.under_way.pop_front_if(|write| write.number <= written) {
             self.writes.bytes -= write.bytes;
             if let Some(last) = write.last {
                 self.raft.on_persist_entries(last.index, last.term);

@@ -151,7 +151,10 @@ impl Replica {
         match self.rejoin.weigh(self.raft.store().voters.len().saturating_sub(1), self.raft.term) {
             Inquiry::Idle => {}
             Inquiry::NextRound => self.inquire(cx),
-            Inquiry::Cleared => self.forgo_vote(),
+            Inquiry::Cleared => {
+                tracing::debug!(partition = %self.partition, "rejoined by asking all the others");
+                self.forgo_vote();
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use raft::StateRole;
 use std::sync::Arc;
 use tablestack_protocol::cluster::{ReplicaRole, ReplicaStatus};
 use tablestack_protocol::content::Address;
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{NodeId, PartitionId, Refusal};
 
 pub(crate) struct Replica {
@@ -42,6 +43,7 @@ impl Replica {
     pub fn start(cx: &mut Context, partition: PartitionId, start: Start) -> Replica {
         let (state, checkpoint, rejoin) = match start {
             Start::Founding => (None, None, Rejoin::default()),
+            Start::Restart { log: None, .. } if Bug::VoteWithEmptyDisk.is_planted() => Default::default(),
             Start::Restart { log, checkpoint } => (log, checkpoint, Rejoin::suspect()),
         };
         let Checkpoint { mark, kernel } = checkpoint.unwrap_or_else(|| beginning(cx, partition));

@@ -110,7 +110,7 @@ impl Sim {
     }
 
     /// Returns when a promise has been broken.
-    pub async fn drive(&self) {
+    pub async fn drive(self: Arc<Sim>) {
         let (mut instant, mut steps) = (Duration::ZERO, 0);
         while record::amend(|outcome| outcome.violation.is_none()) {
             let (now, next) = (self.now(), self.lock().step());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tablestack_client::content::batch_len;
 use tablestack_protocol::exchange::{Assignment, Exchange, Opening, Orders, Outcome};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
+use tablestack_protocol::planted::Bug;
 use tablestack_protocol::procedures::Class;
 use tablestack_protocol::{GrantId, PartitionId, Ticket};
 use tokio::time::Instant;
@@ -103,7 +104,9 @@ impl<T> Grant<T> {
 
     /// When the grant is fenced unless it is renewed, or else when it is given up.
     pub fn deadline(&self) -> Instant {
-        self.renewed_at + SELF_FENCE + if self.fenced { LAST_WORDS } else { Duration::ZERO }
+        self.renewed_at
+            + SELF_FENCE
+            + if self.fenced || Bug::SkipFence.is_planted() { LAST_WORDS } else { Duration::ZERO }
     }
 
     pub fn must_fence(&self, now: Instant) -> bool {

@@ -1,0 +1,90 @@
+//! Requests for names may still be on their way when their directory is deleted.
+
+use tablestack_kernel::{Header, Kernel};
+use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::procedures::{Call, CallId, Invocation};
+use tablestack_protocol::streams::Deliver;
+use tablestack_protocol::{PartitionId, Time, codec};
+
+/// Work partitions by their numbers, whose parcels move only when the story says so.
+struct Story {
+    kernels: Vec<Kernel>,
+    calls: u128,
+}
+
+impl Story {
+    fn new(partitions: u16) -> Story {
+        let store = Store { name: "store".into(), address: "nowhere".into() };
+        let map = ClusterMap::founding(vec![store], 1, partitions, 0);
+        Story { kernels: map.partitions.keys().map(|&id| Kernel::new(id, map.clone())).collect(), calls: 0 }
+    }
+
+    fn call(&mut self, at: usize, call: impl Into<Call>) {
+        self.calls += 1;
+        let (call, id) = (call.into(), CallId { at: Time(0), nonce: self.calls });
+        let kernel = &mut self.kernels[at];
+        kernel.begin(Header::default());
+        let _ = kernel.call(&codec::encode(&Invocation { id: call.needs_id().then_some(id), call }), None);
+        kernel.finish();
+    }
+
+    fn deliver(&mut self, from: usize, to: usize) {
+        let outbox =
+            self.kernels[from].streams.outboxes.get(&PartitionId(to as u16)).cloned().unwrap_or_default();
+        let parcels = outbox.iter_from(0).cloned().collect();
+        self.call(to, Deliver { from: PartitionId(from as u16), first: 0, parcels });
+    }
+
+    /// Lets these partitions talk until they have nothing more to say.
+    fn settle(&mut self, partitions: &[usize]) {
+        for _ in 0..10 {
+            for (&from, &to) in partitions.iter().flat_map(|from| partitions.iter().map(move |to| (from, to)))
+            {
+                if from != to {
+                    self.deliver(from, to);
+                }
+            }
+        }
+    }
+
+    fn idle(&mut self, ticks: u32) {
+        for kernel in &mut self.kernels {
+            for _ in 0..ticks {
+                kernel.begin(Header { tick: true, ..Header::default() });
+                kernel.finish();
+            }
+        }
+    }
+}
+
+/// Partition 3 asks partition 2 for names in `/d`, which is deleted before the requests arrive.
+fn ask_too_late(names: usize) -> Story {
+    let (mut story, directory) = (Story::new(3), || "/d".parse().unwrap());
+    story.call(2, Transact { ops: vec![FileOp::MakeDirectory { path: directory(), existing_ok: false }] });
+    story.settle(&[1, 2]);
+    story.call(1, Transact { ops: vec![FileOp::Stat { path: directory() }] });
+    story.settle(&[1, 2]);
+
+    let write = |number| FileOp::Write {
+        path: format!("/d/{number}").parse().unwrap(),
+        content: NewContent::Empty,
+        replace: false,
+    };
+    let refused = FileOp::Stat { path: "/missing".parse().unwrap() };
+    story.call(3, Transact { ops: (0..names).map(write).chain([refused]).collect() });
+    story.settle(&[1, 3]);
+    story.call(1, Transact { ops: vec![FileOp::Delete { path: directory(), recursive: true }] });
+    story.settle(&[1, 3]);
+    story.settle(&[1, 2]);
+    story.settle(&[1, 2, 3]);
+    story
+}
+
+#[test]
+fn a_late_request_leaves_no_count_behind() {
+    let mut story = ask_too_late(1);
+    story.idle(600);
+    assert!(story.kernels.iter().all(|kernel| kernel.files.visits.is_empty()));
+}

@@ -1,0 +1,30 @@
+//! A short sweep. `docs/simulator.md` says how to run a long one.
+
+use std::thread;
+use tablestack_sim::{Scenario, run};
+
+const THREADS: u64 = 4;
+const SEEDS_A_THREAD: u64 = 8;
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    thread::scope(|scope| {
+        for first in (0..THREADS).map(|thread| thread * SEEDS_A_THREAD) {
+            scope.spawn(move || {
+                for scenario in (first..first + SEEDS_A_THREAD).map(Scenario::draw) {
+                    assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for scenario in (8..11).map(Scenario::draw) {
+        let first = run(&scenario, false);
+        let again = thread::spawn(move || run(&scenario, false)).join().unwrap();
+        assert_eq!(first, again);
+        assert_ne!(first.history, 0);
+    }
+}
