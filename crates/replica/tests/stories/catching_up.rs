@@ -1,4 +1,4 @@
-use crate::cluster::{Cluster, Disks, seconds};
+use crate::cluster::{Cluster, Disks, STEP, seconds};
 use crate::{A, B, C, HOME};
 use tablestack_replica::Config;
 
@@ -113,9 +113,12 @@ fn late_refusals_do_not_send_the_leader_back_for_ever() {
     churn(&mut cluster);
     let refusals: Vec<_> = cluster.network.iter().filter(|(_, it)| it.from == C).rev().cloned().collect();
     cluster.heal();
-    for _ in 0..20 {
-        cluster.step();
-        cluster.network.extend(refusals.clone());
-    }
+    // Only the first of the appends that repair it gets through.
+    cluster.run(2 * STEP);
+    cluster.cuts.insert((A, C));
+    cluster.run(4 * STEP);
+    cluster.network.extend(refusals);
+    cluster.run(4 * STEP);
+    cluster.heal();
     cluster.converge();
 }
