@@ -20,7 +20,12 @@ answer corrects the hints for all partitions. The request moves when a status of
 names another leader.
 
 A frame can also simply be lost, with the leader unchanged. So a request is still repeated to the same
-store, but only after 1.2 s (5 s for calls that bring new work, plus time for its size), doubling each time.
+store, but only after 1.2 s (5 s for calls that bring new work, plus time for its size), and later each time.
+
+**A wrong first version.** It stopped listening for the first copy once it had sent the second. Working
+through the numbers showed a cliff: at a latency just over 1.2 s every exchange would take 2.5 s, two of
+them would outlast the 4.7 s fence, and a slow store would make its workers drop their tasks. Now the first
+copy stays awaited, and whichever is answered first counts.
 
 Every repeat of a call that may have been logged makes its outcome doubtful. The client keeps that one
 bit, and it decides between "nothing has changed" and "may or may not take effect" when it gives up.

@@ -30,7 +30,7 @@ struct Hint {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Route {
     pub address: Name,
-    /// File bytes have a connection of their own, so that they never queue ahead of a lease.
+    /// Large transfers have a connection of their own, so that they never queue ahead of a lease.
     pub bulk: bool,
 }
 

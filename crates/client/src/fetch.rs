@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::time::Duration;
 use tablestack_protocol::content::Extent;
+use tablestack_protocol::limits::ATTACHED_BYTES;
 use tablestack_protocol::wire::Ask;
 use tablestack_protocol::{NodeId, PartitionId, Refusal, codec};
 use tokio::time::{Instant, sleep, timeout};
@@ -69,7 +70,7 @@ impl Client {
         replicas: &[NodeId],
         extents: &[Extent],
     ) -> Result<Vec<Bytes>, Misses> {
-        let head_start = HEAD_START + transfer_time(extents.iter().map(|extent| extent.len as usize).sum());
+        let head_start = HEAD_START + transfer_time(size(extents));
         let (mut unasked, mut asked) = (replicas.iter(), FuturesUnordered::new());
         let mut misses = Misses::default();
         loop {
@@ -98,7 +99,7 @@ impl Client {
         extents: &[Extent],
         patience: Duration,
     ) -> Result<Vec<Bytes>, Miss> {
-        let route = self.directory().route(node, true);
+        let route = self.directory().route(node, size(extents) > ATTACHED_BYTES);
         let route =
             route.ok_or_else(|| Miss::Trouble(format!("store {node} is not in the cluster's map")))?;
         let (link, sent_at) = (self.link(&route), Instant::now());
@@ -118,6 +119,10 @@ impl Client {
         verified(&answer, extents)
             .ok_or_else(|| Miss::Trouble(format!("{} sent damaged bytes", route.address)))
     }
+}
+
+fn size(extents: &[Extent]) -> usize {
+    extents.iter().map(|extent| extent.len as usize).sum()
 }
 
 fn verified(answer: &Bytes, extents: &[Extent]) -> Option<Vec<Bytes>> {

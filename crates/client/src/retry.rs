@@ -3,12 +3,14 @@
 //! A store that is paused looks just like one that is busy, and the first must be left quickly while
 //! the second must not be sent more. So an overdue request is not repeated. The client asks the
 //! partition's replicas who leads, and moves when they name another. Only after a much longer silence,
-//! which doubles each time, does it take the request for lost and send it to the same store again.
+//! which grows each time, does it take the request for lost and send it to the same store again.
 
 use crate::directory::Route;
 use crate::link::{Broken, Link};
 use crate::{Client, Error, Result};
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{self, Either};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,7 +57,6 @@ pub(crate) struct Errand<'a> {
     partition: PartitionId,
     started: Instant,
     backoff: Backoff,
-    losses: u32,
     /// Whether some try may have been logged without our hearing its answer.
     in_doubt: bool,
 }
@@ -70,7 +71,7 @@ enum Try {
 impl<'a> Errand<'a> {
     pub fn new(client: &'a Client, partition: PartitionId) -> Errand<'a> {
         let backoff = Backoff::default();
-        Errand { client, partition, started: Instant::now(), backoff, losses: 0, in_doubt: false }
+        Errand { client, partition, started: Instant::now(), backoff, in_doubt: false }
     }
 
     pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
@@ -85,7 +86,7 @@ impl<'a> Errand<'a> {
                 hurry(&mut ask);
             }
             let turn = |named| self.client.directory().turn_from(partition, node, named);
-            let cause = match self.try_once(node, &link, &ask).await {
+            let cause = match self.try_store(node, &link, &ask).await {
                 Try::Answered(Ok(output)) => return Ok(output),
                 Try::Answered(Err(refusal)) => {
                     match refusal {
@@ -136,14 +137,17 @@ impl<'a> Errand<'a> {
         Ok(())
     }
 
-    async fn try_once(&mut self, node: NodeId, link: &Arc<Link>, ask: &Ask) -> Try {
+    /// Asks one store until it answers, or there is reason to turn elsewhere. The first copy of the request
+    /// stays awaited beside the latest, so a store that is only slow is not made to start over.
+    async fn try_store(&mut self, node: NodeId, link: &Arc<Link>, ask: &Ask) -> Try {
         let sent_at = Instant::now();
-        let (held, lost) = patience(ask);
-        let lost_at = sent_at + held + lost * (1 << self.losses.min(3));
-        let mut check_at = sent_at + held + OVERDUE;
-        let mut answer = pin!(link.ask(ask.clone()));
+        let (held, mut lost) = patience(ask);
+        let (mut check_at, mut lost_at) = (sent_at + held + OVERDUE, sent_at + held + lost);
+        let mut first = pin!(link.ask(ask.clone()));
+        let mut repeat = Either::Left(future::pending());
         loop {
-            match timeout_at(check_at, &mut answer).await {
+            let answer = future::select(&mut first, &mut repeat).map(|either| either.factor_first().0);
+            match timeout_at(check_at, answer).await {
                 Ok(Ok(answer)) => return Try::Answered(answer),
                 Ok(Err(broken)) => return Try::Broken(broken),
                 Err(_) => {}
@@ -153,11 +157,14 @@ impl<'a> Errand<'a> {
                 return Try::Silent;
             }
             if now >= lost_at {
-                self.losses += 1;
-                if now >= sent_at + DEAF && link.heard_at().is_none_or(|at| at < sent_at) {
+                if now >= sent_at + held + DEAF && link.heard_at().is_none_or(|at| at + DEAF <= now) {
                     self.client.retire(link);
+                    return Try::Silent;
                 }
-                return Try::Silent;
+                self.in_doubt |= matches!(ask, Ask::Call { .. });
+                repeat = Either::Right(Box::pin(link.ask(ask.clone())));
+                lost += lost.min(LOST_GROWTH);
+                lost_at = now + held + lost;
             }
             self.client.survey(self.partition);
             check_at = now + RECHECK;
