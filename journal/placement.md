@@ -33,5 +33,6 @@ followers count toward the run.
 **By reasoning alone.** A task that several groups mention before its own line is dealt out in turn.
 Joining its first sender would put all of the night's collectors on the first sample's partition.
 
-**Speed.** On a busy 32-core machine, the survey planned 5M night tasks at 1.7M a second, in 400 MB.
+**Speed.** On a busy 32-core machine, the survey planned 5M night tasks at 1.7M a second, in 400 MB,
+and 40M in 2.3 GB.
 Parsing is parallel; one thread looks each name up once a block, checks the graph and fills the chunks.
