@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
-    /// Chosen by the client, and echoed in the answer.
+    /// Chosen by the client, and echoed in the answer. On one connection, the ids of calls count up.
     pub id: u64,
     pub stamp: Stamp,
     pub ask: Ask,

@@ -17,6 +17,7 @@ mod leader;
 mod log;
 mod peer;
 mod rejoin;
+mod repeats;
 mod replica;
 mod shard;
 

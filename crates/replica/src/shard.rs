@@ -2,6 +2,7 @@
 
 use crate::context::{Asker, Context};
 use crate::leader::Leader;
+use crate::repeats::Repeats;
 use crate::replica::Replica;
 use crate::{Checkpoint, Config, ConnectionId, Effect, Entry, Kernel, LogRead, PeerMessage, Start};
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use tablestack_protocol::{Clock, Epoch, NodeId, PartitionId, Refusal, Stamp, lim
 pub struct Shard {
     cx: Context,
     replicas: BTreeMap<PartitionId, Replica>,
+    repeats: Repeats,
     next_beat: Duration,
     /// All the shard's leaders log their ticks together, so that they share a write.
     next_tick: Duration,
@@ -37,7 +39,13 @@ impl Shard {
             leaders: BTreeMap::new(),
             effects: Vec::new(),
         };
-        Shard { cx, replicas: BTreeMap::new(), next_beat: Duration::ZERO, next_tick: Duration::ZERO }
+        Shard {
+            cx,
+            replicas: BTreeMap::new(),
+            repeats: Repeats::default(),
+            next_beat: Duration::ZERO,
+            next_tick: Duration::ZERO,
+        }
     }
 
     /// Starts this store's replica of a partition.
@@ -62,6 +70,8 @@ impl Shard {
         self.hear(now, request.stamp);
         let asker = Asker { connection: from, id: request.id };
         let taken = match request.ask {
+            // Exchanges are far the most calls, and a worker concludes nothing from one being refused.
+            Ask::Call { orders_for: None, .. } if !self.repeats.is_new(from, request.id) => return,
             Ask::Call { partition, class, orders_for, invocation, attachment } => {
                 self.leader(partition).and_then(|(cx, leader)| {
                     leader.take_call(cx, asker, class, orders_for, &invocation, attachment)
@@ -78,6 +88,7 @@ impl Shard {
     }
 
     pub fn connection_closed(&mut self, connection: ConnectionId) {
+        self.repeats.forget(connection);
         for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
             leader.connection_closed(connection);
         }

@@ -1,10 +1,14 @@
+use crate::client::CLIENT;
 use crate::client::words;
 use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
+use bytes::Bytes;
 use tablestack_protocol::cluster::OpenEpoch;
-use tablestack_protocol::mail::{Receive, RemoveMailbox};
-use tablestack_protocol::procedures::Call;
+use tablestack_protocol::codec::Encoded;
+use tablestack_protocol::mail::{Body, Receive, RemoveMailbox, SendMail};
+use tablestack_protocol::procedures::{Call, CallId, Class, Invocation};
 use tablestack_protocol::streams::{Deliver, Trim};
+use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
 use tablestack_replica::Config;
 
@@ -111,4 +115,32 @@ fn an_image_holds_what_came_before_its_epoch_until_it_expires() {
 
     cluster.run(seconds(4.0));
     assert!(matches!(image(&mut cluster, A, HOME, epoch), Err(Refusal::NoSnapshot)));
+}
+
+#[test]
+fn a_frame_that_was_refused_is_not_acted_on_when_it_comes_again() {
+    let mut cluster = Cluster::of(3);
+    let call = SendMail {
+        sender: "teller".into(),
+        mailbox: "words".into(),
+        bodies: vec![Body::Inline("word".into())],
+    };
+    let id = Some(CallId { at: cluster.stamp.time, nonce: 0 });
+    let invocation = Encoded::new(&Invocation { id, call: call.into() });
+    let ask = Ask::Call {
+        partition: HOME,
+        class: Class::Growth,
+        orders_for: None,
+        invocation,
+        attachment: Bytes::new(),
+    };
+    cluster.shard(A).set_full(Some("no room".into()));
+    let id = cluster.ask(A, ask.clone());
+    assert!(matches!(cluster.answer(id), Err(Refusal::Full(_))));
+
+    cluster.shard(A).set_full(None);
+    let (now, stamp) = (cluster.now, cluster.stamp);
+    cluster.shard(A).request(now, CLIENT, Request { id, stamp, ask });
+    cluster.run(seconds(1.0));
+    assert!(cluster.words().is_empty());
 }

@@ -104,7 +104,7 @@ fn put_block(block: usize, size: usize) -> Request {
     let call = PutBlock { upload, block: block as u64, checksum: codec::checksum(&attachment) }.into();
     let (invocation, attachment) = (Encoded::new(&Invocation { id: None, call }), attachment.into());
     let ask = Ask::Call { partition: BULK, class: Class::Growth, orders_for: None, invocation, attachment };
-    Request { id: 0, stamp: Stamp::default(), ask }
+    Request { id: block as u64, stamp: Stamp::default(), ask }
 }
 
 #[test]
