@@ -112,7 +112,6 @@ impl Kernel {
         if self.header.tick {
             self.expire_grants();
             self.return_idle_loans();
-            self.forget_visits();
             self.review_uploads();
             self.answers.forget_old(self.now());
         }

@@ -48,15 +48,6 @@ impl Story {
             }
         }
     }
-
-    fn idle(&mut self, ticks: u32) {
-        for kernel in &mut self.kernels {
-            for _ in 0..ticks {
-                kernel.begin(Header { tick: true, ..Header::default() });
-                kernel.finish();
-            }
-        }
-    }
 }
 
 /// Partition 3 asks partition 2 for names in `/d`, which is deleted before the requests arrive.
@@ -83,8 +74,10 @@ fn ask_too_late(names: usize) -> Story {
 }
 
 #[test]
-fn a_late_request_leaves_no_count_behind() {
-    let mut story = ask_too_late(1);
-    story.idle(600);
-    assert!(story.kernels.iter().all(|kernel| kernel.files.visits.is_empty()));
+fn late_requests_leave_nothing_behind() {
+    for names in [1, 2000] {
+        let Kernel { files, .. } = &ask_too_late(names).kernels[2];
+        assert!(!files.lent.is_empty(), "the requests never came");
+        assert!(files.visits.is_empty() && files.spreads.is_empty());
+    }
 }

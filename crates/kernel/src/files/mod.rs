@@ -43,7 +43,8 @@ pub struct Files {
     pub parked: Tree<Age, Parked>,
     pub claims: Tree<(Key, Age), Claim>,
     pub spreads: Tree<Inode, Arc<Spread>>,
-    /// How many new names other partitions have lately borrowed in each directory that has not spread.
+    /// Each directory that was made here, until it spreads or is purged, with how many new names other
+    /// partitions have borrowed in it.
     pub visits: Tree<Inode, u32>,
     inodes_made: u64,
     transactions_parked: u64,

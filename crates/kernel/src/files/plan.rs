@@ -49,6 +49,7 @@ pub(crate) struct Changes {
     rows: BTreeMap<Key, Option<Node>>,
     deleted: Vec<Node>,
     inodes_made: u64,
+    directories_made: SmallVec<[Inode; 2]>,
     loans_used: SmallVec<[Key; 2]>,
     answers: Vec<Option<Node>>,
 }
@@ -248,6 +249,7 @@ impl<'a> Plan<'a> {
     fn new_directory(&mut self, key: Key) -> Inode {
         let node = self.new_node(None);
         let inode = node.inode;
+        self.changes.directories_made.push(inode);
         self.changes.rows.insert(key, Some(node));
         inode
     }
@@ -268,6 +270,9 @@ impl Kernel {
         let files = &mut self.files;
         let mut remote = false;
         files.inodes_made = changes.inodes_made;
+        for directory in changes.directories_made {
+            files.visits.insert(directory, 0);
+        }
         for (key, node) in changes.rows {
             if files.home(&key) == self.partition {
                 files.set_entry(key, node);

@@ -16,9 +16,6 @@ use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::{Inode, PartitionId};
 
 const VISITS_BEFORE_SPREADING: u32 = 1024;
-/// Counting begins anew this often. A request can arrive after its directory has been purged, and
-/// nothing else would ever remove the count that it starts.
-const COUNT_FOR_TICKS: u64 = 600;
 /// Every partition keeps four bytes for each name that stays.
 const MAX_STAYING: usize = 64 << 10;
 
@@ -28,7 +25,11 @@ impl Kernel {
         if directory.maker() != self.partition || self.files.spreads.contains(&directory) {
             return;
         }
-        let visits = self.files.visits.get_or_insert_with(&directory, || 0);
+        if directory == Inode::ROOT {
+            self.files.visits.get_or_insert_with(&directory, || 0);
+        }
+        // A request may arrive after its directory has been purged, and nothing would undo a spread then.
+        let Some(visits) = self.files.visits.get_mut(&directory) else { return };
         *visits = visits.saturating_add(1);
         let visits = *visits;
         if visits < VISITS_BEFORE_SPREADING || !visits.is_power_of_two() {
@@ -41,12 +42,6 @@ impl Kernel {
         let staying: Vec<u32> = names.take(limit + 1).map(|key| stable_hash(&key.name) as u32).collect();
         if staying.len() <= limit {
             self.spread(directory, staying);
-        }
-    }
-
-    pub(crate) fn forget_visits(&mut self) {
-        if self.ticks.is_multiple_of(COUNT_FOR_TICKS) {
-            self.files.visits = Default::default();
         }
     }
 
