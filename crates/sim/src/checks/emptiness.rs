@@ -4,6 +4,7 @@ use crate::Promise;
 use crate::record::{self, violate};
 use crate::world::{Sim, World};
 use std::time::Duration;
+use tablestack_protocol::Inode;
 use tablestack_protocol::cluster::ReplicaRole;
 use tablestack_replica::Kernel;
 use tokio::time::sleep;
@@ -70,8 +71,9 @@ fn rows_in(kernel: &Kernel) -> String {
         ("loans", files.loans.len()),
         ("parked transactions", files.parked.len()),
         ("claims", files.claims.len()),
-        ("spreads", files.spreads.len()),
-        ("counts of visits", files.visits.len()),
+        // The root is never deleted.
+        ("spreads", files.spreads.iter().filter(|row| row.0 != Inode::ROOT).count()),
+        ("directories", files.visits.iter().filter(|row| row.0 != Inode::ROOT).count()),
         ("attachments", content.attachments.len()),
         ("uploads", content.uploads.len()),
         ("blocks", content.blocks.len()),
