@@ -89,6 +89,9 @@ pub fn draw_lanes(climate: Climate, replicas: usize, random: &mut SmallRng) -> V
 
 /// Returns when the storm is over, and all is mended.
 pub async fn strike(sim: &Sim, workers: &Workers) {
+    if sim.scenario.climate == Climate::Calm {
+        return checks::watch_idleness(sim).await;
+    }
     let faults = Faults { sim, workers, harmed: Mutex::default(), copies: Mutex::default() };
     let lanes = sim.scenario.lanes.iter().filter(|lane| !lane.is_empty());
     join_all(lanes.map(|lane| faults.one_after_another(lane))).await;

@@ -2,12 +2,14 @@
 
 mod cut;
 mod emptiness;
+mod idleness;
 mod leases;
 mod majority;
 mod replicas;
 
 pub use cut::check_cut;
 pub use emptiness::{await_emptiness, describe_stall};
+pub use idleness::watch_idleness;
 pub use leases::{Leases, await_reassignment};
 pub use majority::Majority;
 pub use replicas::Replicas;

@@ -1,4 +1,5 @@
-//! Replicas are equal at equal indexes, in all their lives, and each keeps the kernel's invariants.
+//! Replicas are equal at equal indexes, in all their lives. Each keeps the kernel's invariants, and has
+//! the bytes that its rows refer to.
 //!
 //! A fingerprint reads every row, so it is taken only at some indexes. A difference does not go away.
 
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use tablestack_kernel::record::Record;
 use tablestack_kernel::streams::records;
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::{NodeId, PartitionId, Time};
 use tablestack_replica::Kernel;
 
 const FINGERPRINT_EVERY: u64 = 48;
@@ -20,12 +21,17 @@ pub struct Replicas {
     /// For each partition and index, the term and time of its entry. These are cheap, and taken always.
     headers: BTreeMap<PartitionId, Vec<(u64, u64)>>,
     fingerprints: BTreeMap<(PartitionId, u64), [u8; 32]>,
+    /// The latest state of each partition for which any store has released tape.
+    released: BTreeMap<PartitionId, Time>,
     /// How far each stream's records have been counted.
     counted: BTreeMap<(PartitionId, PartitionId), u64>,
 }
 
 impl Replicas {
-    pub fn watch(&mut self, store: &Store) {
+    pub fn watch(&mut self, store: &mut Store) {
+        for (partition, time) in store.released.drain(..) {
+            self.released.entry(partition).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+        }
         for &partition in &store.partitions {
             let Some((index, kernel)) = store.shard().and_then(|shard| shard.kernel(partition)) else {
                 continue;
@@ -49,7 +55,23 @@ impl Replicas {
             }
             if index.is_multiple_of(FINGERPRINT_EVERY) {
                 self.compare(store.node, index, kernel);
+                self.check_tape(store, kernel);
             }
+        }
+    }
+
+    /// Readers fall back on other replicas, so they would not notice that copies are missing. One that is
+    /// catching up may rightly lack bytes that it has yet to learn were freed.
+    fn check_tape(&self, store: &Store, kernel: &Kernel) {
+        let partition = kernel.partition();
+        if self.released.get(&partition).is_none_or(|&released| released < kernel.stamp().time) {
+            let missing = kernel.extents().find(|&extent| !store.disk.has_intact(partition, extent));
+            ensure!(
+                Files,
+                missing.is_none(),
+                "store {} lacks {missing:?} of partition {partition}",
+                store.node
+            );
         }
     }
 

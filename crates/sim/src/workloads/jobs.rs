@@ -40,22 +40,34 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
     let mut user = User { sim, place, client: sim.connect(place, PATIENT).await, random: sim.random() };
     for serial in (0..).take_while(|_| sim.is_stormy()) {
         let name = format!("job{number}-{serial}");
-        match user.random.random_range(0..10) {
-            0 | 1 => user.fail_and_retry(&name).await,
-            2 => user.race(&name).await,
-            3 => user.stop_early(&name).await,
-            _ => user.run_generated(&name).await,
+        let (root, random) = (format!("/{name}"), &mut user.random);
+        match random.random_range(0..40) {
+            0..7 => user.fail_and_retry(&name).await,
+            7..11 => user.race(&name).await,
+            11..15 => user.stop_early(&name).await,
+            kind => {
+                let script = match kind {
+                    15 => scripts::bulky(root, random),
+                    16..24 => scripts::marathon(root, &sim.scenario, random),
+                    _ => scripts::generated(&sim.scenario, random),
+                };
+                user.verify(&name, &script).await;
+            }
         }
         sleep(a_while(&mut user.random, Duration::from_secs(8))).await;
     }
 }
 
 impl User<'_> {
-    async fn run_generated(&mut self, name: &str) {
-        let (script, expected) = scripts::generated(&self.sim.scenario, &mut self.random);
-        let job = self.submit(name, &script).await;
-        self.audit(&self.finish(&job).await, &expected, self.sim.scenario.climate > Climate::Failovers).await;
-        self.tidy(&job, &script).await;
+    async fn verify(&mut self, name: &str, script: &Script) {
+        let job = self.submit(name, script).await;
+        self.audit(
+            &self.finish(&job).await,
+            &script.expected(),
+            self.sim.scenario.climate > Climate::Failovers,
+        )
+        .await;
+        self.tidy(&job, script).await;
     }
 
     async fn fail_and_retry(&mut self, name: &str) {
@@ -108,7 +120,7 @@ impl User<'_> {
 
     /// Cancels a job, or has it turn out invalid. It may be removed before it has settled.
     async fn stop_early(&mut self, name: &str) {
-        let (mut script, _) = scripts::generated(&self.sim.scenario, &mut self.random);
+        let mut script = scripts::generated(&self.sim.scenario, &mut self.random);
         let is_invalid = self.random.random_ratio(1, 3);
         if is_invalid {
             script.file.extend(pick(

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use std::io::Cursor;
 use tablestack_jobfile::expected::Expected;
 use tablestack_jobfile::generate::{Recipe, Shape};
+use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, MAX_MESSAGE_BYTES, PAGE_ROWS};
 
 /// A job that writes more than this is drawn again.
 const MAX_FILE_BYTES: u64 = 6 << 20;
@@ -29,7 +30,7 @@ impl Script {
 }
 
 /// A job of any shape, of a size that the cluster gets through in some seconds.
-pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> (Script, Expected) {
+pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> Script {
     loop {
         let shape = pick(random, Shape::ALL);
         let most = if shape == Shape::Bytes { 12 } else { (12 * scenario.slots()).clamp(24, 100) };
@@ -38,7 +39,7 @@ pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> (Script, Expecte
         recipe.depth = 20;
         // A group never changes a result, and smaller ones make most things cross partitions.
         let groups = pick(random, &[None, Some(4), Some(1000)]);
-        let file = recipe.to_vec();
+        let (file, mut bytes) = (recipe.to_vec(), 0);
         let lines =
             serde_json::Deserializer::from_slice(&file).into_iter().flatten().map(|mut line: Value| {
                 if let Some(groups) = groups {
@@ -47,12 +48,13 @@ pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> (Script, Expecte
                 if let Some(slots) = line["slots"].as_u64() {
                     line["slots"] = slots.min(scenario.widest_worker().into()).into();
                 }
+                let writes = line["sim"]["writes"].as_array().into_iter().flatten();
+                bytes += writes.filter_map(|write| write["bytes"].as_u64()).sum::<u64>();
                 line
             });
         let script = Script::new(format!("/{shape}-{}", recipe.seed), lines);
-        let expected = script.expected();
-        if expected.file_bytes <= MAX_FILE_BYTES {
-            return (script, expected);
+        if bytes <= MAX_FILE_BYTES {
+            return script;
         }
     }
 }
@@ -121,5 +123,31 @@ pub fn race(root: String, racers: u64, random: &mut SmallRng) -> Script {
             lines.push(json!({"id": id, "group": id, "after": ["start"], "sim": sim}));
         }
     }
+    Script::new(root, lines)
+}
+
+/// Tasks that last about as long as a lease, so that faults find them running.
+pub fn marathon(root: String, scenario: &Scenario, random: &mut SmallRng) -> Script {
+    let task = |number: u64| {
+        let (sleep_ms, slots) =
+            (random.random_range(500..7000), random.random_range(1..=scenario.widest_worker()));
+        json!({"id": number.to_string(), "group": number.to_string(), "slots": slots, "sim": {"sleep_ms": sleep_ms}})
+    };
+    Script::new(root, (0..2 + scenario.workers.len() as u64).map(task))
+}
+
+/// Effects that need several reports, mail that needs several pages, and a directory that is purged in steps.
+pub fn bulky(root: String, random: &mut SmallRng) -> Script {
+    let (files, bytes) = pick(random, &[(20, ATTACHED_BYTES), (1100, 0), (3, BLOCK_BYTES + 1)]);
+    let (messages, body) = pick(random, &[(20, MAX_MESSAGE_BYTES), (PAGE_ROWS + 9, 1), (3, 0)]);
+    let paths: Vec<String> = (0..files).map(|number| format!("{root}/made/{number}")).collect();
+    let writes: Vec<Value> = paths.iter().map(|path| json!({"path": path, "bytes": bytes})).collect();
+    let sends = vec![json!({"to": "sink", "bytes": body}); messages];
+    let (sink, work) = pick(random, &[("sim", json!({"reads": paths})), ("collect", json!({}))]);
+    let lines = [
+        json!({"id": "first", "group": "1", "sim": {"writes": [{"path": format!("{root}/made/first"), "bytes": 1}]}}),
+        json!({"id": "source", "group": "2", "after": ["first"], "sim": {"writes": writes, "sends": sends}}),
+        json!({"id": "sink", "group": "3", "messages": messages, sink: work}),
+    ];
     Script::new(root, lines)
 }

@@ -35,6 +35,10 @@ impl Disk {
         self.0.values().map(|folder| folder.tape.bytes()).sum()
     }
 
+    pub fn has_intact(&self, partition: PartitionId, extent: Extent) -> bool {
+        self.0.get(&partition).is_some_and(|folder| folder.tape.read_intact(extent).is_some())
+    }
+
     pub fn lose_unsynced(&mut self) {
         for Folder { tape, unsynced, .. } in self.0.values_mut() {
             unsynced

@@ -26,6 +26,8 @@ pub struct Store {
     pub partitions: Vec<PartitionId>,
     pub disk: Disk,
     pub wear: Wear,
+    /// The partitions whose tape it has just released, and the time of the last entry that counted.
+    pub released: Vec<(PartitionId, Time)>,
     map: ClusterMap,
     config: Config,
     life: Option<Life>,
@@ -80,7 +82,16 @@ impl Store {
         let held = map.partitions.iter().filter(|(_, partition)| partition.replicas.contains(&node));
         let (partitions, wear) =
             (held.map(|(&id, _)| id).collect(), Wear { sync_ms: scenario.sync_ms, ..Wear::default() });
-        let mut store = Store { node, partitions, disk: Disk::default(), wear, map, config, life: None };
+        let mut store = Store {
+            node,
+            partitions,
+            disk: Disk::default(),
+            wear,
+            released: Vec::new(),
+            map,
+            config,
+            life: None,
+        };
         store.start(network, |_, _| Start::Founding);
         store
     }
@@ -274,6 +285,7 @@ impl Store {
             Effect::Checkpoint(checkpoint) => _ = self.begin(network, 8, Chore::Save(checkpoint)),
             Effect::ReleaseTape { partition, below, keep } => {
                 self.disk.folder(partition).tape.release(below, keep.extents());
+                self.released.push((partition, keep.stamp().time));
             }
             Effect::SendCheckpoint { to, checkpoint: Checkpoint { mark, .. } } => {
                 let at =
