@@ -2,41 +2,53 @@
 
 use crate::record::ensure;
 use crate::world::{Sim, World};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::tasks::{Obstacle, TaskState};
+use tablestack_protocol::{GrantId, JobId, PartitionId, TaskNumber, Ticket};
 use tokio::time::sleep;
 
 /// Many times what it takes to send a worker on.
 const TOO_LONG: Duration = Duration::from_secs(2);
 
+/// Whatever is in two of these in a row has not changed in between.
+#[derive(Default)]
+struct Sample {
+    /// The slots of each worker that has all of them free, its grant, and that grant's next ticket.
+    idle: BTreeSet<(u32, GrantId, Ticket)>,
+    /// The slots that each ready task needs, where it is, and when it was last started.
+    ready: BTreeSet<(u32, JobId, PartitionId, TaskNumber, u64)>,
+}
+
 pub async fn watch_idleness(sim: &Sim) {
+    let mut before = Sample::default();
     while sim.is_stormy() {
-        sleep(TOO_LONG / 2).await;
-        check(&sim.world());
+        sleep(TOO_LONG).await;
+        let now = sample(&sim.world());
+        let (widest, narrowest) =
+            (now.idle.intersection(&before.idle).last(), now.ready.intersection(&before.ready).next());
+        if let (Some(worker), Some(task)) = (widest, narrowest) {
+            ensure!(Progress, task.0 > worker.0, "task {task:?} waits beside the idle worker {worker:?}");
+        }
+        before = now;
     }
 }
 
-fn check(world: &World) {
-    let kernels = || world.map.of_kind(PartitionKind::Work).filter_map(|partition| world.newest(partition));
-    let idle = kernels().flat_map(|kernel| {
-        let grants = kernel.scheduler.grants.iter().map(|(_, grant)| grant).filter(|grant| grant.busy == 0);
-        grants.filter(|grant| kernel.stamp().time.since(grant.opened_at.max(grant.last_start)) > TOO_LONG)
-    });
-    let Some(widest) = idle.map(|grant| grant.capacity).max() else { return };
-    for kernel in kernels() {
+fn sample(world: &World) -> Sample {
+    let mut sample = Sample::default();
+    for kernel in world.map.of_kind(PartitionKind::Work).filter_map(|partition| world.newest(partition)) {
+        let idle = kernel.scheduler.grants.iter().filter(|(_, grant)| grant.free() == grant.capacity);
+        sample.idle.extend(idle.map(|(id, grant)| (grant.capacity, *id, grant.next_ticket)));
         for (&job, part) in &kernel.scheduler.parts {
-            for (number, task) in part.tasks.iter_from(0).filter(|(_, task)| task.state == TaskState::Ready) {
-                let waited = kernel.stamp().time.since(task.ready_at.max(task.started_at));
-                let could_run =
-                    task.slots <= widest && kernel.scheduler.obstacle(job, number) != Some(Obstacle::Names);
-                ensure!(
-                    Progress,
-                    !could_run || waited <= TOO_LONG,
-                    "task {} waits beside an idle worker",
-                    task.id
-                );
+            for (number, task) in
+                part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)
+            {
+                if kernel.scheduler.obstacle(job, number) != Some(Obstacle::Names) {
+                    sample.ready.insert((task.slots, job, kernel.partition(), number, task.started_at.0));
+                }
             }
         }
     }
+    sample
 }
