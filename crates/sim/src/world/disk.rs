@@ -66,7 +66,8 @@ impl Folder {
             self.entries.extract_if(first.index.., |_, _| true).for_each(drop);
         }
         for mut entry in entries {
-            if let Some((address, _)) = entry.placement() {
+            if let Some((address, len)) = entry.placement() {
+                self.unsynced.retain(|extent| !(address..end_of(address, len)).contains(&extent.address));
                 self.tape.write(address, std::mem::take(&mut entry.attachments));
             }
             self.entries.insert(entry.index, entry);
