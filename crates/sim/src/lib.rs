@@ -9,6 +9,8 @@ mod checks;
 mod faults;
 mod record;
 mod scenario;
+#[cfg(test)]
+mod stories;
 mod workers;
 mod workloads;
 mod world;
@@ -47,6 +49,12 @@ pub struct Outcome {
 /// Runs a scenario on this thread. With `narrate`, it prints what happens.
 pub fn run(scenario: &Scenario, narrate: bool) -> Outcome {
     record::begin(scenario.seed, narrate);
+    simulate(scenario, storm_and_recovery);
+    record::end()
+}
+
+/// Returns when the story ends, or a promise is broken.
+fn simulate(scenario: &Scenario, story: impl AsyncFnOnce(&Arc<Sim>)) {
     // A panic has been recorded by the time that it gets here.
     let _ = panic::catch_unwind(AssertUnwindSafe(|| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
@@ -61,10 +69,9 @@ pub fn run(scenario: &Scenario, narrate: bool) -> Outcome {
             }
         });
     }));
-    record::end()
 }
 
-async fn story(sim: &Arc<Sim>) {
+async fn storm_and_recovery(sim: &Arc<Sim>) {
     let workers = Workers::start(sim);
     let work = async {
         tokio::join!(biased; faults::strike(sim, &workers), workloads::run(sim));

@@ -92,6 +92,7 @@ impl File {
         let changed = match self.client.with_timeout(INQUIRY).files().stat(&self.path).await {
             Ok(node) => node.content.as_ref() != Some(&self.content),
             Err(Error::Refused(Refusal::File(_))) => true,
+            Err(outage) if matches!(error, Error::Refused(Refusal::NoBytes)) => return outage,
             Err(_) => return error,
         };
         match error {
