@@ -35,7 +35,8 @@ fn up_returns_a_serving_cluster_and_down_ends_it() {
 
 #[test]
 fn one_store_and_five_stores_serve_and_restart() {
-    for flags in [&["--stores=1"][..], &["--stores=5"], &["--stores=5", "--replicas=5"]] {
+    let with_idle_stores = ["--stores=5", "--replicas=1", "--partitions=1", "--bulk-partitions=1"];
+    for flags in [&["--stores=1"][..], &["--stores=5"], &["--stores=5", "--replicas=5"], &with_idle_stores] {
         let cluster = Cluster::start(flags);
         cluster.run_with_input(&["fs", "put", "-", "/a"], b"kept").ok();
         cluster.kill_all();

@@ -18,7 +18,7 @@ const TAPES: &str = "tapes";
 /// Which shard runs each of a store's partitions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Each shard's partitions. None is empty, and none mixes bulk partitions with others.
+    /// Each shard's partitions. None mixes bulk partitions with others.
     pub shards: Vec<Vec<PartitionId>>,
 }
 
@@ -36,6 +36,10 @@ impl Layout {
             let meeting = (1..).map(|rounds| rounds * map.stores.len()).find(|step| step % count == 0);
             let number = usize::from(id.0);
             by_shard.entry((bulk, (number + number / meeting.unwrap_or(1)) % count)).or_default().push(id);
+        }
+        if by_shard.is_empty() {
+            // Even a store without partitions needs a shard, to send clients elsewhere.
+            return Layout { shards: vec![Vec::new()] };
         }
         Layout { shards: by_shard.into_values().collect() }
     }
