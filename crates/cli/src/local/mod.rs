@@ -164,7 +164,7 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
         return Err(Exit::Usage.because(format!("{} exists already; choose another folder", taken.display())));
     }
     private::write(&draft, &serde_json::to_vec_pretty(shape)?)?;
-    founding::write_credentials(folder, ports::choose(shape.stores as usize)?, shape.partitioning)?;
+    founding::write_credentials(folder, ports::choose(shape.stores as usize, folder)?, shape.partitioning)?;
     let (file, tuning) =
         (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
     for number in 1..=shape.stores {

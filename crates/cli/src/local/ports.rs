@@ -1,13 +1,19 @@
 //! Ports for a local cluster's stores.
 //!
 //! A port that the system chooses is one that it may later give to an outgoing connection, while the
-//! store is down. So they are drawn from outside that range.
+//! store is down. So they are drawn from outside that range. Nor may another local cluster take the
+//! port of a store that is down or still starting, so each port is *claimed*, by a link to its
+//! cluster's folder that counts for as long as that folder exists.
 
 use anyhow::{Context, bail};
 use std::hash::{BuildHasher, RandomState};
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
+use tablestack_net::private;
 
 /// Below this are the ports of well-known services.
 const LOWEST: u16 = 10_000;
@@ -15,17 +21,39 @@ const LOWEST: u16 = 10_000;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The addresses of `count` free ports.
-pub fn choose(count: usize) -> anyhow::Result<Vec<String>> {
+pub fn choose(count: usize, cluster: &Path) -> anyhow::Result<Vec<String>> {
     let (first, last) = outgoing_range().unwrap_or((32_768, 60_999));
     let mut ports: Vec<u16> = (LOWEST..=u16::MAX).collect();
     let random = RandomState::new();
     ports.sort_by_cached_key(|port| ((first..=last).contains(port), random.hash_one(port)));
-    let free = ports.into_iter().filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let (claims, cluster) = (claims(), cluster.canonicalize()?);
+    let free = ports.into_iter().filter(|&port| {
+        claims.as_ref().is_none_or(|claims| claim(claims, port, &cluster))
+            && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+    });
     let addresses: Vec<_> = free.take(count).map(|port| format!("127.0.0.1:{port}")).collect();
     if addresses.len() < count {
         bail!("cannot find {count} free ports on 127.0.0.1");
     }
     Ok(addresses)
+}
+
+/// The folder of this user's claims, without those of clusters that have been deleted. Where there
+/// can be none, ports are left to chance.
+fn claims() -> Option<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let folder = PathBuf::from(format!("/var/tmp/tablestack-ports-{user}"));
+    private::create_folder(&folder).ok()?;
+    folder.symlink_metadata().ok().filter(|found| found.is_dir() && found.uid() == user)?;
+    let links = fs::read_dir(&folder).ok()?.flatten().map(|entry| entry.path());
+    links.filter(|link| !link.exists()).for_each(|link| drop(fs::remove_file(link)));
+    Some(folder)
+}
+
+/// Returns false if another cluster has the port.
+fn claim(claims: &Path, port: u16, cluster: &Path) -> bool {
+    !symlink(cluster, claims.join(port.to_string()))
+        .is_err_and(|error| error.kind() == ErrorKind::AlreadyExists)
 }
 
 pub fn await_free(address: &str) -> anyhow::Result<()> {
@@ -41,4 +69,15 @@ fn outgoing_range() -> Option<(u16, u16)> {
     let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
     let mut numbers = text.split_whitespace().map(str::parse);
     Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn clusters_whose_stores_are_not_running_still_get_different_ports() {
+        let clusters = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        // By chance alone, two draws of this size would share about nine ports.
+        let [first, second] = clusters.each_ref().map(|cluster| super::choose(500, cluster.path()).unwrap());
+        assert!(!first.iter().any(|address| second.contains(address)));
+    }
 }
