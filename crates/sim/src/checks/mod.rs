@@ -5,6 +5,7 @@ mod emptiness;
 mod idleness;
 mod leases;
 mod majority;
+mod mutants;
 mod replicas;
 
 pub use cut::check_cut;
@@ -12,4 +13,5 @@ pub use emptiness::{await_emptiness, describe_stall};
 pub use idleness::watch_idleness;
 pub use leases::{Leases, await_reassignment};
 pub use majority::Majority;
+pub use mutants::try_mutants;
 pub use replicas::Replicas;

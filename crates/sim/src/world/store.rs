@@ -3,7 +3,7 @@
 use super::disk::Disk;
 use super::network::{Envelope, Network, Payload, Place};
 use crate::Scenario;
-use crate::checks::Majority;
+use crate::checks::{Majority, try_mutants};
 use crate::record::count;
 use bytes::Bytes;
 use rand::Rng;
@@ -203,6 +203,9 @@ impl Store {
                     from,
                     request.id,
                 );
+                if let Some((_, kernel)) = life.shard.kernel(*partition) {
+                    try_mutants(kernel, &request);
+                }
                 return life.shard.request(now, from, request);
             }
             Ask::Fetch { partition, extents } => {
