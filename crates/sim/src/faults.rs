@@ -20,8 +20,6 @@ use tablestack_protocol::cluster::ReplicaRole;
 use tablestack_protocol::{NodeId, PartitionId};
 use tokio::time::sleep;
 
-/// The longest fault: well beyond a lease.
-const LONGEST: Duration = Duration::from_secs(14);
 /// In the milder climates, a store has this long to come back before the next is harmed.
 const RESPITE: Duration = Duration::from_secs(5);
 
@@ -99,14 +97,14 @@ pub async fn strike(sim: &Sim, workers: &Workers) {
 
 impl Faults<'_> {
     async fn one_after_another(&self, kinds: &[Fault]) {
-        let random = &mut self.sim.random();
+        let (random, longest) = (&mut self.sim.random(), self.sim.scenario.longest_fault);
         let respite = if self.sim.scenario.climate == Climate::Storm { Duration::ZERO } else { RESPITE };
         // A store that dies before it has written anything must be founded again, which is not simulated.
         sleep(Duration::from_millis(100)).await;
         loop {
-            sleep(a_while(random, LONGEST / 2)).await;
+            sleep(a_while(random, longest / 2)).await;
             let Some(left) = STORM.checked_sub(self.sim.now()) else { return };
-            let (fault, time) = (pick(random, kinds), a_while(random, LONGEST).min(left));
+            let (fault, time) = (pick(random, kinds), a_while(random, longest).min(left));
             self.inflict(fault, time, random).await;
             sleep(respite).await;
         }
@@ -149,9 +147,10 @@ impl Faults<'_> {
                 workers.restart(worker);
             }
             CutAllPower => {
+                let with_workers = random.random_ratio(2, 3);
                 let all: Vec<NodeId> = sim.world().stores.keys().copied().collect();
                 let stores = all.iter().map(|&node| self.crash(node, false, a_while(random, time)));
-                let killed = (0..workers.count()).filter(|&other| other != worker || time < LONGEST / 4);
+                let killed = (0..workers.count()).filter(|_| with_workers);
                 tokio::join!(biased; join_all(stores), join_all(killed.map(|worker| self.kill_worker(worker, time))));
             }
             CutAtRandom => self.cut(&self.random_pairs(random), time).await,

@@ -42,6 +42,8 @@ pub struct Outcome {
     pub counts: Counts,
     /// The longest that a dead worker kept a lease, while only a minority was harmed.
     pub slowest_reassignment: Duration,
+    /// The longest that a partition committed nothing, while only a minority was harmed.
+    pub longest_stall: Duration,
     /// A hash of all the replicas' fingerprints that were taken.
     pub history: u64,
 }

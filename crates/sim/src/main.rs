@@ -31,6 +31,7 @@ struct Totals {
     counts: Counts,
     failures: u64,
     slowest_reassignment: Duration,
+    longest_stall: Duration,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
@@ -52,10 +53,12 @@ fn main() -> ExitCode {
         }
     });
 
-    let Totals { counts, failures, slowest_reassignment } =
+    let Totals { counts, failures, slowest_reassignment, longest_stall } =
         totals.into_inner().expect("no thread has panicked");
     counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
-    println!("slowest reassignment: {slowest_reassignment:.2?}");
+    println!(
+        "with a minority harmed: slowest reassignment {slowest_reassignment:.2?}, longest stall {longest_stall:.2?}"
+    );
     println!("{} seeds in {:.1?}, of which {failures} failed", seeds.count(), started.elapsed());
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -72,5 +75,6 @@ fn run(seed: u64, narrate: bool, totals: &Mutex<Totals>) {
         println!("seed {seed} ({:?}): {violation}\n    {}", scenario.climate, scenario.replay_command());
     }
     totals.slowest_reassignment = totals.slowest_reassignment.max(outcome.slowest_reassignment);
+    totals.longest_stall = totals.longest_stall.max(outcome.longest_stall);
     outcome.counts.into_iter().for_each(|(what, count)| *totals.counts.entry(what).or_default() += count);
 }

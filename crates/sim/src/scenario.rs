@@ -10,6 +10,9 @@ use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_replica::Config;
 
+/// Well beyond a lease.
+const LONGEST_FAULT: Duration = Duration::from_secs(14);
+
 /// How hard faults strike. The milder it is, the more is promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Climate {
@@ -29,6 +32,8 @@ pub struct Scenario {
     pub climate: Climate,
     /// The kinds of fault. Those of one lane strike one after another.
     pub lanes: Vec<Vec<Fault>>,
+    /// The longest fault. When it is short, faults come so fast that they hit the recovery from others.
+    pub longest_fault: Duration,
     pub stores: u32,
     pub replicas: usize,
     pub work_partitions: u16,
@@ -72,6 +77,10 @@ impl Scenario {
             file_clients: pick(random, &[0, 2, 3, 4]),
             mail_senders: pick(random, &[0, 1, 3]),
             crowded_directory: random.random_ratio(1, 6),
+            longest_fault: match climate {
+                Storm => pick(random, &[LONGEST_FAULT, LONGEST_FAULT, LONGEST_FAULT / 4, LONGEST_FAULT / 16]),
+                _ => LONGEST_FAULT,
+            },
         }
     }
 

@@ -2,6 +2,7 @@
 //! the bug breaks is reported as broken.
 #![cfg(debug_assertions)]
 
+use std::time::Duration;
 use tablestack_protocol::planted::Bug;
 use tablestack_sim::{Climate, Fault, Promise, Scenario, run};
 
@@ -14,7 +15,13 @@ fn is_caught(bug: Bug, promise: Promise, climate: Climate, faults: &[Fault]) {
     for seed in 0..SEEDS {
         let busy = Scenario { submitters: 2, file_clients: 3, mail_senders: 3, ..Scenario::draw(seed) };
         let small = Scenario { stores: 3, replicas: 3, work_partitions: 2, bulk_partitions: 1, ..busy };
-        let scenario = Scenario { climate, lanes: vec![faults.to_vec()], workers: vec![(1, 2); 2], ..small };
+        let scenario = Scenario {
+            climate,
+            longest_fault: Duration::from_secs(14),
+            lanes: vec![faults.to_vec()],
+            workers: vec![(1, 2); 2],
+            ..small
+        };
         match run(&narrow(scenario, promise), false).violation {
             Some(violation) if violation.promise == promise => return println!("seed {seed}: {violation}"),
             violation => others.extend(violation),

@@ -3,20 +3,26 @@
 //!
 //! A fingerprint reads every row, so it is taken only at some indexes. A difference does not go away.
 
-use crate::Promise;
 use crate::record::{self, count, ensure, violate};
 use crate::world::Store;
+use crate::{Climate, Promise};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 use tablestack_kernel::record::Record;
 use tablestack_kernel::streams::records;
 use tablestack_protocol::{NodeId, PartitionId, Time};
 use tablestack_replica::Kernel;
 
 const FINGERPRINT_EVERY: u64 = 48;
+/// While only a minority is harmed.
+const LONGEST_STALL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Replicas {
+    must_not_stall: bool,
+    /// When each partition last applied an entry for the first time.
+    advanced_at: BTreeMap<PartitionId, Duration>,
     applied: BTreeMap<(NodeId, PartitionId), u64>,
     /// For each partition and index, the term and time of its entry. These are cheap, and taken always.
     headers: BTreeMap<PartitionId, Vec<(u64, u64)>>,
@@ -28,7 +34,11 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    pub fn watch(&mut self, store: &mut Store) {
+    pub fn new(climate: Climate) -> Replicas {
+        Replicas { must_not_stall: climate <= Climate::Minority, ..Replicas::default() }
+    }
+
+    pub fn watch(&mut self, store: &mut Store, now: Duration) {
         for (partition, time) in store.released.drain(..) {
             self.released.entry(partition).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
         }
@@ -51,6 +61,7 @@ impl Replicas {
                 store.node
             );
             if is_new {
+                self.time_stall(partition, now);
                 self.count_records(kernel);
             }
             if index.is_multiple_of(FINGERPRINT_EVERY) {
@@ -72,6 +83,14 @@ impl Replicas {
                 "store {} lacks {missing:?} of partition {partition}",
                 store.node
             );
+        }
+    }
+
+    fn time_stall(&mut self, partition: PartitionId, now: Duration) {
+        let stall = now - self.advanced_at.insert(partition, now).unwrap_or_default();
+        if self.must_not_stall {
+            ensure!(Progress, stall <= LONGEST_STALL, "partition {partition} has stalled for {stall:?}");
+            record::amend(|outcome| outcome.longest_stall = outcome.longest_stall.max(stall));
         }
     }
 

@@ -21,6 +21,7 @@ use tablestack_client::{Client, Error, Result};
 use tablestack_jobfile::audit::{Audit, check_file};
 use tablestack_jobfile::expected::Expected;
 use tablestack_protocol::jobs::{GetJob, Job, JobState};
+use tablestack_protocol::limits::MAX_LOSSES;
 use tablestack_protocol::tasks::{TaskFilter, TaskState};
 use tablestack_protocol::{PartitionId, Refusal};
 use tokio::time::{sleep, timeout};
@@ -163,20 +164,18 @@ impl User<'_> {
         insist(RightResults, || self.client.wait_for(PartitionId::MAP, get())).await
     }
 
-    /// Waits for the end. In a storm a task may rightly be failed for all the workers that died under it.
+    /// Waits for the end. A task may rightly be failed for all the workers that died under it.
     async fn finish(&self, job: &Job) -> Job {
         loop {
             let job = self.settled(job).await;
-            if job.state != JobState::Failed || self.sim.scenario.climate < Climate::Storm {
+            if job.state != JobState::Failed || self.sim.scenario.climate < Climate::Minority {
                 return job;
             }
             let filter = TaskFilter::InState(TaskState::Failed);
             let failed = insist(RightResults, || self.client.jobs().find(&job, filter, usize::MAX)).await;
-            if !failed
-                .iter()
-                .filter_map(|task| task.error.as_ref())
-                .any(|error| error.contains("workers died"))
-            {
+            let mut errors =
+                failed.iter().filter(|task| task.attempts >= MAX_LOSSES.into()).flat_map(|task| &task.error);
+            if !errors.any(|error| error.contains("workers died")) {
                 return job;
             }
             count("job: a task outlived too many workers");

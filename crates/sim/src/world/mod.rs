@@ -52,7 +52,7 @@ impl Sim {
         let (map, mut network) = (scenario.map(), Network::new(&scenario));
         let found = |&node| (node, Store::found(node, &scenario, &mut network));
         let stores = map.stores.keys().map(found).collect();
-        let world = Mutex::new(World { map, network, stores, replicas: Replicas::default() });
+        let world = Mutex::new(World { map, network, stores, replicas: Replicas::new(scenario.climate) });
         Arc::new(Sim { scenario, origin: Instant::now(), world, changed: Notify::new() })
     }
 
@@ -139,7 +139,7 @@ impl World {
         let mut next = network.now + Duration::from_secs(1);
         for store in self.stores.values_mut() {
             if store.poll(network) {
-                self.replicas.watch(store);
+                self.replicas.watch(store, network.now);
             }
             next = next.min(store.wake_at(network));
         }
