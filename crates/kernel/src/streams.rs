@@ -17,7 +17,7 @@ use tablestack_tables::Tree;
 
 const PARCEL_BYTES: usize = 64 << 10;
 /// An outbox of this size holds back the tasks and steps that would add mail to it.
-const CONGESTED_BYTES: u64 = 16 << 20;
+pub const CONGESTED_BYTES: u64 = 16 << 20;
 /// A stream whose oldest parcel is this old probably leads to a partition that is down.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// How many rows one entry spends on its own records: about ten milliseconds' worth.

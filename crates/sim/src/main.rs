@@ -21,6 +21,9 @@ struct Arguments {
     /// Runs the seeds from A up to, but not including, B
     #[arg(long, value_name = "A..B", value_parser = parse_range, default_value = "0..1000")]
     seeds: Range<u64>,
+    /// Gives every seed the large jobs that only a few have otherwise
+    #[arg(long)]
+    heavy: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -40,13 +43,14 @@ fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, threads } = Arguments::parse();
+    let Arguments { seed, seeds, heavy, threads } = Arguments::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     // Job files are tiny here, and a large pool would spend more time looking for work than on it.
     let _ = rayon::ThreadPoolBuilder::new().num_threads(threads.div_ceil(8)).build_global();
     let (next, totals, started) = (AtomicU64::new(seeds.start), Mutex::<Totals>::default(), Instant::now());
-    let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+    let draw = |seed| if heavy { Scenario::draw(seed).made_heavy() } else { Scenario::draw(seed) };
+    let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)).map(draw);
     thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| std::iter::from_fn(take).for_each(|next| run(next, seed.is_some(), &totals)));
@@ -63,8 +67,7 @@ fn main() -> ExitCode {
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(seed: u64, narrate: bool, totals: &Mutex<Totals>) {
-    let scenario = Scenario::draw(seed);
+fn run(scenario: Scenario, narrate: bool, totals: &Mutex<Totals>) {
     if narrate {
         println!("{scenario:?}");
     }
@@ -72,7 +75,12 @@ fn run(seed: u64, narrate: bool, totals: &Mutex<Totals>) {
     let mut totals = totals.lock().expect("no thread has panicked");
     if let Some(violation) = outcome.violation {
         totals.failures += 1;
-        println!("seed {seed} ({:?}): {violation}\n    {}", scenario.climate, scenario.replay_command());
+        println!(
+            "seed {} ({:?}): {violation}\n    {}",
+            scenario.seed,
+            scenario.climate,
+            scenario.replay_command()
+        );
     }
     totals.slowest_reassignment = totals.slowest_reassignment.max(outcome.slowest_reassignment);
     totals.longest_stall = totals.longest_stall.max(outcome.longest_stall);

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub file_clients: usize,
     pub mail_senders: usize,
     pub crowded_directory: bool,
+    /// Whether jobs are large enough to reach the kernel's own bounds.
+    pub heavy: bool,
 }
 
 impl Scenario {
@@ -59,8 +61,9 @@ impl Scenario {
         let processes = random.random_range(1..=3);
         let climate =
             pick(random, &[Calm, Failovers, Minority, Minority, Storm]).max(pick(random, &[Calm, Storm]));
-        Scenario {
+        let light = Scenario {
             seed,
+            heavy: false,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
             stores: replicas as u32 + pick(random, &[0, 0, 0, 1, 2]),
@@ -81,11 +84,27 @@ impl Scenario {
                 Storm => pick(random, &[LONGEST_FAULT, LONGEST_FAULT, LONGEST_FAULT / 4, LONGEST_FAULT / 16]),
                 _ => LONGEST_FAULT,
             },
-        }
+        };
+        if random.random_ratio(1, 64) { light.made_heavy() } else { light }
+    }
+
+    /// With wide workers, and batches of the size that users get.
+    pub fn made_heavy(self) -> Scenario {
+        let Config { tail_bytes, recent_bytes, checkpoint_interval, keep_log, .. } = self.config;
+        let config = Config {
+            tail_bytes,
+            recent_bytes,
+            checkpoint_interval,
+            keep_log,
+            checkpoint_bytes: 1 << 20,
+            ..Config::default()
+        };
+        Scenario { heavy: true, config, workers: vec![(4, 64); 3], submitters: 2, ..self }
     }
 
     pub fn replay_command(&self) -> String {
-        format!("cargo run --profile sim -p tablestack-sim -- --seed {}", self.seed)
+        let heavy = if self.heavy { " --heavy" } else { "" };
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{heavy}", self.seed)
     }
 
     pub(crate) fn map(&self) -> ClusterMap {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 use tablestack_kernel::record::Record;
-use tablestack_kernel::streams::records;
+use tablestack_kernel::streams::{CONGESTED_BYTES, records};
 use tablestack_protocol::{NodeId, PartitionId, Time};
 use tablestack_replica::Kernel;
 
@@ -112,7 +112,13 @@ impl Replicas {
     }
 
     fn count_records(&mut self, kernel: &Kernel) {
+        if kernel.has_chores() {
+            count("stream: an entry left work for the next");
+        }
         for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
+            if outbox.bytes() >= CONGESTED_BYTES {
+                count("stream: an entry found an outbox congested");
+            }
             let from = self.counted.insert((kernel.partition(), to), outbox.end()).unwrap_or(0);
             for record in outbox.iter_from(from).flat_map(records) {
                 count(match record {

@@ -49,6 +49,7 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
             kind => {
                 let script = match kind {
                     15 => scripts::bulky(root, random),
+                    16..19 if sim.scenario.heavy => scripts::flood(root, random),
                     16..24 => scripts::marathon(root, &sim.scenario, random),
                     _ => scripts::generated(&sim.scenario, random),
                 };

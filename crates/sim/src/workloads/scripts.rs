@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 use std::io::Cursor;
 use tablestack_jobfile::expected::Expected;
 use tablestack_jobfile::generate::{Recipe, Shape};
-use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, MAX_MESSAGE_BYTES, PAGE_ROWS};
+use tablestack_protocol::limits::{
+    ATTACHED_BYTES, BLOCK_BYTES, INLINE_BODY_BYTES, MAX_MESSAGE_BYTES, PAGE_ROWS,
+};
 
 /// A job that writes more than this is drawn again.
 const MAX_FILE_BYTES: u64 = 6 << 20;
@@ -33,7 +35,11 @@ impl Script {
 pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> Script {
     loop {
         let shape = pick(random, Shape::ALL);
-        let most = if shape == Shape::Bytes { 12 } else { (12 * scenario.slots()).clamp(24, 100) };
+        let most = match shape {
+            Shape::Bytes => 12,
+            _ if scenario.heavy => 5000,
+            _ => (12 * scenario.slots()).clamp(24, 100),
+        };
         let mut recipe =
             Recipe::new(shape, random.random_range(most / 4..=most), random.random::<u32>().into());
         recipe.depth = 20;
@@ -150,4 +156,13 @@ pub fn bulky(root: String, random: &mut SmallRng) -> Script {
         json!({"id": "sink", "group": "3", "messages": messages, sink: work}),
     ];
     Script::new(root, lines)
+}
+
+/// More mail than an outbox takes before it holds its senders back, and more records than one entry acts on.
+pub fn flood(root: String, random: &mut SmallRng) -> Script {
+    let (senders, each) = pick(random, &[(1, 36_000), (60, 600)]);
+    let sends = vec![json!({"to": "sink", "bytes": INLINE_BODY_BYTES}); each];
+    let sender = |number: usize| json!({"id": number.to_string(), "group": "1", "sim": {"sleep_ms": 20, "sends": sends}});
+    let sink = json!({"id": "sink", "group": "2", "messages": senders * each, pick(random, &["sim", "collect"]): {}});
+    Script::new(root, [sink].into_iter().chain((0..senders).map(sender)))
 }
