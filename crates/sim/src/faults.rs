@@ -146,13 +146,7 @@ impl Faults<'_> {
                 workers.dismiss(worker).await;
                 workers.restart(worker);
             }
-            CutAllPower => {
-                let with_workers = random.random_ratio(2, 3);
-                let all: Vec<NodeId> = sim.world().stores.keys().copied().collect();
-                let stores = all.iter().map(|&node| self.crash(node, false, a_while(random, time)));
-                let killed = (0..workers.count()).filter(|_| with_workers);
-                tokio::join!(biased; join_all(stores), join_all(killed.map(|worker| self.kill_worker(worker, time))));
-            }
+            CutAllPower => self.cut_all_power(time, random).await,
             CutAtRandom => self.cut(&self.random_pairs(random), time).await,
             BadWeather => {
                 sim.world().network.weather = draw_weather(random);
@@ -195,6 +189,20 @@ impl Faults<'_> {
         self.sim.world().crash(node, machine_lives);
         self.cut(&if machine_lives { Vec::new() } else { self.around(Place::Store(node), true) }, time).await;
         self.sim.world().restart(node);
+    }
+
+    /// The disks falter first, so that all of them have writes to lose.
+    async fn cut_all_power(&self, time: Duration, random: &mut SmallRng) {
+        let all: Vec<NodeId> = self.sim.world().stores.keys().copied().collect();
+        let set_sync =
+            |sync_ms| all.iter().for_each(|&node| self.sim.world().store(node).wear.sync_ms = sync_ms);
+        set_sync(400);
+        sleep(a_while(random, Duration::from_millis(400))).await;
+        set_sync(self.sim.scenario.sync_ms);
+        let workers = 0..if random.random_ratio(2, 3) { self.workers.count() } else { 0 };
+        let workers = join_all(workers.map(|worker| self.kill_worker(worker, time)));
+        let stores = join_all(all.iter().map(|&node| self.crash(node, false, a_while(random, time))));
+        tokio::join!(biased; stores, workers);
     }
 
     async fn kill_worker(&self, number: usize, time: Duration) {
