@@ -2,12 +2,18 @@
 //!
 //! The calls' attachments are kept apart from the body, end to end, exactly as they lie on the tape.
 //! So a host can write them once, to the tape, and leave them out of its log.
+//!
+//! The leader compresses a large body, once, which saves every replica's disk and the network too.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
+use std::borrow::Cow;
 use tablestack_kernel::Header;
 use tablestack_protocol::content::{Address, Extent};
 use tablestack_protocol::{NodeId, codec};
+
+/// A smaller body has too little in common with itself, and shares a block of the disk anyway.
+const COMPRESSED_FROM_BYTES: usize = 2 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -26,6 +32,19 @@ impl Entry {
         codec::decode(&self.body).ok()?
     }
 
+    /// The encoded [`Body`], or nothing if the entry opens a term.
+    pub(crate) fn inflate(&self) -> Option<Cow<'_, [u8]>> {
+        if self.body.is_empty() {
+            return None;
+        }
+        // A damaged log is caught by its checksums, long before this.
+        let Envelope { inflated_len, bytes, .. } = codec::decode(&self.body).expect("a leader encoded it");
+        Some(match inflated_len {
+            Some(len) => lz4_flex::decompress(bytes, len).expect("a leader compressed it").into(),
+            None => bytes.into(),
+        })
+    }
+
     pub(crate) fn size(&self) -> usize {
         self.body.len() + self.attachments.len()
     }
@@ -42,8 +61,17 @@ impl Entry {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Body<'a> {
+struct Envelope<'a> {
     /// It comes first, so that [`Entry::placement`] need decode nothing else.
+    placement: Option<(Address, u32)>,
+    /// Set if the bytes are compressed.
+    inflated_len: Option<usize>,
+    #[serde(serialize_with = "in_one_piece")]
+    bytes: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Body<'a> {
     pub placement: Option<(Address, u32)>,
     pub header: Header,
     /// The lives of the suspect replicas that the leader knew of. They had no part in committing this.
@@ -68,6 +96,20 @@ fn in_one_piece<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::
 }
 
 impl<'a> Body<'a> {
+    pub fn seal(&self) -> Bytes {
+        let mut plain =
+            Vec::with_capacity(128 + self.calls.iter().map(|call| call.invocation.len() + 16).sum::<usize>());
+        codec::encode_into(self, &mut plain);
+        let compressed = (plain.len() >= COMPRESSED_FROM_BYTES).then(|| lz4_flex::compress(&plain));
+        let (inflated_len, bytes) = match &compressed {
+            Some(compressed) if compressed.len() < plain.len() => (Some(plain.len()), compressed),
+            _ => (None, &plain),
+        };
+        let mut sealed = Vec::with_capacity(bytes.len() + 32);
+        codec::encode_into(&Envelope { placement: self.placement, inflated_len, bytes }, &mut sealed);
+        sealed.into()
+    }
+
     /// Each invocation, with the place of its attachment.
     pub fn calls(&self) -> impl Iterator<Item = (&'a [u8], Option<Extent>)> {
         let (mut next, _) = self.placement.unwrap_or_default();

@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use tablestack_kernel::Header;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::procedures::{Class, Invocation};
 use tablestack_protocol::{GrantId, NodeId, PartitionId, Refusal, limits};
 
@@ -153,10 +153,7 @@ impl Leader {
             busy,
             calls: batch.iter().map(Queued::logged).collect(),
         };
-        let mut encoded =
-            Vec::with_capacity(128 + batch.iter().map(|call| call.invocation.len() + 16).sum::<usize>());
-        codec::encode_into(&body, &mut encoded);
-        let entry = Entry { index: 0, term: 0, body: encoded.into(), attachments };
+        let entry = Entry { index: 0, term: 0, body: body.seal(), attachments };
         assert!(raft.append_entry(&mut [entry.into_raft()]), "Raft has been given no limit of its own");
         raft.bcast_append();
         self.logged.push_back(batch.into_iter().map(|call| call.caller).collect());

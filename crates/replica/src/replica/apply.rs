@@ -42,12 +42,10 @@ impl Replica {
         let mut bytes = 0;
         while self.applied() < self.appliable() && bytes < cx.config.apply_bytes {
             let Some(entry) = self.next_entry(cx) else { break };
-            bytes += entry.body.len() + 1;
-            // A damaged log is caught by its checksums, long before this.
-            let body =
-                (!entry.body.is_empty()).then(|| codec::decode(&entry.body).expect("a leader encoded it"));
-            if let Some(body) = body {
-                self.run(cx, &entry, &body);
+            bytes += 1;
+            if let Some(body) = entry.inflate() {
+                bytes += body.len();
+                self.run(cx, &entry, &codec::decode(&body).expect("a leader encoded it"));
             }
             self.raft.raft_log.applied = entry.index;
         }

@@ -71,7 +71,7 @@ impl Log {
         private::create_folder(&folder).at(&folder)?;
         let config = raft_engine::Config {
             dir: folder.to_string_lossy().into(),
-            batch_compression_threshold: ReadableSize(4 << 10),
+            batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(FILE_BYTES),
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Default::default()
