@@ -18,7 +18,7 @@ use tablestack_protocol::{FORMAT_VERSION, PartitionId, codec};
 use tablestack_replica::{Entry, LogState, Write};
 
 /// An entry's attachments are large from this size on.
-pub const LARGE_ATTACHMENTS_BYTES: usize = 256 << 10;
+pub const LARGE_ATTACHMENTS_BYTES: usize = 1;
 const FILE_BYTES: u64 = 32 << 20;
 /// Beyond this size, the log's oldest files are reused. Writing over old files needs no change to
 /// their metadata, which makes syncs cheaper.
