@@ -2,7 +2,8 @@
 //!
 //! An entry's attachments take one of two ways. Large ones are synced on the tape before the record is
 //! written, and the record has only their checksum, so they reach the disk once. Small ones are not
-//! worth a second sync: they ride in the record, and reach the tape unsynced.
+//! worth a second sync: they ride in the record, and reach the tape unsynced. Batches grow
+//! when the disk is behind, so bytes are written twice only while it has time to spare.
 
 use super::{Span, Tape};
 use crate::error::{At, Result, StoreError};
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use raft::eraftpb::Entry as Record;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -17,8 +19,8 @@ use tablestack_net::private;
 use tablestack_protocol::{FORMAT_VERSION, PartitionId, codec};
 use tablestack_replica::{Entry, LogState, Write};
 
-/// An entry's attachments are large from this size on.
-pub const LARGE_ATTACHMENTS_BYTES: usize = 1;
+/// What one batch has for one tape is large from this size on.
+pub const LARGE_ATTACHMENTS_BYTES: usize = 32 << 10;
 const FILE_BYTES: u64 = 32 << 20;
 /// Beyond this size, the log's oldest files are reused. Writing over old files needs no change to
 /// their metadata, which makes syncs cheaper.
@@ -95,19 +97,22 @@ impl Log {
 
     /// Makes the writes durable, all or none.
     pub fn append<'a>(&self, writes: &[Write], tape_of: impl Fn(PartitionId) -> &'a Tape) -> Result<()> {
-        let mut must_sync = Vec::new();
+        let mut attached = BTreeMap::<PartitionId, usize>::new();
         for write in writes {
             for entry in &write.entries {
-                if let Some((address, _)) = entry.placement() {
+                if let Some((address, len)) = entry.placement() {
                     tape_of(write.partition).write(address, &entry.attachments)?;
-                }
-                if is_large(entry) && !must_sync.contains(&write.partition) {
-                    must_sync.push(write.partition);
+                    *attached.entry(write.partition).or_default() += len as usize;
                 }
             }
         }
-        sync_together(must_sync.into_iter().map(tape_of))?;
-        self.commit(|batch| writes.iter().try_for_each(|write| self.add(write, batch)))
+        attached.retain(|_, bytes| *bytes >= LARGE_ATTACHMENTS_BYTES);
+        sync_together(attached.keys().copied().map(tape_of))?;
+        self.commit(|batch| {
+            writes
+                .iter()
+                .try_for_each(|write| self.add(write, attached.contains_key(&write.partition), batch))
+        })
     }
 
     /// Deletes all that the log has of a partition.
@@ -149,12 +154,13 @@ impl Log {
         Ok(groups.into_iter().filter_map(|group| group.try_into().ok()).map(PartitionId).collect())
     }
 
-    fn add(&self, write: &Write, batch: &mut LogBatch) -> raft_engine::Result<()> {
+    fn add(&self, write: &Write, tape_is_synced: bool, batch: &mut LogBatch) -> raft_engine::Result<()> {
         let group = group(write.partition);
         if write.clear {
             batch.add_command(group, Command::Clean);
         }
-        batch.add_entries::<Records>(group, &write.entries.iter().map(pack).collect::<Vec<_>>())?;
+        let records: Vec<_> = write.entries.iter().map(|entry| pack(entry, tape_is_synced)).collect();
+        batch.add_entries::<Records>(group, &records)?;
         let index = write.state.range().start;
         if self.engine.first_index(group).is_some_and(|first| first < index) {
             batch.add_command(group, Command::Compact { index });
@@ -201,12 +207,8 @@ fn group(partition: PartitionId) -> u64 {
     partition.0.into()
 }
 
-fn is_large(entry: &Entry) -> bool {
-    entry.attachments.len() >= LARGE_ATTACHMENTS_BYTES
-}
-
-fn pack(entry: &Entry) -> Record {
-    let attachments = match is_large(entry) {
+fn pack(entry: &Entry, tape_is_synced: bool) -> Record {
+    let attachments = match tape_is_synced {
         true => Attachments::OnTape { checksum: codec::checksum(&entry.attachments) },
         false => Attachments::Here(&entry.attachments),
     };
