@@ -4,7 +4,7 @@
 //! short enough to check. When all is healed, each arena is read whole, as the last of its operations.
 
 use super::tree::{Change, Item, Seen, Tree};
-use super::{crowd, insist, list, path, patient_client};
+use super::{crowd, insist, list, path, patient_client, promptly};
 use crate::Promise;
 use crate::record::{self, count, ensure, violate};
 use crate::scenario::{a_while, pick};
@@ -83,8 +83,8 @@ async fn contend(sim: &Arc<Sim>, history: &History) {
             (format!("/arena{}", history.spent.get() / OPERATIONS_AN_ARENA), history.next_moment());
         let seen = match random.random_range(0..20) {
             0 => look_around(client, &(arena.clone() + &draw_path(random))).await,
-            1..6 => look(client, &arena, draw_path(random)).await,
-            _ => change(sim, client, &arena, random, history).await,
+            1..6 => promptly(sim, look(client, &arena, draw_path(random))).await,
+            _ => promptly(sim, change(sim, client, &arena, random, history)).await,
         };
         seen.into_iter().for_each(|seen| history.add(&arena, began, seen));
     }

@@ -4,7 +4,7 @@
 //! the first mailbox forwards the messages to the second. So each state is the whole history of its
 //! mailbox, and in the end both must be what the senders were told.
 
-use super::{insist, patient_client};
+use super::{insist, patient_client, promptly};
 use crate::Promise;
 use crate::record::{self, count, ensure};
 use crate::scenario::{a_while, pick};
@@ -96,7 +96,8 @@ async fn send(sim: &Arc<Sim>, book: &Book, sender: usize) {
         let first = book.next_number.get();
         book.next_number.set(first + random.random_range(1..=3));
         let numbers = first..book.next_number.get();
-        match mailbox.send_all(&sender.to_string(), &numbers.clone().map(body).collect::<Vec<_>>()).await {
+        let bodies: Vec<Bytes> = numbers.clone().map(body).collect();
+        match promptly(sim, mailbox.send_all(&sender.to_string(), &bodies)).await {
             Ok(()) => book.saved.borrow_mut()[sender].extend(numbers),
             Err(Error::OutcomeUnknown { .. }) => book.in_doubt.borrow_mut().extend(numbers),
             Err(error) => tolerate(&error),

@@ -11,11 +11,11 @@ mod tree;
 
 pub use mail::MAILBOXES;
 
-use crate::Promise;
 use crate::checks::check_cut;
-use crate::record::{count, violate};
+use crate::record::{count, ensure, violate};
 use crate::scenario::a_while;
 use crate::world::Sim;
+use crate::{Climate, Promise};
 use futures::TryStreamExt;
 use futures::future::{join_all, pending};
 use std::sync::Arc;
@@ -28,6 +28,8 @@ use tokio::time::{sleep, timeout};
 
 /// The timeout of a client that outlasts every fault.
 const PATIENT: Duration = Duration::from_secs(3600);
+/// The longest stall of a partition that is allowed for.
+const PROMPT: Duration = Duration::from_secs(3);
 
 pub async fn run(sim: &Arc<Sim>) {
     let submitters = join_all((0..sim.scenario.submitters).map(|number| jobs::run(sim, number)));
@@ -51,6 +53,9 @@ async fn take_snapshots(sim: &Arc<Sim>) {
         let images = timeout(Duration::from_secs(5), join_all(map.partitions.keys().map(ask))).await;
         match images.ok().and_then(|images| images.into_iter().collect::<Option<Vec<_>>>()) {
             Some(images) => check_cut(&images),
+            None if sim.scenario.climate == Climate::Calm && sim.now() > PROMPT => {
+                violate(Promise::Snapshot, "it could not be taken")
+            }
             None => count("check: snapshots that could not be taken"),
         }
     }
@@ -70,6 +75,14 @@ pub async fn delete_everything(sim: &Arc<Sim>) {
     for entry in list(client, "/").await {
         delete(client, &format!("/{}", entry.name)).await;
     }
+}
+
+/// While only a minority is harmed, a client too gets past the store that is to blame.
+async fn promptly<T>(sim: &Sim, request: impl Future<Output = T>) -> T {
+    let (began, output) = (sim.now(), request.await);
+    let took = sim.now() - began;
+    ensure!(Progress, took <= PROMPT || sim.scenario.climate > Climate::Minority, "a request took {took:?}");
+    output
 }
 
 async fn patient_client(sim: &Arc<Sim>) -> Client {
