@@ -96,6 +96,10 @@ pub fn describe_stall(world: &World) -> String {
     for kernel in kernels() {
         let partition = kernel.partition();
         kernel.files.parked.iter().for_each(|row| tracing::info!(%partition, ?row, "parked"));
+        kernel.files.claims.iter().for_each(|row| tracing::info!(%partition, ?row, "claim"));
+        kernel.files.lent.iter().for_each(|row| tracing::info!(%partition, ?row, "lent"));
+        kernel.files.loans.iter().for_each(|row| tracing::info!(%partition, ?row, "loan"));
+        kernel.files.spreads.iter().for_each(|row| tracing::info!(%partition, ?row, "spread"));
         kernel.scheduler.grants.iter().for_each(|row| tracing::info!(%partition, ?row, "grant"));
         kernel.jobs.rows.iter().for_each(|(_, row)| tracing::info!(job = ?kernel.jobs.report(row), "job"));
     }
