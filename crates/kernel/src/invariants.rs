@@ -72,6 +72,8 @@ impl Kernel {
                 "{key:?} is lent exclusively, and has a copy"
             );
         }
+        let forgotten = files.forgotten_claim(self.partition);
+        ensure!(forgotten.is_none(), "nothing will wake the claim on {forgotten:?}");
         let mut claims = 0;
         for (age, parked) in files.parked.iter() {
             let waiting = parked

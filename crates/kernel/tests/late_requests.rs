@@ -1,4 +1,4 @@
-//! Requests for names may still be on their way when their directory is deleted.
+//! Transactions may still be waiting for names when their directory is deleted.
 
 use tablestack_kernel::{Header, Kernel};
 use tablestack_protocol::cluster::{ClusterMap, Store};
@@ -21,13 +21,19 @@ impl Story {
         Story { kernels: map.partitions.keys().map(|&id| Kernel::new(id, map.clone())).collect(), calls: 0 }
     }
 
-    fn call(&mut self, at: usize, call: impl Into<Call>) {
-        self.calls += 1;
-        let (call, id) = (call.into(), CallId { at: Time(0), nonce: self.calls });
+    fn entry(&mut self, at: usize, calls: impl IntoIterator<Item = impl Into<Call>>) {
         let kernel = &mut self.kernels[at];
         kernel.begin(Header::default());
-        let _ = kernel.call(&codec::encode(&Invocation { id: call.needs_id().then_some(id), call }), None);
+        for call in calls.into_iter().map(Into::<Call>::into) {
+            self.calls += 1;
+            let id = call.needs_id().then_some(CallId { at: Time(0), nonce: self.calls });
+            let _ = kernel.call(&codec::encode(&Invocation { id, call }), None);
+        }
         kernel.finish();
+    }
+
+    fn call(&mut self, at: usize, call: impl Into<Call>) {
+        self.entry(at, [call]);
     }
 
     fn deliver(&mut self, from: usize, to: usize) {
@@ -50,6 +56,14 @@ impl Story {
     }
 }
 
+fn write(number: usize) -> FileOp {
+    FileOp::Write {
+        path: format!("/d/{number}").parse().unwrap(),
+        content: NewContent::Empty,
+        replace: false,
+    }
+}
+
 /// Partition 3 asks partition 2 for names in `/d`, which is deleted before the requests arrive.
 fn ask_too_late(names: usize) -> Story {
     let (mut story, directory) = (Story::new(3), || "/d".parse().unwrap());
@@ -58,11 +72,6 @@ fn ask_too_late(names: usize) -> Story {
     story.call(1, Transact { ops: vec![FileOp::Stat { path: directory() }] });
     story.settle(&[1, 2]);
 
-    let write = |number| FileOp::Write {
-        path: format!("/d/{number}").parse().unwrap(),
-        content: NewContent::Empty,
-        replace: false,
-    };
     let refused = FileOp::Stat { path: "/missing".parse().unwrap() };
     story.call(3, Transact { ops: (0..names).map(write).chain([refused]).collect() });
     story.settle(&[1, 3]);
@@ -80,4 +89,25 @@ fn late_requests_leave_nothing_behind() {
         assert!(!files.lent.is_empty(), "the requests never came");
         assert!(files.visits.is_empty() && files.spreads.is_empty());
     }
+}
+
+#[test]
+fn a_transaction_wakes_when_its_spread_directory_is_deleted_under_it() {
+    let (mut story, directory) = (Story::new(3), || "/d".parse().unwrap());
+    story.call(2, Transact { ops: vec![FileOp::MakeDirectory { path: directory(), existing_ok: false }] });
+    story.settle(&[1, 2]);
+    story.call(3, Transact { ops: (0..1100).map(write).collect() });
+    story.settle(&[1, 2, 3]);
+    assert!(!story.kernels[2].files.spreads.is_empty());
+
+    // This fetches the directory's own name, so that the delete need not wait.
+    story.call(
+        2,
+        Transact { ops: vec![FileOp::Rename { from: directory(), to: directory(), replace: true }] },
+    );
+    story.settle(&[1, 2, 3]);
+    let delete = Transact { ops: vec![FileOp::Delete { path: directory(), recursive: true }] };
+    story.entry(2, [Transact { ops: (2000..2010).map(write).collect() }, delete]);
+    story.settle(&[1, 2, 3]);
+    assert!(story.kernels[2].files.parked.is_empty());
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::procedures::CallId;
-use tablestack_protocol::{GrantId, JobId, TaskNumber, Ticket};
+use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parked {
@@ -93,6 +93,20 @@ impl Files {
             self.claims.remove(&claim);
             self.touched.push(claim.0);
         }
+    }
+
+    pub(super) fn touch_claims_in(&mut self, directory: Inode) {
+        let claimed = self.claims.iter_from(&(Key::first_in(directory), Age::default())).map(|row| &row.0.0);
+        self.touched.extend(claimed.take_while(|key| key.directory == directory).cloned());
+    }
+
+    /// A claim that waits for a row which is at hand, or has not been asked for, would wait for ever.
+    pub(crate) fn forgotten_claim(&self, here: PartitionId) -> Option<&Key> {
+        let mut waiting = self.claims.iter().filter(|(_, claim)| claim.waiting);
+        waiting.find_map(|((key, _), claim)| {
+            let is_coming = self.home(key) == here || self.loans.contains(key);
+            (!is_coming || self.at_hand(here, key, claim.need).is_some()).then_some(key)
+        })
     }
 
     /// Oldest first.

@@ -23,10 +23,14 @@ impl Kernel {
     pub(crate) fn begin_purge(&mut self, directory: Inode) {
         let here = self.partition;
         self.files.visits.remove(&directory);
-        if let Some(spread) = self.files.spreads.remove(&directory).filter(|_| directory.maker() == here) {
-            for &partition in spread.over.iter().filter(|&&partition| partition != here) {
+        if let Some(spread) = self.files.spreads.remove(&directory) {
+            for &partition in spread.over.iter().filter(|&&other| directory.maker() == here && other != here)
+            {
                 self.post(partition, Record::Purge(directory));
             }
+            // Its names have a new home. If that is here, no loan will come to wake those who wait for them.
+            self.files.touch_claims_in(directory);
+            self.resume_parked();
         }
         self.post(here, Record::ContinuePurge(directory));
     }
