@@ -6,7 +6,7 @@
 
 use super::Sim;
 use super::store::{Chore, Transfer};
-use crate::Scenario;
+use crate::{Climate, Scenario};
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, sink};
@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 
 /// No frame is under way for longer.
 pub const LONGEST_DELAY: Duration = Duration::from_secs(8);
-/// How often a connection that cannot be made is tried again.
+/// How often a connection that cannot be made, or a frame that is retransmitted, is tried again.
 const REDIAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +82,9 @@ pub struct Network {
     calendar: BTreeMap<Duration, Vec<Envelope>>,
     /// From where to where nothing gets through. One pair may be cut several times over.
     cuts: Vec<(Place, Place)>,
+    /// Whether a client's frames outlast a cut, as with TCP. Clients are timed only when they do, since
+    /// they wait long on purpose before they take a large call for lost on a connection that works.
+    retransmits: bool,
     /// Counts the times that cuts were mended.
     pub mends: u64,
     paused_until: BTreeMap<Place, Duration>,
@@ -99,6 +102,7 @@ impl Network {
             latency: Duration::from_millis(scenario.latency_ms),
             calendar: BTreeMap::new(),
             cuts: Vec::new(),
+            retransmits: scenario.climate < Climate::Storm,
             mends: 0,
             paused_until: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -204,7 +208,13 @@ impl Network {
             self.schedule(awake_at, envelope);
             return None;
         }
-        (!self.is_cut(envelope.from, envelope.to)).then_some(envelope)
+        if !self.is_cut(envelope.from, envelope.to) {
+            return Some(envelope);
+        }
+        if self.retransmits && matches!(envelope.payload, Payload::Request(..) | Payload::Response(..)) {
+            self.schedule(self.now + REDIAL, envelope);
+        }
+        None
     }
 
     pub(super) fn hand_to_client(&mut self, payload: Payload) {
