@@ -47,6 +47,8 @@ pub struct Scenario {
     pub sync_ms: u64,
     pub submitters: usize,
     pub file_clients: usize,
+    /// How often they all wake together, for a few operations each.
+    pub file_beat_ms: u64,
     pub mail_senders: usize,
     pub crowded_directory: bool,
     /// Whether jobs are large enough to reach the kernel's own bounds.
@@ -64,6 +66,7 @@ impl Scenario {
         let light = Scenario {
             seed,
             heavy: false,
+            file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
             stores: replicas as u32 + pick(random, &[0, 0, 0, 1, 2]),
@@ -85,7 +88,19 @@ impl Scenario {
                 _ => LONGEST_FAULT,
             },
         };
-        if random.random_ratio(1, 64) { light.made_heavy() } else { light }
+        match (random.random_ratio(1, 64), random.random_ratio(1, 12)) {
+            (true, _) => light.made_heavy(),
+            // Borrowing names is the subtlest part of the kernel, and gets some seeds to itself.
+            (_, true) => Scenario {
+                work_partitions: light.work_partitions.max(3),
+                submitters: 0,
+                file_clients: 5,
+                file_beat_ms: 150,
+                crowded_directory: random.random_ratio(1, 3),
+                ..light
+            },
+            _ => light,
+        }
     }
 
     /// With wide workers, and batches of the size that users get.

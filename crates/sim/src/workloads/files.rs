@@ -76,7 +76,7 @@ async fn contend(sim: &Arc<Sim>, history: &History) {
     let client = &sim.connect(sim.new_process(), Duration::from_secs(pick(random, &[2, 8, 60]))).await;
     while sim.is_stormy() {
         // All clients wake together, so that a few operations make many races.
-        let beat = if random.random_ratio(2, 3) { 1 } else { 1500 };
+        let beat = if random.random_ratio(2, 3) { 1 } else { sim.scenario.file_beat_ms };
         let wait = Duration::from_millis(beat - sim.now().as_millis() as u64 % beat);
         sleep(wait + a_while(random, Duration::from_millis(8))).await;
         let (arena, began) =
