@@ -41,6 +41,8 @@ pub struct Header {
     pub leader: NodeId,
     /// Whether a [tick](tablestack_protocol::limits::TICK) has passed since the last that was logged.
     pub tick: bool,
+    /// A replica has next to no memory or disk left, so no task may start.
+    pub held: bool,
 }
 
 #[derive(Clone, Serialize)]

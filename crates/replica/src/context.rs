@@ -1,7 +1,7 @@
 //! What the replicas of a shard share: who they are, the time, and the way out.
 
 use crate::peer::Says;
-use crate::{Config, ConnectionId, Effect, PeerMessage};
+use crate::{Config, ConnectionId, Effect, PeerMessage, Shortage};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tablestack_protocol::cluster::ClusterMap;
@@ -19,8 +19,7 @@ pub(crate) struct Context {
     /// Whether this poll is one that looks at timers, and one that logs ticks.
     pub beat: bool,
     pub tick: bool,
-    /// Why the store takes no new work.
-    pub full: Option<String>,
+    pub shortage: Option<Shortage>,
     /// The numbers of the last write that was asked for, and of the last that is durable.
     pub last_write: u64,
     pub written: u64,

@@ -32,6 +32,13 @@ impl Entry {
         codec::decode(&self.body).ok()?
     }
 
+    /// The place and the checksum of each call's attachment.
+    pub fn extents(&self) -> Vec<Extent> {
+        let Some(body) = self.inflate() else { return Vec::new() };
+        let body: Body = codec::decode(&body).expect("a leader encoded it");
+        body.calls().filter_map(|(_, extent)| extent).collect()
+    }
+
     /// The encoded [`Body`], or nothing if the entry opens a term.
     pub(crate) fn inflate(&self) -> Option<Cow<'_, [u8]>> {
         if self.body.is_empty() {

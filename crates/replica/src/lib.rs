@@ -19,6 +19,7 @@ mod peer;
 mod rejoin;
 mod repeats;
 mod replica;
+mod room;
 mod shard;
 
 pub use config::Config;
@@ -26,5 +27,6 @@ pub use effect::{Checkpoint, ConnectionId, Effect, LogRead, Mark, Start, Write};
 pub use entry::Entry;
 pub use log::LogState;
 pub use peer::PeerMessage;
+pub use room::{Resource, Shortage};
 pub use shard::Shard;
 pub use tablestack_kernel::Kernel;

@@ -1,7 +1,7 @@
 //! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
-use crate::Entry;
 use crate::log::Position;
+use crate::{Entry, Shortage};
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -105,6 +105,7 @@ pub(crate) struct Standing {
     pub applied: u64,
     /// As far as it knows, every replica has the log up to here.
     pub everywhere: u64,
+    pub shortage: Option<Shortage>,
 }
 
 macro_rules! kinds {

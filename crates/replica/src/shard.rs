@@ -4,7 +4,7 @@ use crate::context::{Asker, Context};
 use crate::leader::Leader;
 use crate::repeats::Repeats;
 use crate::replica::Replica;
-use crate::{Checkpoint, Config, ConnectionId, Effect, Entry, Kernel, LogRead, PeerMessage, Start};
+use crate::{Checkpoint, Config, ConnectionId, Effect, Entry, Kernel, LogRead, PeerMessage, Shortage, Start};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, ReplicaStatus};
@@ -33,7 +33,7 @@ impl Shard {
             clock: Clock::default(),
             beat: false,
             tick: false,
-            full: None,
+            shortage: None,
             last_write: 0,
             written: 0,
             leaders: BTreeMap::new(),
@@ -148,9 +148,16 @@ impl Shard {
         }
     }
 
-    /// While there is a reason, such as short memory or disk, `Growth` calls are refused with it.
-    pub fn set_full(&mut self, reason: Option<String>) {
-        self.cx.full = reason;
+    /// While this store is short of memory or disk, its partitions refuse `Growth` calls, whoever leads.
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+        self.cx.shortage = shortage;
+    }
+
+    /// The host cannot read some of this partition's entries, so a checkpoint must take their place.
+    pub fn log_damaged(&mut self, partition: PartitionId) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.log_damaged();
+        }
     }
 
     /// Asks for a partition's frozen image of an epoch that has been opened, and keeps it alive. The

@@ -18,6 +18,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 use tablestack_protocol::cluster::ReplicaRole;
 use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::{Resource, Shortage};
 use tokio::time::sleep;
 
 /// In the milder climates, a store has this long to come back before the next is harmed.
@@ -159,9 +160,10 @@ impl Faults<'_> {
                 sim.world().store(node).wear.sync_ms = sim.scenario.sync_ms;
             }
             FullDisk => {
-                sim.world().store(node).set_full(true);
+                let shortage = Shortage { severe: random.random(), of: Resource::Disk, node };
+                sim.world().store(node).set_shortage(Some(shortage));
                 sleep(time).await;
-                sim.world().store(node).set_full(false);
+                sim.world().store(node).set_shortage(None);
             }
             WrongClock => {
                 let wall_error_s = pick(random, &[-86_400, -3, 3, 400, 86_400]) * random.random_range(1..4);

@@ -7,8 +7,11 @@
 //!   threads that do its disk work.
 //! - `disk`: the data folder, with its logs, checkpoints and tapes.
 //!
+//! Beside them, `damage` looks for bytes that have changed on the disk, and mends them.
+//!
 //! A store has no orderly way to stop. It is killed, and [`serve`] recovers from that every time.
 
+mod damage;
 mod disk;
 mod error;
 mod node;

@@ -1,8 +1,10 @@
 //! A store as a whole: what its threads share, and how it starts and stops.
 
+use crate::damage::Doubts;
 use crate::disk::{Folder, Layout, Partition, ShardDisk};
 use crate::error::{Result, StoreError};
-use crate::shard::{self, Inbox, Report};
+use crate::shard::{self, Inbox, Input, Report};
+use crate::sockets::Peers;
 use crate::{Settings, pressure, sockets};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -13,6 +15,8 @@ use std::{io, panic, process, thread};
 use tablestack_net::{Acceptor, Connector};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::content::Address;
+use tablestack_replica::Kernel;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Handle, Runtime};
 
@@ -27,6 +31,7 @@ pub struct Node {
     pub layout: Layout,
     pub shards: Vec<Port>,
     pub connector: Connector,
+    pub peers: Peers,
     pub runtime: Handle,
     shard_of: BTreeMap<PartitionId, usize>,
     stop: mpsc::SyncSender<StoreError>,
@@ -37,6 +42,7 @@ pub struct Node {
 pub struct Port {
     pub inbox: Inbox,
     pub report: Mutex<Report>,
+    pub doubts: Doubts,
     /// Set once it has been recovered.
     pub disk: OnceLock<ShardDisk>,
 }
@@ -67,6 +73,7 @@ pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
         shard_of: placed.collect(),
         shards: layout.shards.iter().map(|_| Port::default()).collect(),
         connector: Connector::new(&settings.access)?,
+        peers: Peers::default(),
         runtime: runtime.handle().clone(),
         life: RandomState::new().hash_one(SystemTime::now()),
         settings,
@@ -122,6 +129,24 @@ impl Node {
     /// A partition's files, if it is here and they have been recovered.
     pub fn files(&self, partition: PartitionId) -> Option<&Partition> {
         self.shards[self.shard_of(partition)].disk.get()?.partitions.get(&partition)
+    }
+
+    /// Has the scrub look at an address next.
+    pub fn doubt(&self, partition: PartitionId, address: Address) {
+        self.shards[self.shard_of(partition)].doubts.raise(partition, address);
+    }
+
+    /// Waits for a partition's shard to show `look` the last entry applied, and the tables.
+    pub fn inspect<T: Send + 'static>(
+        &self,
+        partition: PartitionId,
+        look: impl FnOnce(u64, &Kernel) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (answer, answered) = mpsc::sync_channel(1);
+        self.inbox_of(partition).push(Input::Inspect(Box::new(move |shard| {
+            let _ = answer.send(shard.kernel(partition).map(|(applied, kernel)| look(applied, kernel)));
+        })));
+        answered.recv().ok()?
     }
 
     /// Each bulk partition's share of the cache.

@@ -7,38 +7,44 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_replica::{Resource, Shortage};
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A shortage is severe once the memory limit is exceeded by this share of itself, or this share of the
+/// disk's reserve is used up. What remains is for the tasks that are running, and for deleting.
+const SEVERE_MEMORY: f64 = 0.125;
+const SEVERE_DISK: f64 = 0.5;
+/// A shortage lasts until there is this much more room than when it began, so that it does not flap.
+const MARGIN: f64 = 1.0 / 32.0;
 
 pub async fn watch(node: Arc<Node>) {
-    let mut was_full = false;
+    let mut before = None;
     loop {
-        let reason = shortage(&node.settings, was_full);
-        if reason.is_some() != was_full {
-            was_full = reason.is_some();
-            match &reason {
-                Some(reason) => tracing::warn!("refusing new work: {reason}"),
+        let now = shortage(&node.settings, before);
+        if now != before {
+            match now {
+                Some(now @ Shortage { severe: true, .. }) => tracing::warn!("starting no tasks: {now}"),
+                Some(now) => tracing::warn!("refusing new work: {now}"),
                 None => tracing::info!("taking new work again"),
             }
-            node.inboxes().for_each(|inbox| inbox.push(Input::Full(reason.clone())));
+            node.inboxes().for_each(|inbox| inbox.push(Input::Shortage(now)));
+            before = now;
         }
         tokio::time::sleep(INTERVAL).await;
     }
 }
 
-/// A store that is full stays so until there is a little room, so that it does not flap.
-fn shortage(settings: &Settings, was_full: bool) -> Option<String> {
-    let margin = |limit: u64| if was_full { limit / 32 } else { 0 };
+fn shortage(settings: &Settings, before: Option<Shortage>) -> Option<Shortage> {
     let Settings { node, memory_limit, disk_reserve, .. } = *settings;
-    let advice = "remove jobs or files that are no longer needed";
-    if resident_memory().is_some_and(|used| used > memory_limit - margin(memory_limit)) {
-        return Some(format!("store {node} is at its memory limit of {} MiB; {advice}", memory_limit >> 20));
-    }
-    if free_disk(&settings.data).is_some_and(|free| free < disk_reserve.saturating_add(margin(disk_reserve)))
-    {
-        return Some(format!("store {node} has less than {} MiB of free disk; {advice}", disk_reserve >> 20));
-    }
-    None
+    let judge = |of, excess: f64, severe_excess: f64| {
+        let was = |severe| before.is_some_and(|before| before.of == of && before.severe >= severe);
+        let beyond = |line: f64, severe| excess > line - if was(severe) { MARGIN } else { 0.0 };
+        beyond(0.0, false).then(|| Shortage { severe: beyond(severe_excess, true), of, node })
+    };
+    let memory = resident_memory().map(|used| used as f64 / memory_limit as f64 - 1.0);
+    let disk = free_disk(&settings.data).map(|free| 1.0 - free as f64 / disk_reserve as f64);
+    let memory = memory.and_then(|excess| judge(Resource::Memory, excess, SEVERE_MEMORY));
+    memory.max(disk.and_then(|excess| judge(Resource::Disk, excess, SEVERE_DISK)))
 }
 
 fn resident_memory() -> Option<u64> {

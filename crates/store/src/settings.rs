@@ -1,6 +1,7 @@
 //! What an operator decides about a store.
 
 use std::path::PathBuf;
+use std::time::Duration;
 use tablestack_net::Access;
 use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::ClusterMap;
@@ -24,5 +25,7 @@ pub struct Settings {
     pub disk_reserve: u64,
     /// How much of the blocks of large files may stay in the page cache.
     pub cache_bytes: u64,
+    /// The rest between two passes of the scrub.
+    pub scrub_rest: Duration,
     pub replica: Config,
 }

@@ -52,6 +52,9 @@ pub struct Tuning {
     /// Write a partition's checkpoint after about this much log [default: 128M]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub checkpoint_after: Option<u64>,
+    /// The rest between two checks of all that is on the disk [default: 3600]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub scrub_rest: Option<Duration>,
     /// How long a leader may be silent before another is elected [default: 1]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub election_timeout: Option<Duration>,
@@ -95,6 +98,7 @@ impl Tuning {
             memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
             disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
             cache_bytes: tuning.cache.unwrap_or(1 << 30),
+            scrub_rest: tuning.scrub_rest.unwrap_or(Duration::from_secs(3600)),
             replica: Config {
                 checkpoint_bytes: tuning.checkpoint_after.unwrap_or(defaults.checkpoint_bytes),
                 election: tuning
@@ -106,13 +110,22 @@ impl Tuning {
     }
 
     pub fn flags(&self) -> Vec<String> {
-        let Tuning { shards, memory_limit, disk_reserve, cache, checkpoint_after, election_timeout } = self;
+        let Tuning {
+            shards,
+            memory_limit,
+            disk_reserve,
+            cache,
+            checkpoint_after,
+            scrub_rest,
+            election_timeout,
+        } = self;
         let flags = [
             shards.map(|count| format!("--shards={count}")),
             memory_limit.map(|bytes| format!("--memory-limit={bytes}")),
             disk_reserve.map(|bytes| format!("--disk-reserve={bytes}")),
             cache.map(|bytes| format!("--cache={bytes}")),
             checkpoint_after.map(|bytes| format!("--checkpoint-after={bytes}")),
+            scrub_rest.map(|rest| format!("--scrub-rest={}", rest.as_secs_f64())),
             election_timeout.map(|wait| format!("--election-timeout={}", wait.as_secs_f64())),
         ];
         flags.into_iter().flatten().collect()

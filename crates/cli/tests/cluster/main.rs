@@ -1,5 +1,6 @@
 //! Tests on real processes. They share one binary, and [`harness`] gives each a cluster of its own.
 
+mod damage;
 mod driving;
 mod files;
 mod harness;
@@ -7,5 +8,6 @@ mod jobs;
 mod mailboxes;
 mod nodes;
 mod recovery;
+mod room;
 mod steering;
 mod workers;

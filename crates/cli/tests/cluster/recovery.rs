@@ -7,18 +7,18 @@ use std::process::Command;
 use std::{fs, thread};
 
 /// Checkpoints come so often that a test meets several.
-const CHECKPOINT_OFTEN: &str = "--checkpoint-after=64K";
+pub const CHECKPOINT_OFTEN: &str = "--checkpoint-after=64K";
 /// In the log, attached, and in blocks.
 const SIZES: [usize; 4] = [0, 700, 60_000, 5_000_000];
 
-fn put_files(cluster: &Cluster, round: u64) {
+pub fn put_files(cluster: &Cluster, round: u64) {
     for size in SIZES {
         cluster.run_with_input(&["fs", "put", "-", &format!("/{round}/{size}")], &noise(round, size)).ok();
     }
 }
 
 #[track_caller]
-fn check_files(cluster: &Cluster, rounds: u64) {
+pub fn check_files(cluster: &Cluster, rounds: u64) {
     for (round, size) in (0..rounds).flat_map(|round| SIZES.map(|size| (round, size))) {
         let read = cluster.run(&["fs", "get", &format!("/{round}/{size}"), "-"]).ok().stdout;
         assert!(read == noise(round, size), "/{round}/{size} has changed");
@@ -26,7 +26,7 @@ fn check_files(cluster: &Cluster, rounds: u64) {
 }
 
 /// Replaces the disks of all stores but one, in turn. Whatever that one lacks is then missed.
-fn rebuild_from(cluster: &Cluster, survivor: &str) {
+pub fn rebuild_from(cluster: &Cluster, survivor: &str) {
     for store in STORES.into_iter().filter(|&store| store != survivor) {
         cluster.wipe(store);
         cluster.heal();

@@ -63,11 +63,22 @@ impl Storage {
 impl Kernel {
     /// The attachments that are still referred to, in order of address.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.content.attachments.iter().map(|&(address, row)| Extent {
-            address,
-            len: row.len,
-            checksum: row.checksum,
-        })
+        self.extents_from(Address::default())
+    }
+
+    /// Those that end after `from`.
+    pub fn extents_from(&self, from: Address) -> impl Iterator<Item = Extent> {
+        let attachments = &self.content.attachments;
+        let holder = attachments
+            .floor(&from)
+            .filter(|(start, row)| start.segment == from.segment && from.offset - start.offset < row.len);
+        let rows = attachments.iter_from(&holder.map_or(from, |&(start, _)| start));
+        rows.map(|&(address, row)| Extent { address, len: row.len, checksum: row.checksum })
+    }
+
+    /// The attachment that holds `address`, if it is still referred to.
+    pub fn extent_at(&self, address: Address) -> Option<Extent> {
+        self.extents_from(address).next().filter(|extent| extent.address <= address)
     }
 
     pub(crate) fn free(&mut self, content: Content) {

@@ -81,7 +81,7 @@ impl Kernel {
         }
         let mut shortage = Shortage::default();
         let mut queues = self.scheduler.queues();
-        if queues.is_empty() {
+        if queues.is_empty() || self.header.held {
             return shortage;
         }
         let mut pool = self.scheduler.pool(self.ticks);

@@ -61,11 +61,10 @@ struct Queue {
 
 impl Queues {
     pub fn push(&mut self, cx: &Context, class: Class, call: Queued) -> Result<(), Refusal> {
-        let queue = match (class, &cx.full) {
-            (Class::Vital, _) => &mut self.vital,
-            (Class::Heartbeat, _) => &mut self.heartbeats,
-            (Class::Growth, None) => &mut self.growth,
-            (Class::Growth, Some(reason)) => return Err(Refusal::Full(reason.clone())),
+        let queue = match class {
+            Class::Vital => &mut self.vital,
+            Class::Heartbeat => &mut self.heartbeats,
+            Class::Growth => &mut self.growth,
         };
         if queue.bytes >= cx.config.queue_bytes {
             return Err(Refusal::Busy);

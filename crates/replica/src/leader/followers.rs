@@ -9,7 +9,7 @@
 use crate::context::Context;
 use crate::log::Raft;
 use crate::peer::{Kind, RaftMessage};
-use crate::{Effect, Entry, LogRead};
+use crate::{Effect, Entry, LogRead, Shortage};
 use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState};
 use std::collections::{BTreeMap, VecDeque};
@@ -32,6 +32,7 @@ pub(super) struct Follower {
     heard_at: Duration,
     pub acknowledged: u64,
     pub applied: u64,
+    shortage: Option<Shortage>,
     /// The last index and the size of each append in flight.
     window: VecDeque<(u64, usize)>,
     full: bool,
@@ -96,6 +97,7 @@ impl Followers {
         }
         progress(raft, from).recent_active = true;
         follower.heard_at = cx.now;
+        follower.shortage = response.sender.shortage;
         follower.trusted |= !response.sender.suspect;
         follower.applied = follower.applied.max(response.sender.applied);
         // This is how the leader learns that a checkpoint has been installed.
@@ -141,6 +143,12 @@ impl Followers {
     pub(super) fn fit(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &Follower)> {
         let fit = self.all.iter().filter(|(_, follower)| follower.trusted && follower.is_alive(cx));
         fit.map(|(&node, follower)| (node, follower))
+    }
+
+    /// The worst on this store or on a follower that has been heard of lately.
+    pub fn shortage(&self, cx: &Context) -> Option<Shortage> {
+        let alive = self.all.values().filter(|follower| follower.is_alive(cx));
+        alive.filter_map(|follower| follower.shortage).chain(cx.shortage).max()
     }
 
     /// Every follower has the log up to here.

@@ -85,6 +85,11 @@ impl Leader {
         attachment: Bytes,
     ) -> Result<(), Refusal> {
         calls::check_from_client(invocation.bytes(), &attachment)?;
+        if class == Class::Growth
+            && let Some(shortage) = self.followers.shortage(cx)
+        {
+            return Err(shortage.into());
+        }
         let caller = Caller::Client { asker, orders_for };
         self.queues.push(cx, class, Queued { caller, invocation: invocation.bytes().clone(), attachment })?;
         if let Some(grant) = orders_for {
@@ -146,9 +151,10 @@ impl Leader {
             batch.push(Queued::bare(Caller::Nobody, trim));
         }
         let attachments = calls::join_attachments(&batch);
+        let held = self.followers.shortage(cx).is_some_and(|shortage| shortage.severe);
         let body = Body {
             placement: self.tape.place(cx, attachments.len() as u32),
-            header: Header { stamp: cx.stamp(), term: self.term, leader: cx.node, tick },
+            header: Header { stamp: cx.stamp(), term: self.term, leader: cx.node, tick, held },
             suspects: self.followers.suspects(),
             busy,
             calls: batch.iter().map(Queued::logged).collect(),

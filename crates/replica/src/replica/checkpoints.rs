@@ -28,6 +28,8 @@ pub(super) struct Checkpoints {
     busy_at: Option<Duration>,
     /// Whether the host has asked for the next one.
     hastened: bool,
+    /// The log cannot be read up to here, so it is kept for nobody.
+    damaged: u64,
     /// The one that the host is writing.
     writing: Option<Checkpoint>,
     /// Whether that one came from another store.
@@ -57,6 +59,7 @@ impl Checkpoints {
             latest: Taken { index: 0, logged: 0, at: cx.now },
             busy_at: None,
             hastened: false,
+            damaged: 0,
             writing: None,
             installing: false,
             received: None,
@@ -81,11 +84,14 @@ impl Checkpoints {
         if !self.sending.is_empty() {
             return logged > config.kept_log_bytes;
         }
+        // Only a checkpoint gives back what has been deleted.
+        let quiet_since = self.busy_at.map(|at| if cx.shortage.is_some() { self.latest.at } else { at });
         wanted_by_follower
             || self.hastened
+            || self.latest.index < self.damaged
             || logged as f64 > config.checkpoint_bytes as f64 * self.stretch
             || logged > 0 && cx.since(self.latest.at) > config.checkpoint_interval.mul_f64(self.stretch)
-            || self.busy_at.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(self.stretch))
+            || quiet_since.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(self.stretch))
     }
 
     fn write(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
@@ -138,6 +144,10 @@ impl Replica {
     pub fn hasten_checkpoint(&mut self) {
         let checkpoints = &mut self.checkpoints;
         checkpoints.hastened = checkpoints.writing.is_none() && checkpoints.uncompacted.is_empty();
+    }
+
+    pub fn log_damaged(&mut self) {
+        self.checkpoints.damaged = self.applied();
     }
 
     pub fn checkpoint_sent(&mut self, cx: &Context, to: NodeId) {
@@ -200,9 +210,11 @@ impl Replica {
 
     fn compact_log(&mut self, cx: &Context) {
         let slowest = self.leader.as_ref().map_or(u64::MAX, |leader| leader.followers.slowest_alive(cx));
+        let is_damaged = self.raft.raft_log.first_index() <= self.checkpoints.damaged;
         let Checkpoints { uncompacted, logged, .. } = &mut self.checkpoints;
         while let Some(taken) = uncompacted.pop_front_if(|taken| {
-            taken.index <= self.everywhere
+            is_damaged
+                || taken.index <= self.everywhere
                 || taken.index <= slowest && cx.since(taken.at) > cx.config.keep_log
                 || *logged - taken.logged > cx.config.kept_log_bytes
         }) {

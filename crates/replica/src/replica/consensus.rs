@@ -103,7 +103,7 @@ impl Replica {
         if self.raft.msgs.is_empty() {
             return;
         }
-        let standing = self.standing();
+        let standing = self.standing(cx);
         let mut messages = mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             if let (Some(to), Some(message)) =
@@ -115,12 +115,13 @@ impl Replica {
         self.raft.msgs = messages;
     }
 
-    fn standing(&self) -> Standing {
+    fn standing(&self, cx: &Context) -> Standing {
         Standing {
             suspect: self.rejoin.is_suspect(),
             installing: self.checkpoints.is_installing(),
             applied: self.applied(),
             everywhere: self.everywhere,
+            shortage: cx.shortage,
         }
     }
 

@@ -3,6 +3,7 @@ use crate::client::words;
 use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use bytes::Bytes;
+use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::OpenEpoch;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::mail::{Body, Receive, RemoveMailbox, SendMail};
@@ -11,6 +12,7 @@ use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
 use tablestack_replica::Config;
+use tablestack_replica::{Resource, Shortage};
 
 #[test]
 fn nothing_is_answered_until_a_majority_has_it_on_disk() {
@@ -54,10 +56,25 @@ fn a_busy_or_full_store_pushes_back_on_growth_alone() {
     assert_eq!(cluster.answer(growth[99]), Err(Refusal::Busy));
     cluster.answer(vital).unwrap();
 
-    cluster.shard(A).set_full(Some("the disk is full".into()));
+    cluster.shard(A).set_shortage(Some(short_of_disk(A)));
     let (growth, vital) = (cluster.post(A, "word"), remove(&mut cluster));
-    assert_eq!(cluster.answer(growth), Err(Refusal::Full("the disk is full".into())));
+    assert_eq!(cluster.answer(growth), Err(short_of_disk(A).into()));
     cluster.answer(vital).unwrap();
+}
+
+#[test]
+fn a_partition_has_only_as_much_room_as_its_poorest_replica() {
+    let mut cluster = Cluster::of(3);
+    for (shortage, answer) in [(Some(short_of_disk(C)), Err(short_of_disk(C).into())), (None, Ok(()))] {
+        cluster.shard(C).set_shortage(shortage);
+        cluster.run(seconds(0.5));
+        let growth = cluster.post(A, "word");
+        assert_eq!(cluster.answer(growth).map(drop), answer);
+    }
+}
+
+fn short_of_disk(node: NodeId) -> Shortage {
+    Shortage { severe: false, of: Resource::Disk, node }
 }
 
 #[test]
@@ -134,11 +151,11 @@ fn a_frame_that_was_refused_is_not_acted_on_when_it_comes_again() {
         invocation,
         attachment: Bytes::new(),
     };
-    cluster.shard(A).set_full(Some("no room".into()));
+    cluster.shard(A).set_shortage(Some(short_of_disk(A)));
     let id = cluster.ask(A, ask.clone());
     assert!(matches!(cluster.answer(id), Err(Refusal::Full(_))));
 
-    cluster.shard(A).set_full(None);
+    cluster.shard(A).set_shortage(None);
     let (now, stamp) = (cluster.now, cluster.stamp);
     cluster.shard(A).request(now, CLIENT, Request { id, stamp, ask });
     cluster.run(seconds(1.0));

@@ -15,7 +15,9 @@ use tablestack_protocol::cluster::{ClusterMap, ReplicaStatus, StoreStatus};
 use tablestack_protocol::content::Extent;
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{NodeId, PartitionId, Refusal, Stamp, Time, codec};
-use tablestack_replica::{Checkpoint, Config, ConnectionId, Effect, Kernel, LogRead, Shard, Start, Write};
+use tablestack_replica::{
+    Checkpoint, Config, ConnectionId, Effect, Kernel, LogRead, Shard, Shortage, Start, Write,
+};
 use tokio::sync::oneshot;
 
 /// What a right wall clock says when a run begins.
@@ -145,9 +147,9 @@ impl Store {
         self.shard().map(Shard::status).unwrap_or_default()
     }
 
-    pub fn set_full(&mut self, full: bool) {
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
         if let Some(life) = &mut self.life {
-            life.shard.set_full(full.then(|| "the disk is nearly full".into()));
+            life.shard.set_shortage(shortage);
         }
     }
 

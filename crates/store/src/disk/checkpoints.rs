@@ -8,8 +8,8 @@ use super::sealed;
 use crate::error::{At, Result, StoreError};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, mem};
 use tablestack_net::private;
 use tablestack_replica::Mark;
 use tablestack_tables::{PageId, Persist};
@@ -28,6 +28,8 @@ pub struct Checkpoints {
     folder: PathBuf,
     latest: Option<Manifest>,
     next_pack: u32,
+    /// Whether the latest was found damaged, so that the next may keep none of its pages.
+    distrusted: bool,
 }
 
 impl Checkpoints {
@@ -45,14 +47,28 @@ impl Checkpoints {
             ))
         };
         let loaded = latest.as_ref().map(load).transpose()?;
-        let mut checkpoints = Checkpoints { folder, latest, next_pack: 0 };
+        let mut checkpoints = Checkpoints { folder, latest, next_pack: 0, distrusted: false };
         checkpoints.next_pack = checkpoints.live_bytes().keys().last().map_or(0, |last| last + 1);
         checkpoints.delete_unused_packs()?;
         Ok((checkpoints, loaded))
     }
 
     pub fn write(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {
-        self.write_keeping(mark, tables, self.keepable()?)
+        let keepable = if self.distrusted { HashMap::new() } else { self.keepable()? };
+        self.write_keeping(mark, tables, keepable)
+    }
+
+    pub fn distrust(&mut self) {
+        self.distrusted = true;
+    }
+
+    /// The pages of the latest checkpoint, found from the disk as a start would find them.
+    pub fn reopen(&self) -> Result<PackReader> {
+        let path = self.folder.join(MANIFEST);
+        match (sealed::read::<Manifest>(&path)?, &self.latest) {
+            (None, Some(_)) => Err(StoreError::damaged(&path, "it is missing")),
+            (found, _) => PackReader::open(&self.folder, found.map(|found| found.pages).unwrap_or_default()),
+        }
     }
 
     /// Writes the latest checkpoint again, trusting none of its packs. Any other is left alone.
@@ -82,6 +98,9 @@ impl Checkpoints {
         let manifest = Manifest { mark: mark.clone(), pages };
         sealed::write(&self.folder.join(MANIFEST), &manifest)?;
         (self.latest, self.next_pack) = (Some(manifest), next_pack);
+        if mem::take(&mut self.distrusted) {
+            tracing::warn!("mended the checkpoint in {}", self.folder.display());
+        }
         self.delete_unused_packs()
     }
 

@@ -8,6 +8,7 @@
 use super::{Span, Tape};
 use crate::error::{At, Result, StoreError};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use raft::eraftpb::Entry as Record;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,9 @@ pub struct Logged {
 pub struct Log {
     folder: PathBuf,
     engine: Engine,
+    /// The engine panics if two threads rewrite its files at once.
+    rewriting: Mutex<()>,
+    writing: Mutex<()>,
 }
 
 impl Log {
@@ -78,7 +82,8 @@ impl Log {
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Default::default()
         };
-        let log = Log { engine: Engine::open(config).map_err(|error| translate(error, &folder))?, folder };
+        let engine = Engine::open(config).map_err(|error| translate(error, &folder))?;
+        let log = Log { folder, engine, rewriting: Mutex::default(), writing: Mutex::default() };
         if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
             return Err(StoreError::OtherFormat { path: log.folder, found });
         }
@@ -150,8 +155,17 @@ impl Log {
 
     /// Frees old files, and names the partitions whose entries keep it from freeing more.
     pub fn purge(&self) -> Result<Vec<PartitionId>> {
+        let _alone = self.rewriting.lock();
         let groups = self.engine.purge_expired_files().map_err(|error| translate(error, &self.folder))?;
         Ok(groups.into_iter().filter_map(|group| group.try_into().ok()).map(PartitionId).collect())
+    }
+
+    /// Copies all entries that are still held, and gives up every file that there was. Writes wait
+    /// meanwhile: unlike a purge, this could give up a file that one has just gone to.
+    pub fn move_to_new_files(&self) {
+        let _alone = (self.rewriting.lock(), self.writing.lock());
+        self.engine.purge_manager().must_rewrite_rewrite_queue();
+        self.engine.purge_manager().must_rewrite_append_queue(None, None);
     }
 
     fn add(&self, write: &Write, tape_is_synced: bool, batch: &mut LogBatch) -> raft_engine::Result<()> {
@@ -169,7 +183,7 @@ impl Log {
     }
 
     fn commit(&self, fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>) -> Result<()> {
-        let mut batch = LogBatch::default();
+        let (mut batch, _alone) = (LogBatch::default(), self.writing.lock());
         let written = fill(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
         written.map(drop).map_err(std::io::Error::other).at(&self.folder)
     }

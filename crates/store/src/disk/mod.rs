@@ -13,6 +13,7 @@ mod folder;
 mod log;
 mod packs;
 mod recovery;
+mod runs;
 mod sealed;
 mod tape;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub use checkpoints::Checkpoints;
 pub use folder::{Folder, Layout};
 pub use log::Log;
 pub use recovery::{Partition, ShardDisk};
+pub use runs::runs;
 pub use tape::{Span, Tape};
 
 use crate::error::{At, Result};

@@ -6,7 +6,7 @@
 //! Only a log that holds the *founding token* starts replicas that trust an empty disk. The token is
 //! put there once, by hand, and is gone before anything that the log holds has been acknowledged.
 
-use super::{Checkpoints, Folder, Log, Span, Tape};
+use super::{Checkpoints, Folder, Log, Tape};
 use crate::error::{At, Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -28,17 +28,6 @@ pub struct Partition {
     pub checkpoints: Mutex<Checkpoints>,
     /// Held while a checkpoint is received, so that at most one extra kernel is in memory.
     pub receiving: Mutex<()>,
-    /// No tape has been released from here on.
-    whole_from: Mutex<Address>,
-}
-
-impl Partition {
-    pub fn release_tape(&self, below: Address, keep: &Kernel) -> Result<()> {
-        let mut whole_from = self.whole_from.lock();
-        *whole_from = below.max(*whole_from);
-        drop(whole_from);
-        self.tape.release(below, keep.extents().map(Span::from))
-    }
 }
 
 pub struct ShardDisk {
@@ -88,8 +77,9 @@ impl ShardDisk {
         Ok((disk, starts))
     }
 
-    /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog).
-    pub fn read_log(&self, read: &LogRead) -> Result<Vec<Entry>> {
+    /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog). An entry whose attachments
+    /// have changed on the tape is passed to `mend`.
+    pub fn read_log(&self, read: &LogRead, mend: impl Fn(&mut Entry) -> Result<()>) -> Result<Vec<Entry>> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for logged in self.log.read(read.partition, read.range.clone(), read.max_bytes)? {
             let mut entry = logged.entry;
@@ -100,20 +90,14 @@ impl ShardDisk {
                 break;
             }
             if let Some((span, checksum)) = apart {
-                entry.attachments = self.read_attachments(read.partition, span, checksum)?.into();
+                entry.attachments = self.partitions[&read.partition].tape.read(span)?.into();
+                if codec::checksum(&entry.attachments) != checksum {
+                    mend(&mut entry)?;
+                }
             }
             entries.push(entry);
         }
         Ok(entries)
-    }
-
-    fn read_attachments(&self, id: PartitionId, span: Span, checksum: u32) -> Result<Vec<u8>> {
-        let partition = &self.partitions[&id];
-        let bytes = partition.tape.read(span)?;
-        if codec::checksum(&bytes) != checksum && span.address >= *partition.whole_from.lock() {
-            return Err(StoreError::damaged(partition.tape.folder(), "an entry's attachments have changed"));
-        }
-        Ok(bytes)
     }
 
     fn recover_partition(
@@ -129,14 +113,12 @@ impl ShardDisk {
             Checkpoints::open(folder.checkpoints(id))
         })?;
         let checkpoint = loaded.map(|(mark, kernel)| Checkpoint { mark, kernel: Arc::new(kernel) });
-        let (saved, whole_from) = checkpoint
-            .as_ref()
-            .map(|checkpoint| (checkpoint.mark.index, checkpoint.mark.tape))
-            .unwrap_or_default();
+        let mark = checkpoint.as_ref().map(|checkpoint| &checkpoint.mark);
+        let (saved, released) = mark.map(|mark| (mark.index, mark.tape)).unwrap_or_default();
         let tape = Tape::open(folder.tape(id), cache_bytes)?;
-        let (checkpoints, whole_from) = (checkpoints.into(), whole_from.into());
-        self.partitions.insert(id, Partition { tape, checkpoints, receiving: Mutex::default(), whole_from });
-        let log = self.check_log(id, saved).or_else(|error| {
+        self.partitions
+            .insert(id, Partition { tape, checkpoints: checkpoints.into(), receiving: Mutex::default() });
+        let log = self.check_log(id, saved, released).or_else(|error| {
             tolerate(error, &[id], map)?;
             self.log.forget(id).map(|()| None)
         })?;
@@ -145,9 +127,9 @@ impl ShardDisk {
 
     /// Reads a partition's whole log. The tape is known to be synced only up to entry `saved`, so the
     /// small attachments of later ones are written again.
-    fn check_log(&self, id: PartitionId, saved: u64) -> Result<Option<LogState>> {
+    fn check_log(&self, id: PartitionId, saved: u64, released: Address) -> Result<Option<LogState>> {
         let Some(state) = self.log.state(id)? else { return Ok(None) };
-        let mut unread = state.range();
+        let (tape, mut unread) = (&self.partitions[&id].tape, state.range());
         while !unread.is_empty() {
             let batch = self.log.read(id, unread.clone(), CHECK_BYTES)?;
             if batch.is_empty() {
@@ -157,9 +139,15 @@ impl ShardDisk {
             unread.start += batch.len() as u64;
             for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
                 if let Some((span, checksum)) = logged.apart {
-                    self.read_attachments(id, span, checksum)?;
+                    let is_released = span.address < released;
+                    if !is_released && codec::checksum(&tape.read(span)?) != checksum {
+                        return Err(StoreError::damaged(
+                            tape.folder(),
+                            "an entry's attachments have changed",
+                        ));
+                    }
                 } else if let Some((address, _)) = logged.entry.placement() {
-                    self.partitions[&id].tape.write(address, &logged.entry.attachments)?;
+                    tape.write(address, &logged.entry.attachments)?;
                 }
             }
         }

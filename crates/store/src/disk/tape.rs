@@ -21,6 +21,7 @@ use tablestack_protocol::content::{Address, Extent, Segment};
 
 /// The most segments of one tape that are kept open for reading.
 const OPEN_SEGMENTS: usize = 64;
+const GENTLE_BYTES: u64 = 4 << 20;
 const DISK_BLOCK_BYTES: u64 = 4 << 10;
 /// A smaller hole would cost the file system more than it gives back.
 const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
@@ -88,6 +89,13 @@ impl Tape {
         drop(state);
         self.note_cached(Span { address, len: bytes.len() as u32 });
         Ok(())
+    }
+
+    /// Writes a part of a long transfer, which syncs as it goes, so that a log's sync never queues
+    /// behind much of it.
+    pub fn write_gently(&self, address: Address, bytes: &[u8]) -> Result<()> {
+        self.write(address, bytes)?;
+        if self.unsynced_bytes() >= GENTLE_BYTES { self.sync() } else { Ok(()) }
     }
 
     pub fn unsynced_bytes(&self) -> u64 {

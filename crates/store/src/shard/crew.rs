@@ -1,15 +1,17 @@
-//! The four threads that wait for the disk on a shard's behalf.
+//! The five threads that wait for the disk on a shard's behalf.
 //!
 //! - The *writer* takes every write that has gathered during its last sync, and syncs them as one.
 //! - The *saver* writes checkpoints and releases tape. Its work passes through the writer, so that it
 //!   begins only when all earlier entries have their attachments on the tape.
 //! - The *reader* reads old entries.
 //! - The *sweeper* frees old log files, and syncs tapes a little at a time.
+//! - The *scrubber* looks for [damage](crate::damage).
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
 use super::{Inbox, Input};
-use crate::disk::ShardDisk;
+use crate::damage;
+use crate::disk::{ShardDisk, Span};
 use crate::error::Result;
 use crate::node::Node;
 use std::sync::Arc;
@@ -72,8 +74,9 @@ impl Crew {
             "saver",
             Box::new(|disk, inbox| saves.into_iter().try_for_each(|work| save(disk, inbox, work))),
         );
-        spawn("reader", Box::new(|disk, inbox| read(disk, inbox, reads)));
         spawn("sweeper", Box::new(sweep));
+        node.spawn(format!("reader-{number}"), move |node| read(node, number, reads));
+        node.spawn(format!("scrubber-{number}"), move |node| damage::scrub(node, number));
         Crew { writer, reader }
     }
 
@@ -135,17 +138,30 @@ fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
             Ok(())
         }
         Save::ReleaseTape { partition, below, keep } => {
-            disk.partitions[&partition].release_tape(below, &keep)
+            disk.partitions[&partition].tape.release(below, keep.extents().map(Span::from))
         }
     }
 }
 
-fn read(disk: &ShardDisk, inbox: &Inbox, reads: Receiver<LogRead>) -> Result<()> {
+fn read(node: &Node, number: usize, reads: Receiver<LogRead>) -> Result<()> {
+    let (disk, inbox) = (node.shards[number].disk.wait(), &node.shards[number].inbox);
     for read in reads {
-        let entries = disk.read_log(&read)?;
+        let entries = match disk.read_log(&read, |entry| damage::mend_entry(node, read.partition, entry)) {
+            // A checkpoint can stand in for entries that have been applied, and for no others.
+            Err(error) if error.is_damage() && is_applied(node, &read) => {
+                tracing::error!("{error}; a new checkpoint will take its place");
+                inbox.push(Input::LogDamaged(read.partition));
+                Vec::new()
+            }
+            entries => entries?,
+        };
         inbox.push(Input::LogRead(read, entries));
     }
     Ok(())
+}
+
+fn is_applied(node: &Node, read: &LogRead) -> bool {
+    node.inspect(read.partition, |applied, _| applied).is_some_and(|applied| applied >= read.range.start)
 }
 
 fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {

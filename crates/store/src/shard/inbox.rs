@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use tablestack_protocol::wire::Request;
 use tablestack_protocol::{NodeId, PartitionId};
-use tablestack_replica::{Checkpoint, ConnectionId, Entry, LogRead, PeerMessage};
+use tablestack_replica::{Checkpoint, ConnectionId, Entry, LogRead, PeerMessage, Shard, Shortage};
 use tokio::sync::Semaphore;
 
 /// The size of each allowance.
@@ -32,7 +32,10 @@ pub enum Input {
     CheckpointWritten(PartitionId),
     CheckpointSent(PartitionId, NodeId),
     CheckpointReceived(Checkpoint),
-    Full(Option<String>),
+    LogDamaged(PartitionId),
+    Shortage(Option<Shortage>),
+    /// A quick look at the replicas, for another thread.
+    Inspect(Box<dyn FnOnce(&Shard) + Send>),
 }
 
 #[derive(Clone, Copy)]

@@ -99,7 +99,9 @@ impl Host<'_> {
             Input::CheckpointWritten(partition) => shard.checkpoint_written(partition),
             Input::CheckpointSent(partition, to) => shard.checkpoint_sent(partition, to),
             Input::CheckpointReceived(checkpoint) => shard.checkpoint_received(checkpoint),
-            Input::Full(reason) => shard.set_full(reason),
+            Input::LogDamaged(partition) => shard.log_damaged(partition),
+            Input::Shortage(shortage) => shard.set_shortage(shortage),
+            Input::Inspect(look) => look(shard),
         }
     }
 

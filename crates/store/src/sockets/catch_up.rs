@@ -6,7 +6,8 @@
 //! the replica has taken the kernel and written it as a checkpoint of its own.
 
 use super::{Purpose, dial};
-use crate::disk::{Partition, Span};
+use crate::damage;
+use crate::disk::{Partition, runs};
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::shard::Input;
@@ -16,15 +17,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_net::{Connection, FrameError};
 use tablestack_protocol::content::{Address, Extent};
-use tablestack_protocol::{NodeId, codec};
+use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::{Checkpoint, Kernel, Mark};
 use tablestack_tables::{LoadError, PageId, Persist, Source};
 
 /// A stream that makes no progress for this long is given up.
 const STALL: Duration = Duration::from_secs(20);
 const PIECE_BYTES: u32 = 1 << 20;
-/// The receiver syncs its tape this often, so that a log's sync never queues behind more.
-const UNSYNCED_BYTES: u64 = 4 << 20;
 /// No pack here has a received page, so the first checkpoint writes them all.
 const FOREIGN_PAGE: PageId = PageId(u64::MAX - 1);
 
@@ -32,6 +31,7 @@ const FOREIGN_PAGE: PageId = PageId(u64::MAX - 1);
 enum Piece {
     Page(Bytes),
     Tape(Address, Bytes),
+    Lacking(Extent),
     /// The receiver says it back, once its replica has the checkpoint.
     End,
 }
@@ -79,45 +79,30 @@ fn send(node: &Node, files: &Partition, to: NodeId, checkpoint: &Checkpoint) -> 
     while let Some((_, page)) = pages.next()? {
         stream.send(Piece::Page(Bytes::copy_from_slice(page)))?;
     }
-    let mut run: Vec<Extent> = Vec::new();
-    for extent in checkpoint.kernel.extents() {
-        if let Some((first, last)) = run.first().zip(run.last())
-            && !continues(first, last, &extent)
-        {
-            send_run(&mut stream, files, &run)?;
-            run.clear();
-        }
-        run.push(extent);
+    for run in runs(checkpoint.kernel.extents()) {
+        send_run(&mut stream, checkpoint.mark.partition, files, &run)?;
     }
-    send_run(&mut stream, files, &run)?;
     stream.send(Piece::End)?;
     stream.receive().map(drop)
 }
 
-/// Whether `next` can join the run of extents from `first` to `last`, to be read and written with them.
-fn continues(first: &Extent, last: &Extent, next: &Extent) -> bool {
-    next.address.segment == last.address.segment
-        && u64::from(next.address.offset) == Span::from(*last).range().end
-        && next.address.offset - first.address.offset < PIECE_BYTES
-}
-
-/// Leaves out an extent that fails its checksum. The receiver may have it intact, and if not, one lost
-/// file is no reason to keep a whole replica away.
-fn send_run(stream: &mut Stream, files: &Partition, run: &[Extent]) -> Result<(), Failure> {
-    let Some(&Extent { address, .. }) = run.first() else { return Ok(()) };
-    let bytes = files.tape.read(Span { address, len: run.iter().map(|extent| extent.len).sum() })?;
-    let intact = |extent: &Extent| {
-        let start = (extent.address.offset - address.offset) as usize;
-        codec::checksum(&bytes[start..][..extent.len as usize]) == extent.checksum
-    };
-    if run.iter().all(intact) {
-        return stream.send(Piece::Tape(address, bytes.into()));
+/// An extent that is damaged here is only named. The receiver may have it, or get it from a third
+/// replica, and if not, one lost file is no reason to keep a whole replica away.
+fn send_run(
+    stream: &mut Stream,
+    partition: PartitionId,
+    files: &Partition,
+    run: &[Extent],
+) -> Result<(), Failure> {
+    let (bytes, changed) = files.tape.read_run(run);
+    match run {
+        _ if changed.is_empty() => stream.send(Piece::Tape(run[0].address, bytes.into())),
+        &[extent] => {
+            stream.node.doubt(partition, extent.address);
+            stream.send(Piece::Lacking(extent))
+        }
+        _ => run.chunks(1).try_for_each(|one| send_run(stream, partition, files, one)),
     }
-    if run.len() == 1 {
-        tracing::error!(?address, "{} lacks an extent, which is not sent", files.tape.folder().display());
-        return Ok(());
-    }
-    run.chunks(1).try_for_each(|one| send_run(stream, files, one))
 }
 
 pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, mark: Mark, connection: Connection) {
@@ -138,17 +123,17 @@ pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, mark: Mark, connection
 
 fn receive(mut stream: Stream, files: &Partition, mark: Mark) -> Result<(), Failure> {
     let kernel = Arc::new(Kernel::load(&mut stream)?);
+    let (node, partition, mut lacking) = (stream.node, mark.partition, Vec::new());
     loop {
         match stream.receive()? {
-            Piece::Tape(address, bytes) => files.tape.write(address, &bytes)?,
+            Piece::Tape(address, bytes) => files.tape.write_gently(address, &bytes)?,
+            Piece::Lacking(extent) => lacking.extend(files.tape.read_run(&[extent]).1),
             Piece::Page(_) => return Err(Failure::Stream("it has too many pages".into())),
             Piece::End => break,
         }
-        if files.tape.unsynced_bytes() >= UNSYNCED_BYTES {
-            files.tape.sync()?;
-        }
     }
-    stream.node.inbox_of(mark.partition).push(Input::CheckpointReceived(Checkpoint { mark, kernel }));
+    damage::mend(node, partition, files, &lacking)?;
+    node.inbox_of(partition).push(Input::CheckpointReceived(Checkpoint { mark, kernel }));
     stream.send(Piece::End)
 }
 

@@ -25,7 +25,7 @@ struct Client {
 
 pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection) {
     let outbox = Outbox::new(IDLE_BYTES);
-    let fetcher = Fetcher::new(node.clone(), outbox.clone());
+    let fetcher = Fetcher::new(node.clone(), outbox.clone(), connection.role);
     let mut client = Client { node, id, outbox: outbox.clone(), fetcher, shards: Vec::new() };
     tokio::select! {
         biased;

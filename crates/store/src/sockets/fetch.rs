@@ -2,13 +2,17 @@
 //!
 //! A few small extents that the page cache has are answered on the spot. Anything else goes to a
 //! thread that may wait for the disk.
+//!
+//! A small fetch from a partition that is elsewhere is passed on, so that a worker needs no connection
+//! to every store whose files it reads.
 
 use super::Outbox;
 use crate::disk::Span;
 use crate::node::Node;
 use bytes::Bytes;
 use std::sync::Arc;
-use tablestack_protocol::content::Extent;
+use tablestack_net::Role;
+use tablestack_protocol::content::{Address, Extent};
 use tablestack_protocol::procedures::Answer;
 use tablestack_protocol::wire::{Response, Tell};
 use tablestack_protocol::{PartitionId, Refusal, Stamp, codec};
@@ -26,11 +30,18 @@ pub struct Fetcher {
     node: Arc<Node>,
     outbox: Arc<Outbox>,
     reading: Arc<Semaphore>,
+    /// A store's fetch is neither passed on nor doubted, or two stores could ask each other for ever.
+    for_store: bool,
 }
 
 impl Fetcher {
-    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>) -> Fetcher {
-        Fetcher { node, outbox, reading: Arc::new(Semaphore::new(READING_BYTES as usize)) }
+    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>, asker: Role) -> Fetcher {
+        Fetcher {
+            node,
+            outbox,
+            reading: Arc::new(Semaphore::new(READING_BYTES as usize)),
+            for_store: asker == Role::Store,
+        }
     }
 
     /// Returns once the read has begun.
@@ -42,29 +53,42 @@ impl Fetcher {
         }
         if cost <= ON_THE_SPOT_BYTES
             && let Some(files) = self.node.files(partition)
-            && let Some(answer) = gather(&extents, |span| files.tape.read_cached(span))
+            && let Ok(answer) = gather(&extents, |span| files.tape.read_cached(span))
         {
             return respond(&self.outbox, id, Ok(answer));
         }
         let permit = self.reading.clone().acquire_many_owned(cost.clamp(1, READING_BYTES) as u32).await;
-        let (node, outbox) = (self.node.clone(), self.outbox.clone());
+        let (node, outbox, for_store) = (self.node.clone(), self.outbox.clone(), self.for_store);
+        if node.files(partition).is_none() && cost <= ON_THE_SPOT_BYTES && !for_store {
+            tokio::spawn(async move {
+                let answer = node.peers.fetch(&node, partition, &extents).await;
+                respond(&outbox, id, answer.ok_or(Refusal::NoBytes));
+                drop(permit);
+            });
+            return;
+        }
         tokio::task::spawn_blocking(move || {
             let read = |span| {
                 let read = node.files(partition)?.tape.read(span);
                 read.inspect_err(|error| tracing::warn!("{error}")).ok()
             };
-            respond(&outbox, id, gather(&extents, read).ok_or(Refusal::NoBytes));
+            let answer = gather(&extents, read);
+            if let (Err(address), false) = (&answer, for_store) {
+                node.doubt(partition, *address);
+            }
+            respond(&outbox, id, answer.map_err(|_| Refusal::NoBytes));
             drop(permit);
         });
     }
 }
 
-/// The encoded answer, if every extent can be read and matches its checksum.
-fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Option<Bytes> {
+/// The encoded answer, or else the first extent that cannot be read or does not match its checksum.
+fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Result<Bytes, Address> {
     let checked = |&Extent { address, len, checksum }| {
-        read(Span { address, len }).filter(|bytes| codec::checksum(bytes) == checksum).map(Bytes::from)
+        let bytes = read(Span { address, len }).filter(|bytes| codec::checksum(bytes) == checksum);
+        bytes.map(Bytes::from).ok_or(address)
     };
-    Some(codec::encode(&extents.iter().map(checked).collect::<Option<Vec<Bytes>>>()?))
+    Ok(codec::encode(&extents.iter().map(checked).collect::<Result<Vec<Bytes>, _>>()?))
 }
 
 /// The bytes are no newer than the row that named them, so the answer needs no time or epoch.

@@ -8,10 +8,12 @@ mod clients;
 mod fetch;
 mod links;
 mod outbox;
+mod peers;
 
 pub use catch_up::send_checkpoint;
 pub use links::Links;
 pub use outbox::Outbox;
+pub use peers::Peers;
 
 use crate::node::Node;
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,7 @@ struct Hello {
 enum Purpose {
     Link,
     CatchUp(Mark),
+    Fetch,
 }
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
@@ -68,7 +71,7 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
             let connection = acceptor.accept(socket).await;
             drop(handshake);
             match connection {
-                Ok(connection) if connection.role == Role::Store => serve_store(node, connection).await,
+                Ok(connection) if connection.role == Role::Store => serve_store(node, id, connection).await,
                 Ok(connection) => clients::serve(node, id, connection).await,
                 Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
             }
@@ -76,7 +79,7 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
     }
 }
 
-async fn serve_store(node: Arc<Node>, mut connection: Connection) {
+async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connection) {
     match connection.reader.receive().await {
         Ok(Hello { from, to, .. }) if to != node.settings.node => {
             tracing::warn!("store {from} looks for store {to} at this address");
@@ -85,6 +88,7 @@ async fn serve_store(node: Arc<Node>, mut connection: Connection) {
         Ok(Hello { from, purpose: Purpose::CatchUp(mark), .. }) => {
             catch_up::receive_checkpoint(&node, from, mark, connection);
         }
+        Ok(Hello { purpose: Purpose::Fetch, .. }) => clients::serve(node, id, connection).await,
         Err(error) => tracing::debug!(%error, "a store's certificate was used without a greeting"),
     }
 }

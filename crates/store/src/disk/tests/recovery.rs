@@ -81,7 +81,7 @@ impl Disk {
         let (disk, Start::Restart { log, .. }) = self.recover(3).unwrap() else { panic!("it founds again") };
         let read =
             LogRead { partition: BULK, range: log?.range(), max_bytes: 1 << 30, follower: Some(NodeId(2)) };
-        Some(disk.read_log(&read).unwrap())
+        Some(disk.read_log(&read, |_| panic!("attachments have changed")).unwrap())
     }
 
     fn log_file(&self) -> std::path::PathBuf {

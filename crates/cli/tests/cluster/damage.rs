@@ -1,0 +1,150 @@
+//! Bytes that change under a running store are found, and mended from the other replicas.
+
+use crate::harness::*;
+use crate::recovery::{CHECKPOINT_OFTEN, check_files, put_files, rebuild_from};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+const SCRUB_OFTEN: &str = "--scrub-rest=0.2";
+const SCRUB_NEVER: &str = "--scrub-rest=86400";
+const ONE_BULK_PARTITION: &str = "--bulk-partitions=1";
+
+/// A place on a store's disk.
+struct Spot {
+    path: PathBuf,
+    offset: u64,
+    original: Vec<u8>,
+}
+
+impl Spot {
+    /// Waits until one of the store's files of this kind has these bytes.
+    fn find(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Spot {
+        let look = |path: PathBuf| {
+            let content =
+                fs::read(&path).ok().filter(|_| path.extension().is_some_and(|it| it == extension))?;
+            let offset = content.windows(bytes.len()).position(|window| window == bytes)? as u64;
+            Some(Spot { path, offset, original: bytes.into() })
+        };
+        let mut found = None;
+        eventually("the bytes are on the disk", || {
+            found = files_under(&cluster.node(store).data).into_iter().find_map(look);
+            found.is_some()
+        });
+        found.unwrap()
+    }
+
+    /// Where the tape has the start of one of the files of [`put_files`].
+    fn on_tape(cluster: &Cluster, store: &str, round: u64) -> Spot {
+        Spot::find(cluster, store, "segment", &noise(round, 60_000)[..64])
+    }
+
+    /// Returns whether the file was still there.
+    fn damage(&self) -> bool {
+        let file = File::options().write(true).open(&self.path);
+        file.and_then(|file| file.write_all_at(&vec![0; self.original.len()], self.offset)).is_ok()
+    }
+
+    fn is_intact(&self) -> bool {
+        let mut bytes = vec![0; self.original.len()];
+        File::open(&self.path).unwrap().read_exact_at(&mut bytes, self.offset).unwrap();
+        bytes == self.original
+    }
+}
+
+/// Saves a file, and then more than a leader keeps in memory for its followers.
+fn put_beyond_memory(cluster: &Cluster, path: &str, bytes: &[u8]) {
+    cluster.run_with_input(&["fs", "put", "-", path], bytes).ok();
+    cluster.run_with_input(&["fs", "put", "-", "/filler"], &vec![1; 24 << 20]).ok();
+}
+
+#[test]
+fn the_scrub_mends_a_tape_that_nobody_reads() {
+    let cluster = Cluster::start(&[SCRUB_OFTEN]);
+    (0..3).for_each(|round| put_files(&cluster, round));
+    // Every store is harmed, each in another place.
+    let spots = [0, 1, 2].map(|round| Spot::on_tape(&cluster, STORES[round], round as u64));
+    assert!(spots.iter().all(Spot::damage));
+    eventually("all is mended", || spots.iter().all(Spot::is_intact));
+    rebuild_from(&cluster, "store-1");
+    check_files(&cluster, 3);
+}
+
+#[test]
+fn a_failed_fetch_has_its_extent_mended() {
+    let cluster = Cluster::start(&[SCRUB_NEVER]);
+    let bytes = noise(7, 500);
+    cluster.run_with_input(&["fs", "put", "-", "/file"], &bytes).ok();
+    let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes));
+    assert!(spots.iter().all(Spot::damage));
+    assert_ne!(cluster.run(&["fs", "get", "/file", "-"]).code, Some(0));
+
+    let partition = spots[0].path.parent().unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
+    let leader = STORES.iter().position(|&store| store == cluster.leader(partition)).unwrap();
+    let follower = &spots[(leader + 1) % 3];
+    File::options().write(true).open(&follower.path).unwrap().write_all_at(&bytes, follower.offset).unwrap();
+    eventually("the leader's copy is mended", || {
+        assert!(cluster.run(&["fs", "get", "/file", "-"]).ok().stdout == bytes);
+        spots[leader].is_intact()
+    });
+}
+
+#[test]
+fn a_follower_that_catches_up_is_not_sent_the_leaders_damage() {
+    for by_checkpoint in [false, true] {
+        let often = if by_checkpoint { CHECKPOINT_OFTEN } else { "--checkpoint-after=1G" };
+        let cluster = Cluster::start(&[SCRUB_NEVER, ONE_BULK_PARTITION, often]);
+        put_files(&cluster, 0);
+        cluster.kill(&["store-3"]);
+        let bytes = noise(3, 2 << 20);
+        put_beyond_memory(&cluster, "/file", &bytes);
+        // Whichever of the two leads has a damaged block, and the other has that one intact.
+        for (store, start) in [("store-1", 0), ("store-2", 1 << 20)] {
+            assert!(Spot::find(&cluster, store, "segment", &bytes[start..][..64]).damage());
+        }
+        if by_checkpoint {
+            fs::remove_dir_all(cluster.node("store-3").data).unwrap();
+        }
+        cluster.heal();
+        rebuild_from(&cluster, "store-3");
+        assert!(cluster.run(&["fs", "get", "/file", "-"]).ok().stdout == bytes);
+    }
+}
+
+#[test]
+fn a_file_that_is_lost_everywhere_keeps_no_replica_away() {
+    let cluster = Cluster::start(&[SCRUB_NEVER, ONE_BULK_PARTITION]);
+    cluster.kill(&["store-3"]);
+    put_files(&cluster, 0);
+    let bytes = noise(3, 1 << 20);
+    put_beyond_memory(&cluster, "/lost", &bytes);
+    for store in ["store-1", "store-2"] {
+        assert!(Spot::find(&cluster, store, "segment", &bytes[..64]).damage());
+    }
+    cluster.heal();
+    assert_ne!(cluster.run(&["fs", "get", "/lost", "-"]).code, Some(0));
+    check_files(&cluster, 1);
+}
+
+#[test]
+fn the_scrub_mends_logs_and_checkpoints() {
+    for (extension, what) in [("raftlog", "log"), ("pack", "checkpoint")] {
+        let cluster = Cluster::start(&[SCRUB_OFTEN]);
+        put_files(&cluster, 0);
+        let mut attempt = 0;
+        // A checkpoint of the store's own accord may replace what was damaged before the scrub comes by.
+        eventually("the damage has been found", || {
+            attempt += 1;
+            let name = format!("a-name-to-look-for-{attempt}");
+            cluster.run_with_input(&["fs", "put", "-", &format!("/{name}")], b"").ok();
+            Spot::find(&cluster, "store-2", extension, name.as_bytes()).damage();
+            cluster.log("store-2").contains("will take its place")
+        });
+        let mended = format!("mended the {what}");
+        eventually("it is mended", || cluster.log("store-2").contains(&mended));
+        cluster.kill_all();
+        cluster.heal();
+        rebuild_from(&cluster, "store-2");
+        check_files(&cluster, 1);
+    }
+}

@@ -1,0 +1,43 @@
+//! A cluster in which one store has run out of room.
+
+use crate::harness::*;
+use std::fs;
+use std::process::{Child, Stdio};
+
+/// A store that is started by hand, with flags of its own.
+struct Cramped(Child);
+
+impl Drop for Cramped {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn one_full_replica_holds_back_new_work_and_tasks_but_not_deleting() {
+    for (flag, words) in [("--memory-limit=1M", "memory limit"), ("--disk-reserve=999999T", "free disk")] {
+        let cluster = Cluster::start(&["--partitions=1", "--workers=0"]);
+        cluster.run_with_input(&["fs", "put", "-", "/old"], &noise(0, 3_000_000)).ok();
+        let job = cluster.path("job.jsonl");
+        fs::write(&job, cluster.run(&["generate", "independent", "--tasks=10"]).ok().stdout).unwrap();
+        cluster.run(&["submit", &job, "--name=waiting"]).ok();
+
+        let follower = STORES.iter().position(|&store| store != cluster.leader(1)).unwrap();
+        let (node, data) = (format!("--node={}", follower + 1), cluster.path(STORES[follower]));
+        cluster.kill(&[STORES[follower]]);
+        let arguments = ["store", "--config", &cluster.path("store.toml"), &node, "--data", &data, flag];
+        let cramped = Cramped(tablestack(&arguments).stderr(Stdio::null()).spawn().unwrap());
+        let put = || cluster.run_with_input(&["fs", "put", "-", "/new", "--force", "--timeout=2"], b"bytes");
+        eventually("new work is refused", || put().stderr.contains(words));
+
+        let _worker = Cramped(cluster.command(&["worker"]).stderr(Stdio::null()).spawn().unwrap());
+        assert!(put().stderr.contains(&format!("store {}", follower + 1)));
+        cluster.run(&["fs", "rm", "/old"]).ok();
+        assert_eq!(cluster.run(&["job", "show", "waiting", "--json"]).json()["done"], 0);
+
+        drop(cramped);
+        cluster.heal();
+        assert_eq!(cluster.run(&["job", "wait", "waiting", "--json"]).ok().json()["state"], "done");
+        cluster.run_with_input(&["fs", "put", "-", "/new", "--force"], b"bytes").ok();
+    }
+}
