@@ -1,0 +1,93 @@
+//! The checks that need no search: of jobs, queries, minorities, time limits and recovery.
+
+use std::collections::BTreeMap;
+
+use super::{Findings, Promise, seconds};
+use crate::record::{Answer, Event, JobOutcome, Micros, SECOND, What};
+
+const REASSIGNMENT_LIMIT: Micros = 10 * SECOND;
+
+pub fn check(record: &[Event], findings: &mut Findings) {
+    for event in record {
+        let length = event.ended - event.began;
+        match &event.what {
+            What::Query { invariant, answer: Answer::Done(count @ 1..) } => {
+                findings.add(
+                    Promise::SerializableSnapshots,
+                    event,
+                    format!("{count} exceptions to: {invariant}"),
+                );
+            }
+            What::Isolated { store } => check_minority(record, event, *store, findings),
+            What::Reassignment { complete, .. } if !complete || length > REASSIGNMENT_LIMIT => {
+                let detail = format!("{:?} {}", event.what, timing(record, event));
+                findings.add(Promise::ReassignedInTime, event, detail);
+            }
+            What::Recovery { healthy: false } => {
+                findings.add(
+                    Promise::RecoversByItself,
+                    event,
+                    format!("not healthy {}", timing(record, event)),
+                );
+            }
+            What::Died { node, status } => {
+                findings.add(Promise::RecoversByItself, event, format!("{node} ended with {status}"));
+            }
+            _ => {}
+        }
+    }
+    check_jobs(record, findings);
+}
+
+fn timing(record: &[Event], event: &Event) -> String {
+    let hiccups = record.iter().filter(|other| matches!(other.what, What::Hiccup));
+    let slow =
+        hiccups.map(|other| other.ended.min(event.ended).saturating_sub(other.began.max(event.began))).sum();
+    let length = seconds(event.ended - event.began);
+    format!("after {length:.1} s, during {:.1} s of which the machine itself was slow", seconds(slow))
+}
+
+/// A call that began and ended within a store's isolation cannot have heard from a majority.
+fn check_minority(record: &[Event], isolation: &Event, isolated: usize, findings: &mut Findings) {
+    for event in record.iter().filter(|event| isolation.began < event.began && event.ended < isolation.ended)
+    {
+        if matches!(event.what, What::Witness { store, answered: true, .. } if store == isolated) {
+            findings.add(Promise::MinorityRefuses, event, format!("while cut off: {:?}", event.what));
+        }
+    }
+}
+
+fn check_jobs(record: &[Event], findings: &mut Findings) {
+    let mut unverified = BTreeMap::new();
+    for event in record {
+        let What::Job { name, outcome } = &event.what else { continue };
+        match outcome {
+            JobOutcome::Interrupted => {}
+            JobOutcome::Acknowledged => drop(unverified.insert(name, event)),
+            JobOutcome::Verified => drop(unverified.remove(name)),
+            JobOutcome::Ended { state, reruns, reruns_allowed, digest, expected, .. } => {
+                if state != "done" || digest != expected {
+                    findings.add(Promise::RightResults, event, format!("{name}: {outcome:?}"));
+                }
+                if *reruns > 0 && !reruns_allowed {
+                    findings.add(
+                        Promise::NoRerunWithoutLostWorker,
+                        event,
+                        format!("{name} had {reruns} reruns"),
+                    );
+                }
+            }
+            JobOutcome::Failed { command, output } => {
+                unverified.remove(name);
+                findings.add(Promise::RightResults, event, format!("`{command}`: {output}"));
+            }
+        }
+    }
+    for (name, event) in unverified {
+        findings.add(
+            Promise::SavedMeansAcknowledged,
+            event,
+            format!("{name} was acknowledged, and never verified"),
+        );
+    }
+}

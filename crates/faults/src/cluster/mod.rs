@@ -1,0 +1,143 @@
+//! A cluster of real processes, set up as on separate machines: `init`, then a `store` or `worker` each.
+
+pub mod disk;
+pub mod network;
+pub mod node;
+pub mod volume;
+
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::{Output, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Result, ensure};
+use futures::future::BoxFuture;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tablestack_client::network::{Connection, Network as Connects};
+use tablestack_client::{Client, Options};
+use tablestack_net::{Access, Connector};
+use tokio::process::Command;
+
+use self::disk::Disk;
+use self::network::Network;
+use self::node::{Node, Programs};
+
+pub const WORKERS: usize = 3;
+pub const WORK_PARTITIONS: u16 = 6;
+/// Where the connections of clients and commands come from.
+pub const CLIENTS: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const ADVERTISED_PORT: u16 = 7100;
+const LISTENING_PORT: u16 = 7200;
+/// Checkpoints come every few seconds, so that crashes meet them and catching up needs them.
+const TUNING: &str = "--shards 2 --checkpoint-after 256K --cache 16M --disk-reserve 64M";
+
+pub struct Cluster {
+    pub folder: PathBuf,
+    pub stores: Vec<Node>,
+    pub disks: Vec<Disk>,
+    pub workers: Vec<Node>,
+    pub network: Network,
+    binary: PathBuf,
+}
+
+impl Cluster {
+    pub async fn start(programs: &Programs, folder: &Path, stores: usize, volumes: bool) -> Result<Cluster> {
+        fs::create_dir_all(folder)?;
+        let mut cluster = Cluster {
+            folder: folder.into(),
+            stores: Vec::new(),
+            disks: Vec::new(),
+            workers: Vec::new(),
+            network: Network::default(),
+            binary: programs.tablestack.clone(),
+        };
+        // With addresses of its own, nobody takes a store's port while that store is dead.
+        let mut random = SmallRng::from_os_rng();
+        let (second, third) = (random.random_range(1..255), random.random());
+        let host = |last: usize| Ipv4Addr::new(127, second, third, last as u8);
+        let addresses: String =
+            (1..=stores).map(|n| format!(" --store {}:{ADVERTISED_PORT}", host(n))).collect();
+        cluster.expect(&format!("init --dir . --partitions {WORK_PARTITIONS}{addresses}")).await?;
+        for number in 1..=stores {
+            let (name, host) = (format!("store-{number}"), host(number));
+            let store = format!("store --config store.toml --node {number} --data {name}/data {TUNING}");
+            cluster.disks.push(Disk::new(folder, &name, volumes)?);
+            cluster.expect(&format!("{store} --found")).await?;
+            cluster.network.proxy(host, ADVERTISED_PORT, LISTENING_PORT).await?;
+            let arguments = format!("{store} --listen {host}:{LISTENING_PORT}");
+            cluster.stores.push(Node::new(programs, folder, &name, host, &arguments)?);
+        }
+        for number in 1..=WORKERS {
+            let name = format!("worker-{number}");
+            let arguments = format!("worker --cluster access.toml --name {name} --workers 2 --threads 1");
+            cluster.workers.push(Node::new(programs, folder, &name, host(100 + number), &arguments)?);
+        }
+        cluster.nodes().try_for_each(Node::start)?;
+        Ok(cluster)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.stores.iter().chain(&self.workers)
+    }
+
+    pub async fn kill_all(&self) {
+        futures::future::join_all(self.nodes().map(Node::kill)).await;
+    }
+
+    /// `tablestack` with these words, in the cluster's folder.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command
+            .args(words.split_whitespace())
+            .current_dir(&self.folder)
+            .env("TABLESTACK_CLUSTER", "access.toml");
+        command.stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+
+    pub async fn run(&self, words: &str) -> Result<Output> {
+        Ok(self.command(words).output().await?)
+    }
+
+    /// The standard output of a command that must succeed.
+    pub async fn expect(&self, words: &str) -> Result<String> {
+        let output = self.run(words).await?;
+        ensure!(output.status.success(), "`{words}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    pub async fn client(&self) -> Result<Client> {
+        self.connect(|connector| Arc::new(connector)).await
+    }
+
+    /// A client on the same side of every cut as this store.
+    pub async fn client_beside(&self, store: usize) -> Result<Client> {
+        let address = format!("{}:{ADVERTISED_PORT}", self.stores[store].host);
+        self.connect(|connector| Arc::new(OneStore { connector, address })).await
+    }
+
+    async fn connect(&self, network: impl FnOnce(Connector) -> Arc<dyn Connects>) -> Result<Client> {
+        let access = Access::load(&self.folder.join("access.toml"))?;
+        let addresses: Vec<_> = access.stores.iter().map(Into::into).collect();
+        let options = Options { timeout: Duration::from_secs(30), seed: SmallRng::from_os_rng().random() };
+        Ok(Client::connect(network(Connector::new(&access)?), &addresses, options).await?)
+    }
+}
+
+struct OneStore {
+    connector: Connector,
+    address: String,
+}
+
+impl Connects for OneStore {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        if address == self.address {
+            Connects::connect(&self.connector, address)
+        } else {
+            Box::pin(async { Err(io::ErrorKind::HostUnreachable.into()) })
+        }
+    }
+}

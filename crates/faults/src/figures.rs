@@ -1,0 +1,116 @@
+//! What the records add up to: how much was tried, which shows that the checks had something to check,
+//! and how long things took.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::checks::seconds;
+use crate::faults::Fault;
+use crate::record::{Answer, Event, FileCall, JobOutcome, Micros, What};
+
+#[derive(Default)]
+pub struct Figures {
+    counts: BTreeMap<String, u64>,
+    lengths: BTreeMap<&'static str, Vec<Micros>>,
+    /// For each fault that was applied, the longest write to any partition from then until the recovery.
+    stalls: BTreeMap<Fault, Vec<Micros>>,
+}
+
+impl Figures {
+    pub fn faults(&self) -> usize {
+        self.stalls.values().map(Vec::len).sum()
+    }
+
+    pub fn add(&mut self, record: &[Event]) {
+        for event in record {
+            match &event.what {
+                What::File { answer, .. } => self.count_call("file calls", answer),
+                What::Send { answer, .. } => self.count_call("mail sends", answer),
+                What::Peek { answer, .. } => self.count_call("mail looks", answer),
+                What::Step { answer, .. } => self.count_call("mail steps", answer),
+                What::Query { answer, .. } => self.count_call("queries", answer),
+                What::Job { outcome: JobOutcome::Interrupted, .. } => self.count("submissions resumed", 1),
+                What::Job { outcome: JobOutcome::Ended { tasks, reruns, reruns_allowed, .. }, .. } => {
+                    self.count("jobs", 1);
+                    self.count(if *reruns_allowed { "tasks" } else { "tasks that must not rerun" }, *tasks);
+                    self.count("tasks rerun", *reruns);
+                }
+                What::Fault(fault) => self.add_fault(record, event, *fault),
+                What::Isolated { store: isolated } => {
+                    let asked = during(record, event).filter(
+                        |other| matches!(other.what, What::Witness { store, .. } if store == *isolated),
+                    );
+                    self.count("calls to a store that was cut off", asked.count() as u64);
+                }
+                What::Witness { answered: true, .. } => self.count("such calls answered at other times", 1),
+                What::Reassignment { with_leader: false, .. } => self.time("reassignment", event),
+                What::Reassignment { with_leader: true, .. } => {
+                    self.time("reassignment, leader dead too", event)
+                }
+                What::Recovery { .. } => self.time("recovery after a fault", event),
+                What::Hiccup => self.time("the machine itself was slow", event),
+                _ => {}
+            }
+        }
+    }
+
+    fn add_fault(&mut self, record: &[Event], event: &Event, fault: Fault) {
+        let recovery = record
+            .iter()
+            .find(|other| matches!(other.what, What::Recovery { .. }) && other.began >= event.ended);
+        let until = recovery.unwrap_or(event).ended;
+        let pulses = record.iter().filter(|other| {
+            matches!(other.what, What::Pulse { .. }) && other.ended > event.began && other.began < until
+        });
+        let stall = pulses.map(|pulse| pulse.ended - pulse.began).max();
+        self.stalls.entry(fault).or_default().push(stall.unwrap_or(0));
+        if matches!(fault, Fault::KillLeader | Fault::KillMajority | Fault::KillEverything) {
+            let renames = record.iter().filter(|other| {
+                matches!(other.what, What::File { call: FileCall::Rename { .. }, .. })
+                    && (other.began..other.ended).contains(&event.began)
+            });
+            self.count("renames under way at a kill", renames.count() as u64);
+        }
+    }
+
+    fn count_call<T>(&mut self, kind: &str, answer: &Answer<T>) {
+        self.count(kind, 1);
+        match answer {
+            Answer::Refused(_) => self.count(&format!("{kind}, refused"), 1),
+            Answer::Unavailable => self.count(&format!("{kind}, unavailable"), 1),
+            Answer::Unknown => self.count(&format!("{kind}, outcome unknown"), 1),
+            Answer::Done(_) | Answer::Broken(_) => {}
+        }
+    }
+
+    fn count(&mut self, what: &str, more: u64) {
+        *self.counts.entry(what.into()).or_default() += more;
+    }
+
+    fn time(&mut self, what: &'static str, event: &Event) {
+        self.lengths.entry(what).or_default().push(event.ended - event.began);
+    }
+}
+
+fn during<'a>(record: &'a [Event], event: &'a Event) -> impl Iterator<Item = &'a Event> {
+    record.iter().filter(|other| (event.began..event.ended).contains(&other.began))
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (what, count) in &self.counts {
+            writeln!(out, "{what:<40}{count:>10}")?;
+        }
+        writeln!(out, "\n{:<40}{:>10}{:>10}{:>10}", "seconds", "count", "median", "longest")?;
+        let stalls = self.stalls.iter().map(|(fault, lengths)| (format!("stall in {fault:?}"), lengths));
+        for (what, lengths) in
+            self.lengths.iter().map(|(what, lengths)| (what.to_string(), lengths)).chain(stalls)
+        {
+            let mut sorted = lengths.clone();
+            sorted.sort_unstable();
+            let (median, longest) = (seconds(sorted[sorted.len() / 2]), seconds(sorted[sorted.len() - 1]));
+            writeln!(out, "{what:<40}{:>10}{median:>10.2}{longest:>10.2}", sorted.len())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,266 @@
+//! The record of a trial: what each client sent and got back, and what was done to the cluster.
+//!
+//! All times are microseconds on the harness's one clock. A call is timed from before it was sent until
+//! after its answer came, so whatever it did, it did in between, unless its outcome is unknown.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tablestack_client::Error;
+use tablestack_protocol::files::FileError;
+use tablestack_protocol::refusal::Refusal;
+
+use crate::faults::Fault;
+
+pub type Micros = u64;
+pub const SECOND: Micros = 1_000_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub began: Micros,
+    pub ended: Micros,
+    pub what: What,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum What {
+    /// Ties the record's clock to that of the nodes' logs.
+    Start {
+        seed: u64,
+        at: String,
+    },
+    /// A call on the few names of one arena, which is a directory of its own.
+    File {
+        arena: u64,
+        call: FileCall,
+        answer: Answer<Seen>,
+    },
+    Send {
+        mailbox: String,
+        sender: String,
+        body: u64,
+        answer: Answer<()>,
+    },
+    Peek {
+        mailbox: String,
+        answer: Answer<Inbox>,
+    },
+    /// A step that turns the state `from` into `to`, and with `forward` also sends `to` to that mailbox.
+    Step {
+        mailbox: String,
+        from: u64,
+        to: u64,
+        consumed: Vec<u64>,
+        forward: Option<String>,
+        answer: Answer<()>,
+    },
+    /// A write to one partition, of which only the length matters.
+    Pulse {
+        partition: u16,
+        answered: bool,
+    },
+    /// A fresh read or a write, by a client that can reach only this store.
+    Witness {
+        store: usize,
+        write: bool,
+        answered: bool,
+    },
+    /// A query that counts what must not exist.
+    Query {
+        invariant: String,
+        answer: Answer<u64>,
+    },
+    Job {
+        name: String,
+        outcome: JobOutcome,
+    },
+    Fault(Fault),
+    /// No byte passed between this store and the others.
+    Isolated {
+        store: usize,
+    },
+    /// From the loss of a worker until all its tasks were seen to run elsewhere, or the watch was given up.
+    Reassignment {
+        with_leader: bool,
+        complete: bool,
+    },
+    /// From the end of a fault until `status` was content, or the wait was given up.
+    Recovery {
+        healthy: bool,
+    },
+    /// A node ended, though nothing was done to it that explains that.
+    Died {
+        node: String,
+        status: String,
+    },
+    /// The harness's own sleep and fsync took this long, so the machine was slow for everyone.
+    Hiccup,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer<T> {
+    Done(T),
+    /// Refused because of what was there.
+    Refused(Reason),
+    /// It has not happened, and never will.
+    Unavailable,
+    /// It has happened once or not at all, and may yet happen.
+    Unknown,
+    /// An answer that no fault excuses.
+    Broken(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reason {
+    NotFound,
+    Exists,
+    IsADirectory,
+    IntoItself,
+    FileChanged,
+    MailboxChanged,
+}
+
+/// Paths are relative to the arena. No two files of an arena have one size, so a size names a version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FileCall {
+    Write {
+        path: String,
+        size: u64,
+        replace: bool,
+    },
+    MakeDirectory {
+        path: String,
+    },
+    Rename {
+        from: String,
+        to: String,
+        replace: bool,
+    },
+    Delete {
+        path: String,
+        recursive: bool,
+    },
+    Stat {
+        path: String,
+    },
+    /// Reads the bytes of a version that a stat has found. Wrong bytes make the answer `Broken`.
+    Read {
+        size: u64,
+    },
+    /// Lists the arena itself.
+    List,
+    /// Walks the whole arena and reads its files, once all else is over.
+    Survey,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Seen {
+    Nothing,
+    Node(Node),
+    Names(Vec<String>),
+    Tree(Tree),
+}
+
+pub type Tree = BTreeMap<String, Node>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Node {
+    Directory,
+    File(u64),
+}
+
+/// Every state and every body is a number that is used once. A new mailbox has the state 0.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inbox {
+    pub state: u64,
+    pub letters: Vec<u64>,
+    pub waiting: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobOutcome {
+    /// The submitter was killed or gave up, and another takes over.
+    Interrupted,
+    Acknowledged,
+    Ended {
+        state: String,
+        tasks: u64,
+        reruns: u64,
+        reruns_allowed: bool,
+        digest: String,
+        expected: String,
+    },
+    Verified,
+    /// A command failed for another reason than an unavailable cluster.
+    Failed {
+        command: String,
+        output: String,
+    },
+}
+
+impl<T> From<tablestack_client::Result<T>> for Answer<T> {
+    fn from(result: tablestack_client::Result<T>) -> Self {
+        let refusal = match result {
+            Ok(value) => return Answer::Done(value),
+            Err(Error::Refused(refusal)) => refusal,
+            Err(Error::Unavailable { .. } | Error::Unreachable { .. }) => return Answer::Unavailable,
+            Err(Error::OutcomeUnknown { .. }) => return Answer::Unknown,
+            Err(Error::FileChanged(_)) => return Answer::Refused(Reason::FileChanged),
+            Err(other) => return Answer::Broken(other.to_string()),
+        };
+        match refusal {
+            Refusal::File(FileError::NotFound(_)) => Answer::Refused(Reason::NotFound),
+            Refusal::File(FileError::Exists(_)) => Answer::Refused(Reason::Exists),
+            Refusal::File(FileError::IsADirectory(_)) => Answer::Refused(Reason::IsADirectory),
+            Refusal::File(FileError::IntoItself { .. }) => Answer::Refused(Reason::IntoItself),
+            Refusal::MailboxChanged(_) => Answer::Refused(Reason::MailboxChanged),
+            Refusal::Busy | Refusal::Full(_) | Refusal::UploadExpired => Answer::Unavailable,
+            other => Answer::Broken(format!("refused: {other}")),
+        }
+    }
+}
+
+pub struct Recorder {
+    origin: Instant,
+    events: Mutex<Vec<Event>>,
+}
+
+impl Recorder {
+    pub fn start(seed: u64) -> Recorder {
+        let recorder = Recorder { origin: Instant::now(), events: Mutex::default() };
+        recorder.add(0, What::Start { seed, at: jiff::Timestamp::now().to_string() });
+        recorder
+    }
+
+    pub fn now(&self) -> Micros {
+        self.origin.elapsed().as_micros() as Micros
+    }
+
+    /// Adds something that ends now.
+    pub fn add(&self, began: Micros, what: What) {
+        let ended = self.now();
+        self.events.lock().push(Event { began, ended, what });
+    }
+
+    pub fn take(&self) -> Vec<Event> {
+        std::mem::take(&mut self.events.lock())
+    }
+}
+
+pub fn save(record: &[Event], path: &Path) -> Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    for event in record {
+        writeln!(file, "{}", serde_json::to_string(event)?)?;
+    }
+    Ok(file.flush()?)
+}
+
+pub fn load(path: &Path) -> Result<Vec<Event>> {
+    BufReader::new(File::open(path)?).lines().map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+}

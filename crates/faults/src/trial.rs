@@ -1,0 +1,151 @@
+//! One trial: a fresh cluster, load, the faults that a seed draws, and a last look at what was saved.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use clap::ValueEnum;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::sync::{Notify, watch};
+
+use crate::cluster::Cluster;
+use crate::cluster::node::{Dial, Programs};
+use crate::faults::{self, Fault};
+use crate::load;
+use crate::record::Recorder;
+
+/// One seed in so many only kills leaders and submitters, and then no task may run twice.
+const GENTLE_ONE_IN: u64 = 6;
+/// How long the clients may take to finish and to look at all that they saved.
+const LAST_LOOK_LIMIT: Duration = Duration::from_secs(300);
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Faults in each trial
+    #[arg(long, default_value_t = 40)]
+    pub trial_faults: usize,
+    /// Tasks submitted each second, in each cluster
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(100..))]
+    pub rate: u64,
+    /// Draw only these faults
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS", hide_possible_values = true)]
+    pub only: Vec<Fault>,
+    /// Never draw these faults
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
+    pub without: Vec<Fault>,
+    /// Give each store a file system of its own, for real power cuts and full disks. Needs root and xfs_io
+    #[arg(long)]
+    pub volumes: bool,
+    /// Plant a bug that power cuts must show: the stores' fsync does nothing
+    #[arg(long, requires = "volumes")]
+    pub skip_syncs: bool,
+    /// Take digests from this Python script, such as reference/expected.py, instead of `tablestack check`
+    #[arg(long, value_name = "SCRIPT")]
+    pub reference: Option<PathBuf>,
+}
+
+impl Settings {
+    fn allowed(&self, seed: u64) -> Vec<Fault> {
+        let wanted = |fault: &Fault| match self.only.is_empty() {
+            true => !seed.is_multiple_of(GENTLE_ONE_IN) || fault.forbids_reruns(),
+            false => self.only.contains(fault),
+        };
+        Fault::value_variants()
+            .iter()
+            .copied()
+            .filter(wanted)
+            .filter(|&fault| self.volumes || fault != Fault::PowerCut)
+            .filter(|fault| !self.without.contains(fault))
+            .collect()
+    }
+}
+
+pub struct Trial {
+    pub settings: &'static Settings,
+    pub cluster: Cluster,
+    pub recorder: Recorder,
+    pub reruns_allowed: bool,
+    pub kill_submitters: Notify,
+    seed: u64,
+    over: watch::Sender<bool>,
+}
+
+impl Trial {
+    pub async fn start(
+        settings: &'static Settings,
+        programs: &Programs,
+        folder: &Path,
+        seed: u64,
+    ) -> Result<Trial> {
+        ensure!(!settings.allowed(seed).is_empty(), "no fault is left to draw");
+        let recorder = Recorder::start(seed);
+        // With a fourth store, one partition can lose its majority while another keeps it.
+        let stores = if seed % 4 == 3 { 4 } else { 3 };
+        let cluster = Cluster::start(programs, folder, stores, settings.volumes).await?;
+        for store in &cluster.stores {
+            store.set(Dial::SkipSyncs, settings.skip_syncs.into())?;
+        }
+        Ok(Trial {
+            settings,
+            recorder,
+            cluster: cluster,
+            reruns_allowed: !settings.allowed(seed).iter().all(|fault| fault.forbids_reruns()),
+            kill_submitters: Notify::new(),
+            seed,
+            over: watch::Sender::new(false),
+        })
+    }
+
+    /// Fills the record. An error says that the trial could not be carried to its end.
+    pub async fn run(&self) -> Result<()> {
+        ensure!(faults::recover(self).await?, "the cluster did not come up");
+        let plan = faults::plan(
+            &mut self.random("plan", 0),
+            &self.settings.allowed(self.seed),
+            self.settings.trial_faults,
+        );
+        let harm = async {
+            // The clients connect meanwhile.
+            sleep_ms(2000).await;
+            faults::inflict(self, &plan).await?;
+            self.over.send_replace(true);
+            Ok(())
+        };
+        let load = async {
+            let finished = self.within(LAST_LOOK_LIMIT, load::run(self)).await;
+            finished.ok_or_else(|| {
+                anyhow!("the clients had not finished {LAST_LOOK_LIMIT:?} after the last fault")
+            })?
+        };
+        tokio::try_join!(harm, load)?;
+        faults::recover(self).await?;
+        Ok(())
+    }
+
+    /// Whether there are faults still to come.
+    pub fn goes_on(&self) -> bool {
+        !*self.over.borrow()
+    }
+
+    /// Gives `work` until the faults are over, and then so much longer.
+    pub async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let deadline = async {
+            let _ = self.over.subscribe().wait_for(|over| *over).await;
+            tokio::time::sleep(patience).await;
+        };
+        tokio::select! {
+            done = work => Some(done),
+            () = deadline => None,
+        }
+    }
+
+    /// Each user of chance has its own stream, so that timing cannot change what another draws.
+    pub fn random(&self, user: &str, number: u64) -> SmallRng {
+        SmallRng::from_seed(*blake3::hash(format!("{} {user} {number}", self.seed).as_bytes()).as_bytes())
+    }
+}
+
+pub async fn sleep_ms(milliseconds: u64) {
+    tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+}

@@ -1,0 +1,215 @@
+//! The checks can fail: an honest record passes, and each lie that is put into it is named.
+
+use tablestack_faults::checks::{Promise, check};
+use tablestack_faults::record::{
+    Answer, Event, FileCall, Inbox, JobOutcome, Node, Reason, SECOND, Seen, What,
+};
+
+/// Events with labels, by which a test finds them. Each takes a second, and none overlaps the next.
+struct Story(Vec<(&'static str, Event)>);
+
+fn honest() -> Story {
+    let tree = [("b", Node::Directory), ("b/a", Node::Directory), ("b/a/f", Node::File(7))];
+    let events = [
+        ("write", file(FileCall::Write { path: "a/f".into(), size: 5, replace: false }, done())),
+        ("replace", file(FileCall::Write { path: "a/f".into(), size: 7, replace: true }, done())),
+        ("old read", file(FileCall::Read { size: 5 }, Answer::Refused(Reason::FileChanged))),
+        ("stat", stat("a/f", 7)),
+        ("move", file(rename("a", "b/a"), Answer::Unknown)),
+        ("crossing move", file(rename("b", "b/a/b"), Answer::Refused(Reason::IntoItself))),
+        ("read", file(FileCall::Read { size: 7 }, done())),
+        ("list", list(&["b"])),
+        ("survey", survey(&tree)),
+        ("send 1", send(1, Answer::Done(()))),
+        ("send 2", send(2, Answer::Done(()))),
+        ("send 3", send(3, Answer::Unknown)),
+        ("send 4", send(4, Answer::Unavailable)),
+        ("first look", peek("in", 0, &[1, 2])),
+        ("step", step(0, 10, &[1], Answer::Unknown)),
+        ("rival step", step(0, 11, &[1], Answer::Refused(Reason::MailboxChanged))),
+        ("second look", peek("in", 10, &[2])),
+        ("next step", step(10, 12, &[2], Answer::Done(()))),
+        ("last look", peek("in", 12, &[3])),
+        ("forwarded", peek("out", 0, &[10, 12])),
+        ("acknowledged", job(JobOutcome::Acknowledged)),
+        ("ended", ended("right", 0)),
+        ("verified", job(JobOutcome::Verified)),
+        ("query", What::Query { invariant: "capacity".into(), answer: Answer::Done(0) }),
+        ("isolation", What::Isolated { store: 1 }),
+        ("witness", What::Witness { store: 1, write: false, answered: true }),
+        ("reassignment", What::Reassignment { with_leader: true, complete: true }),
+        ("recovery", What::Recovery { healthy: true }),
+    ];
+    let timed = events.into_iter().zip((0..).step_by(2));
+    let event = |what, second: u64| Event { began: second * SECOND, ended: (second + 1) * SECOND, what };
+    Story(timed.map(|((label, what), second)| (label, event(what, second))).collect())
+}
+
+impl Story {
+    fn with(mut self, label: &str, what: What) -> Story {
+        self.event(label).what = what;
+        self
+    }
+
+    fn lasting(mut self, label: &str, seconds: u64) -> Story {
+        let event = self.event(label);
+        event.ended = event.began + seconds * SECOND;
+        self
+    }
+
+    fn without(mut self, label: &str) -> Story {
+        self.0.retain(|(other, _)| *other != label);
+        self
+    }
+
+    fn event(&mut self, label: &str) -> &mut Event {
+        &mut self.0.iter_mut().find(|(other, _)| *other == label).expect("no such label").1
+    }
+
+    fn broken_promises(self) -> Vec<Promise> {
+        let record: Vec<_> = self.0.into_iter().map(|(_, event)| event).collect();
+        check(&record).iter().map(|violation| violation.promise).collect()
+    }
+
+    #[track_caller]
+    fn breaks(self, promise: Promise) {
+        let broken = self.broken_promises();
+        assert!(broken.contains(&promise), "found only {broken:?}");
+    }
+}
+
+#[test]
+fn an_honest_record_passes() {
+    assert_eq!(honest().broken_promises(), []);
+}
+
+#[test]
+fn a_call_without_an_answer_need_not_take_effect() {
+    let unanswered = file(FileCall::Delete { path: "a".into(), recursive: true }, Answer::Unknown);
+    let story = honest().with("stat", unanswered).with("last look", peek("in", 12, &[]));
+    assert_eq!(story.broken_promises(), []);
+}
+
+#[test]
+fn lies_about_files_are_caught() {
+    let twice =
+        [("a", Node::Directory), ("b", Node::Directory), ("b/a", Node::Directory), ("b/a/f", Node::File(7))];
+    let lies = [
+        ("stat", stat("a/f", 5)),
+        ("survey", survey(&twice[1..3])),
+        ("survey", survey(&twice)),
+        ("move", file(rename("a", "b/a"), Answer::Unavailable)),
+        ("crossing move", file(rename("b", "b/a/b"), done())),
+        ("replace", file(FileCall::Write { path: "a/f".into(), size: 7, replace: false }, done())),
+        ("read", file(FileCall::Read { size: 7 }, Answer::Refused(Reason::FileChanged))),
+        ("list", list(&["b", "f"])),
+        ("list", list(&["b", "b"])),
+    ];
+    for (label, lie) in lies {
+        honest().with(label, lie).breaks(Promise::FilesLinearizable);
+    }
+    let damaged = file(FileCall::Read { size: 7 }, Answer::Broken("other bytes".into()));
+    honest().with("read", damaged).breaks(Promise::NeverAWrongAnswer);
+    // Only once the move is known to be over must the listing have its new name.
+    honest()
+        .with("move", file(rename("a", "b/a"), done()))
+        .with("list", list(&[]))
+        .breaks(Promise::FilesLinearizable);
+    honest().without("survey").breaks(Promise::SavedMeansAcknowledged);
+}
+
+#[test]
+fn lies_about_mail_are_caught() {
+    let lies = [
+        ("send 4", send(4, Answer::Done(())), Promise::SavedMeansAcknowledged),
+        ("last look", peek("in", 12, &[3, 3]), Promise::MailExactlyOnce),
+        ("last look", peek("in", 12, &[2, 3]), Promise::MailExactlyOnce),
+        ("last look", peek("in", 12, &[3, 4]), Promise::MailExactlyOnce),
+        ("last look", peek("in", 12, &[3, 99]), Promise::MailExactlyOnce),
+        ("second look", peek("in", 10, &[1, 2]), Promise::MailExactlyOnce),
+        ("forwarded", peek("out", 0, &[12]), Promise::MailExactlyOnce),
+        ("forwarded", peek("out", 0, &[10, 11, 12]), Promise::MailExactlyOnce),
+        ("forwarded", peek("out", 0, &[12, 10]), Promise::MailInOrder),
+        ("first look", peek("in", 0, &[1]), Promise::MailboxLinearizable),
+        ("second look", peek("in", 0, &[1, 2]), Promise::MailboxLinearizable),
+        ("rival step", step(0, 11, &[1], Answer::Done(())), Promise::MailboxLinearizable),
+        ("step", step(0, 10, &[1], Answer::Unavailable), Promise::MailboxLinearizable),
+        ("last look", peek("in", 10, &[2, 3]), Promise::MailboxLinearizable),
+    ];
+    for (label, lie, promise) in lies {
+        honest().with(label, lie).breaks(promise);
+    }
+    let swapped =
+        honest().with("send 1", send(2, Answer::Done(()))).with("send 2", send(1, Answer::Done(())));
+    swapped.breaks(Promise::MailInOrder);
+}
+
+#[test]
+fn lies_about_jobs_and_the_cluster_are_caught() {
+    let refuted = job(JobOutcome::Failed { command: "verify".into(), output: "a task started early".into() });
+    let overfull = What::Query { invariant: "capacity".into(), answer: Answer::Done(1) };
+    honest().with("ended", ended("wrong", 0)).breaks(Promise::RightResults);
+    honest().with("ended", ended("right", 1)).breaks(Promise::NoRerunWithoutLostWorker);
+    honest().with("verified", refuted).breaks(Promise::RightResults);
+    honest().without("verified").breaks(Promise::SavedMeansAcknowledged);
+    honest().with("query", overfull).breaks(Promise::SerializableSnapshots);
+    honest().lasting("isolation", 4).breaks(Promise::MinorityRefuses);
+    honest().lasting("reassignment", 11).breaks(Promise::ReassignedInTime);
+    honest().with("recovery", What::Recovery { healthy: false }).breaks(Promise::RecoversByItself);
+}
+
+fn file(call: FileCall, answer: Answer<Seen>) -> What {
+    What::File { arena: 0, call, answer }
+}
+
+fn done() -> Answer<Seen> {
+    Answer::Done(Seen::Nothing)
+}
+
+fn rename(from: &str, to: &str) -> FileCall {
+    FileCall::Rename { from: from.into(), to: to.into(), replace: false }
+}
+
+fn stat(path: &str, size: u64) -> What {
+    file(FileCall::Stat { path: path.into() }, Answer::Done(Seen::Node(Node::File(size))))
+}
+
+fn list(names: &[&str]) -> What {
+    file(FileCall::List, Answer::Done(Seen::Names(names.iter().map(ToString::to_string).collect())))
+}
+
+fn survey(tree: &[(&str, Node)]) -> What {
+    file(
+        FileCall::Survey,
+        Answer::Done(Seen::Tree(tree.iter().map(|&(path, node)| (path.into(), node)).collect())),
+    )
+}
+
+fn send(body: u64, answer: Answer<()>) -> What {
+    What::Send { mailbox: "in".into(), sender: "sender".into(), body, answer }
+}
+
+fn peek(mailbox: &str, state: u64, letters: &[u64]) -> What {
+    let inbox = Inbox { state, letters: letters.into(), waiting: letters.len() as u64 };
+    What::Peek { mailbox: mailbox.into(), answer: Answer::Done(inbox) }
+}
+
+fn step(from: u64, to: u64, consumed: &[u64], answer: Answer<()>) -> What {
+    What::Step {
+        mailbox: "in".into(),
+        from,
+        to,
+        consumed: consumed.into(),
+        forward: Some("out".into()),
+        answer,
+    }
+}
+
+fn job(outcome: JobOutcome) -> What {
+    What::Job { name: "night".into(), outcome }
+}
+
+fn ended(digest: &str, reruns: u64) -> What {
+    let (state, digest, expected) = ("done".into(), digest.into(), "right".into());
+    job(JobOutcome::Ended { state, tasks: 9, reruns, reruns_allowed: false, digest, expected })
+}
