@@ -89,7 +89,7 @@ impl Trial {
         Ok(Trial {
             settings,
             recorder,
-            cluster: cluster,
+            cluster,
             reruns_allowed: !settings.allowed(seed).iter().all(|fault| fault.forbids_reruns()),
             kill_submitters: Notify::new(),
             seed,
