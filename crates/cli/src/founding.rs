@@ -2,12 +2,13 @@
 
 use crate::Exit;
 use crate::global::ACCESS_FILE;
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::Path;
 use tablestack_net::{Access, Authority, Role, private};
+use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 
 pub const STORE_FILE: &str = "store.toml";
@@ -39,8 +40,16 @@ pub struct StoreFile {
     replicas: u16,
     partitions: u16,
     bulk_partitions: u16,
-    /// It lists all stores, in the order of their numbers.
+    /// Where the founding stores stood, which decided where the replicas began.
+    places: Vec<Place>,
+    /// It lists the founding stores, in the order of their numbers.
     pub access: Access,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Place {
+    host: String,
+    zone: String,
 }
 
 impl StoreFile {
@@ -51,27 +60,33 @@ impl StoreFile {
             let (path, why) = (path.display(), error.message());
             anyhow!("{path} is not a store's file ({why}); use the {STORE_FILE} that `tablestack init` wrote")
         })?;
+        let (path, count) = (path.display(), file.places.len());
+        ensure!(
+            file.access.stores.len() == count,
+            "{path} must list {count} stores; others join with --join"
+        );
         Ok(file)
     }
 
     pub fn map(&self) -> ClusterMap {
-        let store = |(number, address): (u32, &String)| Store {
-            name: store_name(number).into(),
-            address: address.into(),
+        let store = |((number, address), place): ((u32, &String), &Place)| Store {
+            host: place.host.as_str().into(),
+            ..Store::new(NodeId(number), address, &place.zone)
         };
-        let stores = (1..).zip(&self.access.stores).map(store).collect();
+        let stores = (1..).zip(&self.access.stores).zip(&self.places).map(store).collect();
         ClusterMap::founding(stores, self.replicas.into(), self.partitions, self.bulk_partitions)
     }
 }
 
 pub fn store_name(number: u32) -> String {
-    format!("store-{number}")
+    Store::name_of(NodeId(number)).into()
 }
 
 /// Writes a new cluster's files, over any that are there.
 pub fn write_credentials(
     folder: &Path,
     stores: Vec<String>,
+    zones: &[String],
     partitioning: Partitioning,
 ) -> anyhow::Result<()> {
     let count = u16::try_from(stores.len()).unwrap_or(u16::MAX).min(4096);
@@ -80,7 +95,12 @@ pub fn write_credentials(
         return Err(Exit::Usage.because(format!("{replicas} replicas need as many stores, not {count}")));
     }
     let authority = Authority::generate()?;
+    let place = |(position, address): (usize, &String)| Place {
+        host: Store::host_of(address).into(),
+        zone: zones.get(position).cloned().unwrap_or_default(),
+    };
     let store_file = StoreFile {
+        places: stores.iter().enumerate().map(place).collect(),
         replicas,
         partitions: partitioning.partitions,
         bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.max(2)),

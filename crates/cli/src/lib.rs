@@ -8,6 +8,7 @@ pub mod exit;
 pub mod founding;
 pub mod global;
 pub mod job_file;
+mod joining;
 pub mod local;
 pub mod output;
 pub mod report;

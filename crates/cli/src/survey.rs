@@ -9,7 +9,9 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tablestack_net::{Access, ConnectError, Connector};
-use tablestack_protocol::cluster::{ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, StoreStatus};
+use tablestack_protocol::cluster::{
+    ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, StoreState, StoreStatus,
+};
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{PartitionId, Stamp, codec};
 
@@ -21,6 +23,9 @@ pub struct Survey {
     pub health: Health,
     pub nodes: Vec<StoreView>,
     pub partitions: Vec<PartitionView>,
+    /// The newest that any store has.
+    #[serde(skip)]
+    pub map: ClusterMap,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -37,10 +42,13 @@ pub enum Health {
 pub struct StoreView {
     pub node: String,
     pub address: String,
+    pub zone: String,
+    /// `unreachable`, or else `up` or `draining`.
     pub state: &'static str,
     /// Why it is unreachable.
     pub error: Option<String>,
     pub leads: usize,
+    pub replicas: usize,
 }
 
 #[derive(Serialize)]
@@ -62,6 +70,8 @@ pub struct ReplicaView {
     pub role: &'static str,
     /// How many committed entries it has yet to apply.
     pub lag: Option<u64>,
+    /// The last entry that it knows to be committed.
+    pub committed: Option<u64>,
 }
 
 /// Each store's answer, by its address.
@@ -72,23 +82,32 @@ impl Survey {
     pub async fn take(access: &Access, timeout: Duration) -> anyhow::Result<Survey> {
         let connector = Connector::new(access).or_exit(Exit::Usage)?;
         let mut answers = ask_all(&connector, access.stores.clone(), timeout).await;
-        let maps = answers.values().flatten().map(|status| &status.map);
-        let Some(map) = maps.max_by_key(|map| map.version).cloned() else {
-            return Survey::of_silence(answers);
+        // A store that an old map names may have a newer one, which names more.
+        let map = loop {
+            let maps = answers.values().flatten().map(|status| &status.map);
+            let Some(map) = maps.max_by_key(|map| map.version).cloned() else {
+                return Survey::of_silence(answers);
+            };
+            let others = map.members().map(|(_, store)| store.address.to_string());
+            let others: Vec<_> = others.filter(|address| !answers.contains_key(address)).collect();
+            if others.is_empty() {
+                break map;
+            }
+            answers.extend(ask_all(&connector, others, timeout).await);
         };
-        let others = map.stores.values().map(|store| store.address.to_string());
-        let others = others.filter(|address| !answers.contains_key(address)).collect();
-        answers.extend(ask_all(&connector, others, timeout).await);
 
         let view = |&id| PartitionView::new(id, &map, &answers);
         let partitions: Vec<_> = map.partitions.keys().map(view).collect();
-        let nodes = map.stores.values().map(|store| {
+        let nodes = map.members().map(|(node, store)| {
             let leads =
                 partitions.iter().filter(|partition| partition.leader.as_deref() == Some(&store.name));
-            StoreView::new(&store.name, &store.address, &answers, leads.count())
+            let view = StoreView::new(&store.name, &store.address, &answers, leads.count());
+            let is_draining = view.error.is_none() && store.state == StoreState::Draining;
+            let state = if is_draining { "draining" } else { view.state };
+            StoreView { state, zone: store.zone.to_string(), replicas: map.held_by(node).count(), ..view }
         });
         let health = partitions.iter().map(|partition| partition.health).max().unwrap_or(Health::Unavailable);
-        Ok(Survey { health, nodes: nodes.collect(), partitions })
+        Ok(Survey { health, nodes: nodes.collect(), partitions, map })
     }
 
     pub fn summary(&self) -> String {
@@ -118,7 +137,7 @@ impl Survey {
             }
         }
         let nodes = answers.keys().map(|address| StoreView::new("?", address, &answers, 0)).collect();
-        Ok(Survey { health: Health::Unavailable, nodes, partitions: Vec::new() })
+        Ok(Survey { health: Health::Unavailable, nodes, partitions: Vec::new(), map: ClusterMap::default() })
     }
 }
 
@@ -126,7 +145,15 @@ impl StoreView {
     fn new(name: &str, address: &str, answers: &Answers, leads: usize) -> StoreView {
         let error = answers.get(address).and_then(|answer| answer.as_ref().err()).map(ToString::to_string);
         let state = if error.is_some() { "unreachable" } else { "up" };
-        StoreView { node: name.into(), address: address.into(), state, error, leads }
+        StoreView {
+            node: name.into(),
+            address: address.into(),
+            zone: String::new(),
+            state,
+            error,
+            leads,
+            replicas: 0,
+        }
     }
 }
 
@@ -134,7 +161,9 @@ impl PartitionView {
     fn new(id: PartitionId, map: &ClusterMap, answers: &Answers) -> PartitionView {
         let partition = &map.partitions[&id];
         let name = |node| map.stores.get(&node).map_or(node.to_string(), |store| store.name.to_string());
-        let store = |node| answers.get(map.stores.get(&node)?.address.as_str())?.as_ref().ok();
+        let store = |node| {
+            answers.get(map.stores.get(&node)?.address.as_str())?.as_ref().ok().filter(|it| it.node == node)
+        };
         let replica = |node| store(node)?.replicas.iter().find(|replica| replica.partition == id);
         let heard = || partition.replicas.iter().filter_map(|&node| Some((node, replica(node)?)));
 
@@ -149,9 +178,14 @@ impl PartitionView {
             _ => Health::Unavailable,
         };
         let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
-        let view = |&node| ReplicaView {
+        let view = |node| ReplicaView {
             node: name(node),
-            role: store(node).map_or("unreachable", |_| replica(node).map_or("starting", role_name)),
+            role: match (store(node), replica(node)) {
+                (None, _) => "unreachable",
+                _ if partition.learner() == Some(node) => "learner",
+                (_, replica) => replica.map_or("starting", role_name),
+            },
+            committed: replica(node).map(|it| it.committed),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
         };
         PartitionView {
@@ -166,7 +200,7 @@ impl PartitionView {
             term: heard().map(|(_, it)| it.term).max().unwrap_or(0),
             committed,
             stale: health == Health::Unavailable,
-            replicas: partition.replicas.iter().map(view).collect(),
+            replicas: partition.replicas.iter().copied().chain(partition.learner()).map(view).collect(),
         }
     }
 }

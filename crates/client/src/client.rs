@@ -100,16 +100,25 @@ impl Client {
 
     /// Asks one store, once, what it believes.
     pub async fn status(&self, address: &str) -> Result<StoreStatus> {
-        let link = self.link(&Route { address: address.into(), bulk: false });
-        let unreachable = |cause| Error::Unreachable { waited: STATUS_LIMIT, cause };
-        let status: StoreStatus = match timeout(STATUS_LIMIT, link.ask(Ask::Status)).await {
-            Ok(Ok(answer)) => codec::decode(&answer?)?,
-            Ok(Err(broken)) if broken.rejected => return Err(Error::Rejected(broken.cause)),
-            Ok(Err(broken)) => return Err(unreachable(broken.cause)),
-            Err(_) => return Err(unreachable(format!("{address} is silent"))),
-        };
+        let status: StoreStatus = codec::decode(&self.ask_store(address, Ask::Status).await?)?;
         self.directory().learn(status.clone());
         Ok(status)
+    }
+
+    /// Asks one store, once, to [take a map](Ask::Impose) that the map partition did not make.
+    pub async fn impose(&self, address: &str, map: ClusterMap) -> Result<()> {
+        self.ask_store(address, Ask::Impose(map.into())).await.map(drop)
+    }
+
+    async fn ask_store(&self, address: &str, ask: Ask) -> Result<Bytes> {
+        let link = self.link(&Route { address: address.into(), bulk: false });
+        let unreachable = |cause| Error::Unreachable { waited: STATUS_LIMIT, cause };
+        match timeout(STATUS_LIMIT, link.ask(ask)).await {
+            Ok(Ok(answer)) => Ok(answer?),
+            Ok(Err(broken)) if broken.rejected => Err(Error::Rejected(broken.cause)),
+            Ok(Err(broken)) => Err(unreachable(broken.cause)),
+            Err(_) => Err(unreachable(format!("{address} is silent"))),
+        }
     }
 
     /// A client with connections of its own, which shares what this one learns about leaders.

@@ -11,12 +11,15 @@ use tokio::time::Instant;
 
 /// However many requests are overdue, one store is asked for its status no more often than this.
 const SURVEY_GAP: Duration = Duration::from_millis(200);
+/// And one store that the map does not name as a replica, this often.
+const OUTSIDER_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Directory {
     pub map: Arc<ClusterMap>,
     hints: BTreeMap<PartitionId, Hint>,
     surveyed: BTreeMap<NodeId, Instant>,
+    outsider_asked: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +40,7 @@ pub(crate) struct Route {
 impl Directory {
     pub fn learn(&mut self, status: StoreStatus) {
         if status.map.version > self.map.version {
+            self.hints.retain(|&partition, hint| status.map.holds(hint.leader, partition));
             self.map = Arc::new(status.map);
         }
         for replica in status.replicas {
@@ -82,6 +86,15 @@ impl Directory {
     pub fn due_for_survey(&mut self, partition: PartitionId) -> Vec<Route> {
         let now = Instant::now();
         let mut due = self.replicas(partition).to_vec();
+        // All of them may have gone since this map was new, and then only another store can say so.
+        let others = self.map.members().map(|(node, _)| node).filter(|node| !due.contains(node));
+        let outsider = others.min_by_key(|node| self.surveyed.get(node));
+        if let Some(outsider) =
+            outsider.filter(|_| self.outsider_asked.is_none_or(|at| now >= at + OUTSIDER_GAP))
+        {
+            self.outsider_asked = Some(now);
+            due.push(outsider);
+        }
         due.retain(|node| self.surveyed.get(node).is_none_or(|&at| now >= at + SURVEY_GAP));
         self.surveyed.extend(due.iter().map(|&node| (node, now)));
         due.into_iter().filter_map(|node| self.route(node, false)).collect()

@@ -22,6 +22,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// After this long without an answer, the client starts asking who leads.
 const OVERDUE: Duration = Duration::from_millis(400);
+/// A request that has been turned away for this long has the client ask for the map.
+const MOVED: Duration = Duration::from_millis(50);
 /// How often an overdue request looks at what has been learned.
 const RECHECK: Duration = Duration::from_millis(100);
 /// After this long a request is taken for lost. A lease must outlast two such losses in a row.
@@ -112,6 +114,10 @@ impl<'a> Errand<'a> {
                     format!("{} is silent", route.address)
                 }
             };
+            // The replicas may have moved, and every status brings the latest map.
+            if self.started.elapsed() >= MOVED {
+                self.client.survey(partition);
+            }
             self.pause(cause).await?;
             hurry(&mut ask);
         }
@@ -198,7 +204,7 @@ fn patience(ask: &Ask) -> (Duration, Duration) {
             (Duration::ZERO, lost + transfer_time(size(ask)))
         }
         Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
-        Ask::Fetch { .. } | Ask::Status => (Duration::ZERO, LOST),
+        Ask::Fetch { .. } | Ask::Status | Ask::Impose(_) => (Duration::ZERO, LOST),
     }
 }
 

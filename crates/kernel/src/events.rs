@@ -30,6 +30,9 @@ pub enum EventKind {
     AttemptFailed,
     DirectorySpread,
     JobEnded,
+    StoreChanged,
+    ReplicasMoved,
+    Forced,
 }
 
 impl EventKind {
@@ -40,6 +43,9 @@ impl EventKind {
             EventKind::AttemptFailed => "attempt_failed",
             EventKind::DirectorySpread => "directory_spread",
             EventKind::JobEnded => "job_ended",
+            EventKind::StoreChanged => "store_changed",
+            EventKind::ReplicasMoved => "replicas_moved",
+            EventKind::Forced => "forced",
         }
     }
 }

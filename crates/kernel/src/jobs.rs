@@ -63,6 +63,11 @@ impl Jobs {
         job
     }
 
+    /// Skips the numbers of any jobs that the map partition has forgotten.
+    pub(crate) fn leap(&mut self) {
+        self.newest.0 = self.newest.0.saturating_add(1 << 16);
+    }
+
     fn reports_of(&self, job: JobId) -> impl Iterator<Item = &PartReport> {
         let rows = self.reports.iter_from(&(job, PartitionId::default()));
         rows.map_while(move |((of, _), report)| (*of == job).then_some(report))
@@ -209,9 +214,29 @@ impl Query for ListJobs {
 impl Kernel {
     pub(crate) fn hear_progress(&mut self, from: PartitionId, job: JobId, report: PartReport) {
         if self.jobs.rows.contains(&job) {
+            // Only a partition that was forced halts a part without being told to.
+            if report.halted && self.jobs.row(job).is_ok_and(|row| row.job.state == JobState::Running) {
+                self.cancel_after_loss(job);
+            }
             self.jobs.reports.insert((job, from), report);
             self.review_job(job);
         }
+    }
+
+    pub(crate) fn cancel_running_jobs(&mut self) {
+        let unsettled = self.jobs.rows.iter().filter(|(_, row)| !row.job.settled).map(|(id, _)| *id);
+        unsettled.collect::<Vec<_>>().into_iter().for_each(|job| self.cancel_after_loss(job));
+    }
+
+    fn cancel_after_loss(&mut self, job: JobId) {
+        let Ok(mut state) = self.jobs.row(job).map(|row| row.job.state) else { return };
+        if state == JobState::Running {
+            state = JobState::Cancelled;
+            self.end_job(job, state);
+        }
+        // A partition that has forgotten the job must still say that it has halted.
+        self.tell_parts(job, Record::JobOpened(job));
+        self.tell_parts(job, Record::JobStopped(job, state));
     }
 
     fn review_job(&mut self, id: JobId) {

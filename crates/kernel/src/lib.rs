@@ -10,11 +10,13 @@
 //! The tables are public so that queries can read them from a frozen image, which is a clone.
 
 mod answers;
+mod cluster;
 pub mod content;
 pub mod events;
 pub mod files;
 mod invariants;
 pub mod jobs;
+mod loss;
 pub mod mail;
 mod procedure;
 pub mod record;
@@ -43,6 +45,8 @@ pub struct Header {
     pub tick: bool,
     /// A replica has next to no memory or disk left, so no task may start.
     pub held: bool,
+    /// How often the partition has been [forced](tablestack_protocol::membership::Abandon).
+    pub forced: u32,
 }
 
 #[derive(Clone, Serialize)]
@@ -96,6 +100,9 @@ impl Kernel {
             self.log_event(EventKind::Election, store.unwrap_or_default(), format!("term {}", header.term));
             self.scheduler.allow_for_election(self.ticks);
         }
+        if header.forced > before.forced {
+            self.admit_loss();
+        }
         if header.tick {
             self.ticks += 1;
             self.close_drained_grants();
@@ -140,7 +147,12 @@ impl Kernel {
         self.partition
     }
 
+    /// Only the map partition's is sure to say where the replicas are now.
     pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn shared_map(&self) -> &Arc<ClusterMap> {
         &self.map
     }
 

@@ -6,6 +6,7 @@ use crate::jobs::PartReport;
 use crate::scheduler::Want;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::content::Address;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::jobs::JobState;
@@ -33,6 +34,13 @@ pub enum Record {
     },
     /// The sender's whole need for workers. It replaces the last.
     Wants(Vec<Want>),
+
+    /// The cluster has a new store or partition.
+    Map(Arc<ClusterMap>),
+    /// The sender may have lost its last entries.
+    Forced,
+    /// The answer to that: the sender has given back all its loans.
+    Recounted,
 
     JobOpened(JobId),
     JobStopped(JobId, JobState),
@@ -92,6 +100,10 @@ impl Kernel {
             Record::TaskMail { job, task, message } => self.deliver_to_task(job, task, message, at),
             Record::Doomed { job, task, round, cause } => self.doom(job, task, round, cause),
             Record::Wants(wants) => self.scheduler.market.hear(from, wants, self.ticks),
+
+            Record::Map(map) => self.map = map,
+            Record::Forced => self.hear_forced(from),
+            Record::Recounted => self.end_recount(from),
 
             Record::JobOpened(job) => self.scheduler.open_part(job),
             Record::JobStopped(job, state) => self.stop_part(job, state),

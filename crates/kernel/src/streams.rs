@@ -20,6 +20,8 @@ const PARCEL_BYTES: usize = 64 << 10;
 pub const CONGESTED_BYTES: u64 = 16 << 20;
 /// A stream whose oldest parcel is this old probably leads to a partition that is down.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// The bits of a parcel's number above these count the times that its sender was [forced](crate::loss).
+const LEAP_BITS: u32 = 44;
 /// How many rows one entry spends on its own records: about ten milliseconds' worth.
 const EFFORT_AN_ENTRY: usize = 32 << 10;
 
@@ -55,7 +57,7 @@ tablestack_tables::persist!(Outbox { values: end, bytes; tables: parcels });
 impl Outbox {
     /// The number of the oldest parcel that is not known to have been delivered.
     pub fn first(&self) -> u64 {
-        self.end - self.parcels.len() as u64
+        self.parcels.first().map_or(self.end, |(number, _)| *number)
     }
 
     pub fn end(&self) -> u64 {
@@ -72,6 +74,17 @@ impl Outbox {
 
     pub fn iter_from(&self, number: u64) -> impl Iterator<Item = &Parcel> {
         self.parcels.iter_from(&number).map(|(_, parcel)| parcel)
+    }
+
+    /// The first parcel from `number` on, and those that follow it without a leap.
+    pub fn run_from(&self, number: u64) -> (u64, impl Iterator<Item = &Parcel>) {
+        let first = self.parcels.iter_from(&number).next().map_or(self.end, |(first, _)| *first);
+        let numbered = self.parcels.iter_from(&first).zip(first..);
+        (first, numbered.map_while(|((number, parcel), expected)| (*number == expected).then_some(parcel)))
+    }
+
+    pub(crate) fn leap(&mut self, forced: u32) {
+        self.end = self.end.max(u64::from(forced) << LEAP_BITS);
     }
 
     fn push(&mut self, parcel: Parcel) {
@@ -191,6 +204,10 @@ impl Kernel {
 impl Run for Deliver {
     fn run(self, kernel: &mut Kernel) -> Result<u64, Refusal> {
         let mut next = kernel.streams.received.get(&self.from).copied().unwrap_or(0);
+        let after_loss = kernel.header.forced > 0 || self.first >> LEAP_BITS > next >> LEAP_BITS;
+        if after_loss && (self.after..self.first).contains(&next) {
+            next = self.first;
+        }
         let Some(repeats) = next.checked_sub(self.first) else { return Ok(next) };
         let repeats = if Bug::SkipStreamDedup.is_planted() { 0 } else { repeats };
         for parcel in self.parcels.iter().skip(repeats as usize) {

@@ -16,7 +16,7 @@ struct Story {
 
 impl Story {
     fn new(partitions: u16) -> Story {
-        let store = Store { name: "store".into(), address: "nowhere".into() };
+        let store = Store::new(tablestack_protocol::NodeId(1), "nowhere", "");
         let map = ClusterMap::founding(vec![store], 1, partitions, 0);
         Story { kernels: map.partitions.keys().map(|&id| Kernel::new(id, map.clone())).collect(), calls: 0 }
     }
@@ -40,7 +40,7 @@ impl Story {
         let outbox =
             self.kernels[from].streams.outboxes.get(&PartitionId(to as u16)).cloned().unwrap_or_default();
         let parcels = outbox.iter_from(0).cloned().collect();
-        self.call(to, Deliver { from: PartitionId(from as u16), first: 0, parcels });
+        self.call(to, Deliver { from: PartitionId(from as u16), after: 0, first: 0, parcels });
     }
 
     /// Lets these partitions talk until they have nothing more to say.

@@ -1,4 +1,7 @@
 //! The cluster's map: its stores, its partitions, and which stores hold which.
+//!
+//! The map partition makes each version, and every store keeps the newest that it has heard of on its
+//! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
 use crate::{Name, NodeId, PartitionId, ids};
 use serde::{Deserialize, Serialize};
@@ -8,8 +11,11 @@ use std::collections::BTreeMap;
 pub struct ClusterMap {
     /// Of two copies, the one with the higher version is the newer.
     pub version: u64,
+    /// All that there have ever been, so that no number is used twice.
     pub stores: BTreeMap<NodeId, Store>,
     pub partitions: BTreeMap<PartitionId, Partition>,
+    /// How many replicas each partition should have.
+    pub copies: u16,
     /// Named mailboxes hash over this many work partitions, the founding ones, so they never move.
     pub mailbox_partitions: u16,
 }
@@ -19,13 +25,52 @@ pub struct Store {
     pub name: Name,
     /// `host:port`
     pub address: Name,
+    /// Stores on one host, or in one zone, are likely to fail together.
+    pub host: Name,
+    pub zone: Name,
+    pub state: StoreState,
+    pub health: Health,
+}
+
+/// What the operator wants of a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreState {
+    Active,
+    /// Its replicas move to other stores.
+    Draining,
+    /// It is never listened to again.
+    Removed,
+}
+
+/// How long ago the map partition's leader heard from a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    Up,
+    /// Seconds: it is given no new replica.
+    Silent,
+    /// Minutes, or it has yet to start: its replicas are rebuilt elsewhere. It may still come back.
+    Dead,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     pub kind: PartitionKind,
-    /// The first is the preferred leader.
+    /// The voters. The first is the preferred leader.
     pub replicas: Vec<NodeId>,
+    /// Counts the changes to the set of voters.
+    pub generation: u64,
+    /// Whether a leader has [reported](crate::membership::MoveReport) on this generation.
+    pub settled: bool,
+    pub moving: Option<Move>,
+    /// How often it was [forced](crate::membership::Abandon) to go on without its majority.
+    pub forced: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// None, if the partition is short of a replica.
+    pub from: Option<NodeId>,
+    pub to: NodeId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,25 +83,115 @@ pub enum PartitionKind {
     Bulk,
 }
 
+impl Store {
+    pub fn new(node: NodeId, address: &str, zone: &str) -> Store {
+        Store {
+            name: Store::name_of(node),
+            address: address.into(),
+            host: Store::host_of(address).into(),
+            zone: zone.into(),
+            state: StoreState::Active,
+            health: Health::Up,
+        }
+    }
+
+    pub fn name_of(node: NodeId) -> Name {
+        format!("store-{node}").into()
+    }
+
+    pub fn host_of(address: &str) -> &str {
+        address.rsplit_once(':').map_or(address, |(host, _)| host)
+    }
+
+    /// Its state and health, in one word.
+    pub fn condition(&self) -> &'static str {
+        match (self.state, self.health) {
+            (StoreState::Removed, _) => "removed",
+            (_, Health::Dead) => "dead",
+            (_, Health::Silent) => "silent",
+            (StoreState::Draining, Health::Up) => "draining",
+            (StoreState::Active, Health::Up) => "up",
+        }
+    }
+}
+
+impl Partition {
+    pub fn new(kind: PartitionKind, replicas: Vec<NodeId>) -> Partition {
+        Partition { kind, replicas, generation: 0, settled: true, moving: None, forced: 0 }
+    }
+
+    /// The store that is catching up, and does not vote yet.
+    pub fn learner(&self) -> Option<NodeId> {
+        self.moving.map(|moving| moving.to).filter(|to| !self.replicas.contains(to))
+    }
+
+    /// The voter that is about to be dropped.
+    pub fn leaver(&self) -> Option<NodeId> {
+        self.moving.filter(|_| self.learner().is_none())?.from
+    }
+
+    pub fn is_on(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node) || self.learner() == Some(node)
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.settled && self.moving.is_none()
+    }
+}
+
 impl ClusterMap {
     /// The map of a new cluster: partition 0 is the map, then come `work` and `bulk` partitions.
+    /// Every store computes it for itself, so what it returns is part of the format.
     pub fn founding(stores: Vec<Store>, replicas: usize, work: u16, bulk: u16) -> ClusterMap {
-        let count = stores.len();
+        let (count, copies) = (stores.len(), replicas.min(stores.len()));
         let node = |position: usize| NodeId((position % count) as u32 + 1);
-        let partition = |id: u16| Partition {
-            kind: match id {
+        let partition = |id: u16| {
+            let kind = match id {
                 0 => PartitionKind::Map,
                 _ if id <= work => PartitionKind::Work,
                 _ => PartitionKind::Bulk,
-            },
-            replicas: (0..replicas.min(count)).map(|rank| node(usize::from(id) + rank)).collect(),
+            };
+            Partition::new(kind, (0..copies).map(|rank| node(usize::from(id) + rank)).collect())
         };
-        ClusterMap {
+        let mut map = ClusterMap {
             version: 1,
             partitions: (0..=work + bulk).map(|id| (PartitionId(id), partition(id))).collect(),
             stores: (0..).map(node).zip(stores).collect(),
+            copies: copies as u16,
             mailbox_partitions: work,
-        }
+        };
+        map.arrange();
+        map
+    }
+
+    /// The stores that have not been removed.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, &Store)> {
+        self.stores
+            .iter()
+            .filter(|(_, store)| store.state != StoreState::Removed)
+            .map(|(&node, store)| (node, store))
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.stores.get(&node).is_some_and(|store| store.state == StoreState::Removed)
+    }
+
+    pub fn store_at(&self, address: &str) -> Option<NodeId> {
+        self.members().find(|(_, store)| store.address == address).map(|(node, _)| node)
+    }
+
+    /// Whether a store has a replica of a partition, as a voter or as its learner.
+    pub fn holds(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.partitions.get(&partition).is_some_and(|partition| partition.is_on(node))
+    }
+
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = PartitionId> + '_ {
+        self.partitions.iter().filter(move |(_, partition)| partition.is_on(node)).map(|(&id, _)| id)
+    }
+
+    /// Whether no replica is moving.
+    pub fn is_at_rest(&self) -> bool {
+        self.partitions.values().all(Partition::is_at_rest)
     }
 
     pub fn of_kind(&self, kind: PartitionKind) -> impl Iterator<Item = PartitionId> + '_ {

@@ -9,9 +9,10 @@ use crate::exchange::Exchange;
 use crate::files::{FileOp, List, Listing, Node, Transact};
 use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
 use crate::mail::{Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
+use crate::membership::{Abandon, AddStore, SetStoreState, TendMap};
 use crate::streams::{Deliver, Trim};
 use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
-use crate::{Epoch, Inode, Refusal, Time};
+use crate::{Epoch, Inode, NodeId, Refusal, Time};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,10 @@ macro_rules! with_calls {
             Step -> u64,
             RemoveMailbox -> (),
             OpenEpoch -> Epoch,
+            AddStore -> NodeId,
+            SetStoreState -> (),
+            Abandon -> (),
+            TendMap -> (),
         }
     };
 }
@@ -141,6 +146,7 @@ impl Call {
                 | SendMail(_)
                 | Step(_)
                 | RemoveMailbox(_)
+                | Call::SetStoreState(_)
         )
     }
 

@@ -35,6 +35,10 @@ pub enum Refusal {
     #[error("bad request: {0}")]
     Malformed(String),
 
+    /// The stores cannot be changed in that way.
+    #[error("{0}")]
+    Membership(String),
+
     #[error("no such job")]
     NoSuchJob,
     #[error("job {0} was submitted from a different file; choose another name, or remove that job")]

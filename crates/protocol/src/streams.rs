@@ -20,6 +20,9 @@ pub struct Parcel {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deliver {
     pub from: PartitionId,
+    /// The sender has no parcel between this number and `first`. Numbers are skipped only where a
+    /// partition was [forced](crate::membership::Abandon), and has lost its last entries.
+    pub after: u64,
     pub first: u64,
     pub parcels: Vec<Parcel>,
 }

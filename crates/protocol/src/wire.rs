@@ -1,5 +1,6 @@
 //! The frames between a client or worker and a store.
 
+use crate::cluster::ClusterMap;
 use crate::codec::Encoded;
 use crate::content::Extent;
 use crate::exchange::Orders;
@@ -33,6 +34,9 @@ pub enum Ask {
     Fetch { partition: PartitionId, extents: Vec<Extent> },
     /// Any store answers, with a [`StoreStatus`](crate::cluster::StoreStatus).
     Status,
+    /// Any store takes this map, if it is newer than its own, and passes it on. It is how an operator
+    /// [forces](crate::membership::Abandon) the map partition itself.
+    Impose(Box<ClusterMap>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,6 +14,17 @@ pub struct Config {
     pub stagger: Duration,
     /// How long the preferred replica must keep up before it is handed the leadership.
     pub hand_back: Duration,
+    /// A leader is slow if a commit would take it three times as long as a follower, and this much more.
+    pub slow_margin: Duration,
+    /// How long a leader may be slow before it hands over.
+    pub slow_patience: Duration,
+
+    /// How often each store tells the map partition that it lives.
+    pub roll_call: Duration,
+    /// A store that has been silent this long is given no new replica.
+    pub silent_after: Duration,
+    /// A store that has been silent this long has its replicas rebuilt elsewhere.
+    pub dead_after: Duration,
 
     /// Entries that a leader has logged and not yet applied. While there are this many, calls gather.
     pub entries_in_flight: u64,
@@ -70,6 +81,11 @@ impl Default for Config {
             election: Duration::from_millis(1_000),
             stagger: Duration::from_millis(150),
             hand_back: Duration::from_secs(5),
+            slow_margin: Duration::from_millis(15),
+            slow_patience: Duration::from_millis(1_500),
+            roll_call: Duration::from_millis(500),
+            silent_after: Duration::from_secs(3),
+            dead_after: Duration::from_secs(300),
             entries_in_flight: 2,
             entry_bytes: 4 << 20,
             entry_growth_bytes: 256 << 10,

@@ -1,8 +1,10 @@
 //! What the replicas of a shard share: who they are, the time, and the way out.
 
+use crate::pace::Pace;
 use crate::peer::Says;
 use crate::{Config, ConnectionId, Effect, PeerMessage, Shortage};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::procedures::Answer;
@@ -12,8 +14,16 @@ use tablestack_protocol::{Clock, NodeId, PartitionId, Stamp};
 pub(crate) struct Context {
     pub config: Config,
     pub node: NodeId,
-    pub life: u64,
-    pub map: ClusterMap,
+    life: u64,
+    /// How often this life of the store has dropped its replica of each partition.
+    drops: BTreeMap<PartitionId, u64>,
+    /// The map that every partition's log begins from.
+    pub founding: Arc<ClusterMap>,
+    /// The newest map that is durable here.
+    pub map: Arc<ClusterMap>,
+    pub pace: Pace,
+    /// Whether the store is about to stop.
+    pub leaving: bool,
     pub now: Duration,
     pub clock: Clock,
     /// Whether this poll is one that looks at timers, and one that logs ticks.
@@ -36,6 +46,37 @@ pub(crate) struct Asker {
 }
 
 impl Context {
+    pub fn new(config: Config, node: NodeId, life: u64, founding: Arc<ClusterMap>) -> Context {
+        Context {
+            config,
+            node,
+            life,
+            drops: BTreeMap::new(),
+            map: founding.clone(),
+            founding,
+            pace: Pace::default(),
+            leaving: false,
+            now: Duration::ZERO,
+            clock: Clock::default(),
+            beat: false,
+            tick: false,
+            shortage: None,
+            last_write: 0,
+            written: 0,
+            leaders: BTreeMap::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    /// Tells this start of a replica from all others, also from one that the same process dropped.
+    pub fn life(&self, partition: PartitionId) -> u64 {
+        self.life.wrapping_add(self.drops.get(&partition).copied().unwrap_or(0))
+    }
+
+    pub fn end_life(&mut self, partition: PartitionId) {
+        *self.drops.entry(partition).or_default() += 1;
+    }
+
     pub fn stamp(&self) -> Stamp {
         self.clock.stamp(self.now)
     }
@@ -57,8 +98,17 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, partition: PartitionId, says: Says) {
-        let message = PeerMessage { from: self.node, partition, stamp: self.stamp(), life: self.life, says };
+        let (from, stamp, life, map_version) =
+            (self.node, self.stamp(), self.life(partition), self.map.version);
+        let message = PeerMessage { from, partition, stamp, life, map_version, says };
         self.effects.push(Effect::Send { to, message });
+    }
+
+    /// Tells all replicas of the map partition, so that nobody need know which of them leads.
+    pub fn send_to_map(&mut self, says: Says) {
+        for to in self.replicas(PartitionId::MAP).to_vec() {
+            self.send(to, PartitionId::MAP, says.clone());
+        }
     }
 
     /// A partition's replicas, the preferred leader first.

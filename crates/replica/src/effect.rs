@@ -7,6 +7,7 @@ use crate::{Entry, Kernel, LogState, PeerMessage};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
+use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::content::Address;
 use tablestack_protocol::wire::Response;
 use tablestack_protocol::{NodeId, PartitionId, Refusal};
@@ -38,6 +39,12 @@ pub enum Effect {
     /// It is the checkpoint that was written last. Until it has been sent, no other is written and no
     /// tape is released, unless the log outgrows [`Config::kept_log_bytes`](crate::Config).
     SendCheckpoint { to: NodeId, checkpoint: Checkpoint },
+    /// Unless the store has a newer map, make this one durable, and then give it to
+    /// [`Shard::adopt`](crate::Shard::adopt) of every shard. Start from it after a restart.
+    KeepMap(Arc<ClusterMap>),
+    /// When the partition's earlier writes and checkpoints are done, delete its log, its checkpoint and
+    /// its tape, in that order, and call [`Shard::discarded`](crate::Shard::discarded).
+    Discard(PartitionId),
     /// The answer to [`Shard::want_image`](crate::Shard::want_image).
     Image { token: u64, image: Result<Arc<Kernel>, Refusal> },
 }
@@ -86,7 +93,6 @@ pub struct Mark {
     pub partition: PartitionId,
     pub index: u64,
     pub term: u64,
-    pub voters: Vec<NodeId>,
     /// No later entry has an attachment below this address.
     pub tape: Address,
 }
@@ -97,4 +103,8 @@ pub enum Start {
     Founding,
     /// Any other start, with whatever the disk has intact. If the log is damaged, give no `log`.
     Restart { log: Option<LogState>, checkpoint: Option<Checkpoint> },
+}
+
+impl Start {
+    pub const EMPTY: Start = Start::Restart { log: None, checkpoint: None };
 }

@@ -9,7 +9,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
-use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::Partition;
 
 pub(crate) type Raft = raft::Raft<Log>;
 
@@ -47,7 +47,8 @@ impl LogState {
 
 pub(crate) struct Log {
     pub state: LogState,
-    pub voters: Vec<NodeId>,
+    /// The partition's row of the map.
+    pub members: Partition,
     /// Empty, or else it ends with the last entry.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
@@ -59,13 +60,17 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(state: LogState, voters: Vec<NodeId>) -> Log {
+    pub fn new(state: LogState, members: Partition) -> Log {
         let (tail, lent) = Default::default();
-        Log { state, voters, tail, tail_bytes: 0, lent, must_clear: false, must_write: false }
+        Log { state, members, tail, tail_bytes: 0, lent, must_clear: false, must_write: false }
     }
 
     pub fn conf_state(&self) -> ConfState {
-        ConfState { voters: self.voters.iter().map(|node| node.0.into()).collect(), ..Default::default() }
+        ConfState {
+            voters: self.members.replicas.iter().map(|node| node.0.into()).collect(),
+            learners: self.members.learner().iter().map(|node| node.0.into()).collect(),
+            ..Default::default()
+        }
     }
 
     /// Adds an entry, in place of any from its index on.
@@ -96,7 +101,7 @@ impl Log {
     pub fn restart_after(&mut self, base: Position) {
         let (term, vote) = (self.state.term, self.state.vote);
         let state = LogState { term, vote, committed: base.index, base, last: base.index, terms: Vec::new() };
-        *self = Log { must_clear: true, must_write: true, ..Log::new(state, self.voters.clone()) };
+        *self = Log { must_clear: true, must_write: true, ..Log::new(state, self.members.clone()) };
     }
 
     /// Frees the memory of entries up to `unneeded`, and of those up to `written` while the tail is

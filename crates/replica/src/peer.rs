@@ -5,6 +5,10 @@ use crate::{Entry, Shortage};
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::membership::MoveReport;
 use tablestack_protocol::{NodeId, PartitionId, Stamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +19,7 @@ pub struct PeerMessage {
     pub(crate) stamp: Stamp,
     /// Tells this start of the sender from all its others.
     pub(crate) life: u64,
+    pub(crate) map_version: u64,
     pub(crate) says: Says,
 }
 
@@ -45,6 +50,16 @@ pub(crate) enum Says {
         attempt: u64,
         leader: Option<NodeId>,
     },
+    Map(Arc<ClusterMap>),
+    /// The map partition has a leader, which may have news.
+    RollCall(Option<Arc<ClusterMap>>),
+    /// To the map partition: this store lives.
+    Alive,
+    /// To the map partition.
+    Moved(MoveReport),
+    /// It is echoed at once, with the sender's time in it.
+    Ping(Duration),
+    Echo(Duration),
 }
 
 /// The answer to an inquiry.
@@ -53,6 +68,7 @@ pub(crate) struct Testimony {
     /// The life that asked.
     pub to_life: u64,
     pub round: u64,
+    pub generation: u64,
     pub term: u64,
     pub last: Position,
 }
@@ -106,6 +122,27 @@ pub(crate) struct Standing {
     /// As far as it knows, every replica has the log up to here.
     pub everywhere: u64,
     pub shortage: Option<Shortage>,
+    /// Of the voters on its disk.
+    pub generation: u64,
+    /// Its store's [pace](crate::pace).
+    pub delay_ms: u32,
+    pub readiness: Readiness,
+}
+
+/// Whether a replica would like to lead, from most to least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Readiness {
+    #[default]
+    Willing,
+    /// Its store was lately too slow to lead.
+    Shunned,
+    Leaving,
+}
+
+impl Standing {
+    pub fn delay(&self) -> Duration {
+        Duration::from_millis(self.delay_ms.into())
+    }
 }
 
 macro_rules! kinds {

@@ -9,6 +9,9 @@
 //! 2. *All* the other replicas answer its inquiry. Whatever it promised, it promised to one of them.
 //!    It adopts their highest term, and votes or stands only for a log as new as the best of theirs.
 //!
+//! Only answers from its own generation of voters count. A store that knows a later one sends its map
+//! instead, also if it has no replica any more, and the inquiry starts over among the successors.
+//!
 //! The inquiry goes in rounds, and ends when two in a row are answered by the same lives. With one
 //! round, an entry could slip through: on its way to a follower when that one answers, and lost from
 //! the leader's disk by the time that the leader does.
@@ -54,6 +57,13 @@ impl Rejoin {
     /// Whether this replica may vote for a candidate, perhaps itself, whose log ends at `last`.
     pub fn may_elect(&self, last: Position) -> bool {
         !self.suspect && self.best.is_none_or(|best| last >= best)
+    }
+
+    /// The voters have changed, so the answers so far are not the ones that are needed.
+    pub fn start_over(&mut self) {
+        self.answers.clear();
+        self.lives.clear();
+        self.round += 1;
     }
 
     /// The round to ask `peer` about, unless it has answered.

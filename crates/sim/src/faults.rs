@@ -177,7 +177,8 @@ impl Faults<'_> {
 
     /// The replicas of some partition, most often with its leader first.
     fn choose_stores(&self, random: &mut SmallRng) -> Vec<NodeId> {
-        let world = self.sim.world();
+        let mut world = self.sim.world();
+        world.learn_map();
         let partition = PartitionId(random.random_range(0..world.map.partitions.len() as u16));
         let mut replicas = world.map.partitions[&partition].replicas.clone();
         replicas.shuffle(random);
@@ -255,6 +256,7 @@ impl Faults<'_> {
     /// Kills the store and harms its disk, if the rule on disks allows.
     fn harm_disk(&self, node: NodeId, random: &mut SmallRng) {
         let (mut world, mut harmed) = (self.sim.world(), lock(&self.harmed));
+        world.learn_map();
         harmed.retain(|&other| !has_rejoined(&world, other));
         if harmed.iter().filter(|&&other| other != node).count() >= (self.sim.scenario.replicas - 1) / 2 {
             return;
@@ -286,7 +288,11 @@ impl Faults<'_> {
 
 fn has_rejoined(world: &World, node: NodeId) -> bool {
     let status = world.stores[&node].status();
-    !status.is_empty() && status.iter().all(|replica| replica.role != ReplicaRole::Rejoining)
+    // With an old map it may not even know of all its replicas.
+    let has_all = world.map.held_by(node).all(|partition| status.iter().any(|it| it.partition == partition));
+    has_all
+        && world.stores[&node].shard().is_some()
+        && status.iter().all(|replica| replica.role != ReplicaRole::Rejoining)
 }
 
 fn draw_weather(random: &mut SmallRng) -> Weather {

@@ -7,6 +7,7 @@
 
 mod checks;
 mod faults;
+mod operator;
 mod record;
 mod scenario;
 #[cfg(test)]
@@ -76,7 +77,7 @@ fn simulate(scenario: &Scenario, story: impl AsyncFnOnce(&Arc<Sim>)) {
 async fn storm_and_recovery(sim: &Arc<Sim>) {
     let workers = Workers::start(sim);
     let work = async {
-        tokio::join!(biased; faults::strike(sim, &workers), workloads::run(sim));
+        tokio::join!(biased; faults::strike(sim, &workers), workloads::run(sim), operator::operate(sim));
         // Whatever the network still holds arrives before the tidying up, not after it.
         sleep(world::LONGEST_DELAY).await;
         workloads::delete_everything(sim).await;
@@ -84,5 +85,6 @@ async fn storm_and_recovery(sim: &Arc<Sim>) {
     if timeout(STORM + RECOVERY, work).await.is_err() {
         return violate(Promise::Progress, checks::describe_stall(&sim.world()));
     }
+    operator::await_rest(sim).await;
     checks::await_emptiness(sim).await;
 }

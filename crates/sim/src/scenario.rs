@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
+use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_replica::Config;
 
@@ -53,6 +54,8 @@ pub struct Scenario {
     pub crowded_directory: bool,
     /// Whether jobs are large enough to reach the kernel's own bounds.
     pub heavy: bool,
+    /// Whether stores join and leave.
+    pub moves: bool,
 }
 
 impl Scenario {
@@ -66,6 +69,7 @@ impl Scenario {
         let light = Scenario {
             seed,
             heavy: false,
+            moves: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -119,12 +123,12 @@ impl Scenario {
 
     pub fn replay_command(&self) -> String {
         let heavy = if self.heavy { " --heavy" } else { "" };
-        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{heavy}", self.seed)
+        let moves = if self.moves { " --moves" } else { "" };
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{heavy}{moves}", self.seed)
     }
 
     pub(crate) fn map(&self) -> ClusterMap {
-        let store =
-            |number: u32| Store { name: format!("store{number}").into(), address: number.to_string().into() };
+        let store = |number: u32| Store::new(NodeId(number), &number.to_string(), "");
         let stores = (1..=self.stores).map(store).collect();
         ClusterMap::founding(stores, self.replicas, self.work_partitions, self.bulk_partitions)
     }

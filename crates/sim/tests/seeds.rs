@@ -28,3 +28,18 @@ fn a_seed_repeats_exactly() {
         assert_ne!(first.history, 0);
     }
 }
+
+#[test]
+fn the_first_seeds_keep_every_promise_while_replicas_move() {
+    thread::scope(|scope| {
+        for first in (0..THREADS).map(|thread| thread * SEEDS_A_THREAD / 2) {
+            scope.spawn(move || {
+                for scenario in
+                    (first..first + SEEDS_A_THREAD / 2).map(|seed| Scenario::draw(seed).with_moves())
+                {
+                    assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
+                }
+            });
+        }
+    });
+}

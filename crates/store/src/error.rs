@@ -11,6 +11,8 @@ pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 pub enum StoreError {
     #[error("the cluster has no store {0}; stores are numbered from 1")]
     NoSuchNode(NodeId),
+    #[error("store {0} has been removed from the cluster; to use its machine, join it with an empty folder")]
+    Removed(NodeId),
     #[error(transparent)]
     Credentials(#[from] AccessError),
     #[error("the address {0} is in use; stop whatever listens there, or choose another")]
@@ -31,6 +33,8 @@ pub enum StoreError {
     LastCopy { partition: PartitionId, damage: String },
     #[error("the disk failed at {path}: {cause}; free or replace it, then start the store again")]
     Disk { path: PathBuf, cause: io::Error },
+    #[error("cannot watch for signals: {0}")]
+    NoSignals(io::Error),
     #[error("cannot start a thread: {0}")]
     NoThread(io::Error),
 }

@@ -9,11 +9,13 @@
 //!
 //! Beside them, `damage` looks for bytes that have changed on the disk, and mends them.
 //!
-//! A store has no orderly way to stop. It is killed, and [`serve`] recovers from that every time.
+//! On SIGTERM a store hands its leaderships over. Nothing else about stopping is orderly: [`serve`]
+//! recovers as from a crash every time.
 
 mod damage;
 mod disk;
 mod error;
+mod membership;
 mod node;
 mod pressure;
 mod settings;
@@ -21,6 +23,7 @@ mod shard;
 mod sockets;
 
 pub use error::StoreError;
+pub use membership::{join, member_in};
 pub use node::{found, serve};
 pub use pressure::machine_memory;
 pub use settings::Settings;

@@ -3,6 +3,7 @@
 use crate::damage::Doubts;
 use crate::disk::{Folder, Layout, Partition, ShardDisk};
 use crate::error::{Result, StoreError};
+use crate::membership::{self, Maps};
 use crate::shard::{self, Inbox, Input, Report};
 use crate::sockets::Peers;
 use crate::{Settings, pressure, sockets};
@@ -14,11 +15,12 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{io, panic, process, thread};
 use tablestack_net::{Acceptor, Connector};
 use tablestack_protocol::PartitionId;
-use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::content::Address;
 use tablestack_replica::Kernel;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// A store that has just been killed holds its folder and its port until its memory has been freed.
 const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
@@ -28,13 +30,14 @@ pub struct Node {
     /// Tells this run of the store from all others.
     pub life: u64,
     pub folder: Folder,
+    pub maps: Maps,
     pub layout: Layout,
     pub shards: Vec<Port>,
     pub connector: Connector,
     pub peers: Peers,
     pub runtime: Handle,
     shard_of: BTreeMap<PartitionId, usize>,
-    stop: mpsc::SyncSender<StoreError>,
+    stop: mpsc::SyncSender<Result<()>>,
 }
 
 /// How other threads reach one shard.
@@ -50,6 +53,7 @@ pub struct Port {
 /// Prepares an unused data folder to be part of a new cluster. This is done once for each founding
 /// store, and never again: a folder that was lost or emptied just starts, and catches up.
 pub fn found(settings: &Settings) -> Result<()> {
+    address(settings, &settings.map)?;
     let folder = Folder::lock(&settings.data)?;
     if !folder.is_unused() {
         return Err(StoreError::AlreadyFounded(settings.data.clone()));
@@ -57,14 +61,20 @@ pub fn found(settings: &Settings) -> Result<()> {
     (0..claim(&folder, settings)?.shards.len()).try_for_each(|shard| ShardDisk::found(&folder, shard))
 }
 
-/// Runs a store until something fails. The process must then end, which stops the other threads.
-pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
+/// Runs a store until it is told to stop, or something fails. The process must then end, which stops the other threads.
+pub fn serve(settings: Settings) -> Result<()> {
     end_on_panic();
     let acceptor = Acceptor::new(&settings.access)?;
-    let address = address(&settings)?;
+    if membership::member_in(&settings.data).is_none() {
+        address(&settings, &settings.map)?;
+    }
     let folder = patiently(|| Folder::lock(&settings.data))?;
     let layout = claim(&folder, &settings)?;
+    let map = membership::load(&folder, &settings)?;
+    let address = address(&settings, &map)?;
     let runtime = socket_threads(layout.shards.len())?;
+    let terminate =
+        runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let placed =
@@ -76,6 +86,7 @@ pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
         peers: Peers::default(),
         runtime: runtime.handle().clone(),
         life: RandomState::new().hash_one(SystemTime::now()),
+        maps: Maps::new(map),
         settings,
         folder,
         layout,
@@ -84,13 +95,15 @@ pub fn serve(settings: Settings) -> Result<std::convert::Infallible> {
     for number in 0..node.shards.len() {
         node.spawn(format!("shard-{number}"), move |node| shard::run(node, number));
     }
+    node.spawn("maps".into(), membership::keep_maps);
+    runtime.spawn(membership::leave_on(terminate, node.clone()));
     runtime.spawn(sockets::accept(node.clone(), listener, acceptor));
     runtime.spawn(pressure::watch(node.clone()));
     tracing::info!(node = %node.settings.node, address, shards = node.shards.len(), "listening");
 
-    let error = stopped.recv().expect("the node holds a sender");
+    let outcome = stopped.recv().expect("the node holds a sender");
     runtime.shutdown_background();
-    Err(error)
+    outcome
 }
 
 impl Node {
@@ -110,10 +123,14 @@ impl Node {
 
     /// Makes [`serve`] return. Of several errors, the first is the cause.
     pub fn stop(&self, error: StoreError) {
-        let _ = self.stop.try_send(error);
+        self.end(Err(error));
     }
 
-    /// The shard that runs a partition. For one that is not here, any shard will give the refusal.
+    pub fn end(&self, outcome: Result<()>) {
+        let _ = self.stop.try_send(outcome);
+    }
+
+    /// The shard that runs a partition. For one that does not exist, any shard will give the refusal.
     pub fn shard_of(&self, partition: PartitionId) -> usize {
         self.shard_of.get(&partition).copied().unwrap_or(0)
     }
@@ -126,7 +143,7 @@ impl Node {
         self.shards.iter().map(|shard| &shard.inbox)
     }
 
-    /// A partition's files, if it is here and they have been recovered.
+    /// A partition's files, once they have been recovered. They are empty if it has no replica here.
     pub fn files(&self, partition: PartitionId) -> Option<&Partition> {
         self.shards[self.shard_of(partition)].disk.get()?.partitions.get(&partition)
     }
@@ -151,8 +168,10 @@ impl Node {
 
     /// Each bulk partition's share of the cache.
     pub fn cache_share(&self) -> u64 {
-        let here = self.settings.map.of_kind(PartitionKind::Bulk).filter(|id| self.shard_of.contains_key(id));
-        self.settings.cache_bytes / here.count().max(1) as u64
+        // Replicas come and go, so it counts on an even share of them.
+        let map = self.maps.kept();
+        let replicas = map.of_kind(PartitionKind::Bulk).count() * usize::from(map.copies);
+        self.settings.cache_bytes / replicas.div_ceil(map.members().count().max(1)).max(1) as u64
     }
 }
 
@@ -169,16 +188,15 @@ fn end_on_panic() {
     }));
 }
 
-fn address(settings: &Settings) -> Result<String> {
-    let store = settings.map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;
+fn address(settings: &Settings, map: &ClusterMap) -> Result<String> {
+    let store = map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;
     Ok(settings.listen.clone().unwrap_or_else(|| store.address.to_string()))
 }
 
-fn claim(folder: &Folder, settings: &Settings) -> Result<Layout> {
+pub fn claim(folder: &Folder, settings: &Settings) -> Result<Layout> {
     let Settings { access, map, node, shards, .. } = settings;
-    address(settings)?;
     let has_peers = map.partitions.values().all(|partition| partition.replicas.len() > 1);
-    folder.claim(&access.cluster, *node, Layout::new(map, *node, *shards), has_peers)
+    folder.claim(&access.cluster, *node, Layout::new(map, *shards), has_peers)
 }
 
 fn socket_threads(count: usize) -> Result<Runtime> {
@@ -194,7 +212,7 @@ async fn listen(address: &str) -> Result<TcpListener> {
     })
 }
 
-fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
         match take() {

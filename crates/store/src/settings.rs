@@ -11,6 +11,7 @@ use tablestack_replica::Config;
 pub struct Settings {
     /// A store's credentials.
     pub access: Access,
+    /// The founding map. The data folder has any later one.
     pub map: ClusterMap,
     pub node: NodeId,
     pub data: PathBuf,
@@ -27,5 +28,7 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// The rest between two passes of the scrub.
     pub scrub_rest: Duration,
+    /// How many bytes a second one checkpoint is sent at, to a replica that is new or far behind.
+    pub catch_up_rate: u64,
     pub replica: Config,
 }

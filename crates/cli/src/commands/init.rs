@@ -15,6 +15,10 @@ pub struct Args {
     /// The address of a store; repeat it for each. Stores are numbered from 1, in this order
     #[arg(long = "store", value_name = "HOST:PORT", required = true, value_parser = address)]
     pub stores: Vec<String>,
+    /// The zone (a rack, a room) of a store; repeat it for each, in the same order. A partition's
+    /// replicas are kept apart by zone, and then by host
+    #[arg(long = "zone", value_name = "NAME")]
+    pub zones: Vec<String>,
     #[command(flatten)]
     pub partitioning: Partitioning,
 }
@@ -30,7 +34,10 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     if args.stores.iter().collect::<BTreeSet<_>>().len() < args.stores.len() {
         return Err(Exit::Usage.because("each store needs an address of its own"));
     }
-    write_credentials(&args.dir, args.stores, args.partitioning)?;
+    if ![0, args.stores.len()].contains(&args.zones.len()) {
+        return Err(Exit::Usage.because("give a --zone for every --store, or for none"));
+    }
+    write_credentials(&args.dir, args.stores, &args.zones, args.partitioning)?;
     if global.json {
         return output::json(&serde_json::json!({ "access": access, "store": store }));
     }
@@ -43,7 +50,7 @@ Workers and clients need only --cluster {access}"
     ))
 }
 
-fn address(text: &str) -> Result<String, String> {
+pub fn address(text: &str) -> Result<String, String> {
     match text.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) => {
             Ok(text.into())

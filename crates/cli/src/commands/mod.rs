@@ -28,6 +28,7 @@ pub mod generate;
 pub mod init;
 pub mod job;
 pub mod mail;
+pub mod node;
 pub mod run;
 pub mod status;
 pub mod store;
@@ -43,6 +44,7 @@ commands! {
     Up => up,
     Down => down,
     Status => status,
+    Node => node,
     Run => run,
     Submit => submit,
     Check => check,

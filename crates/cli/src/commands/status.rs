@@ -24,7 +24,7 @@ pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
 
 fn print(survey: &Survey) -> anyhow::Result<()> {
     let stores = survey.nodes.iter().map(|store| {
-        let state = store.error.as_ref().map_or("up".into(), |error| format!("unreachable: {error}"));
+        let state = store.error.as_ref().map_or(store.state.into(), |error| format!("unreachable: {error}"));
         [store.node.clone(), store.address.clone(), store.leads.to_string(), state]
     });
     output::table(["store", "address", "leads", "state"], stores)?;

@@ -2,7 +2,7 @@
 
 use crate::founding::StoreFile;
 use crate::global::seconds;
-use crate::{Exit, Global, OrExit};
+use crate::{Exit, Global, OrExit, joining};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -17,8 +17,15 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
     /// This store's number, from 1
-    #[arg(long)]
-    pub node: u32,
+    #[arg(long, required_unless_present = "join", conflicts_with = "join")]
+    pub node: Option<u32>,
+    /// Join a running cluster as a new store, which the others reach at this address. It needs the
+    /// access file too (--cluster). The same command starts the store again later
+    #[arg(long, value_name = "HOST:PORT", value_parser = super::init::address, conflicts_with = "found")]
+    pub join: Option<String>,
+    /// The zone of a store that joins. A partition's replicas are kept apart by zone, and then by host
+    #[arg(long, value_name = "NAME", requires = "join")]
+    pub zone: Option<String>,
     /// Its data folder. With one that is empty or missing, it catches up from the other stores
     #[arg(long, value_name = "FOLDER")]
     pub data: PathBuf,
@@ -58,17 +65,29 @@ pub struct Tuning {
     /// How long a leader may be silent before another is elected [default: 1]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub election_timeout: Option<Duration>,
+    /// How long a store may be silent before its replicas are rebuilt elsewhere [default: 300]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub dead_after: Option<Duration>,
+    /// Bytes a second at which one replica is copied; a store sends two at a time [default: 200M]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub catch_up_rate: Option<u64>,
 }
 
-pub fn run(args: Args, _: &Global) -> anyhow::Result<()> {
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let file = StoreFile::load(&args.config).or_exit(Exit::Usage)?;
-    let settings = Settings { listen: args.listen, ..args.tuning.settings(&file, args.node, &args.data) };
+    let (node, news) = joining::identify(&args, &file, global)?;
+    let settings = Settings { listen: args.listen, ..args.tuning.settings(&file, node.0, &args.data) };
+    if let Some(map) = news {
+        tablestack_store::join(&settings, &map)?;
+    }
     let outcome = match args.found {
         true => tablestack_store::found(&settings),
-        false => tablestack_store::serve(settings).map(|never| match never {}),
+        false => tablestack_store::serve(settings),
     };
     match outcome {
-        Err(StoreError::NoSuchNode(_) | StoreError::Credentials(_)) => outcome.or_exit(Exit::Usage),
+        Err(StoreError::NoSuchNode(_) | StoreError::Removed(_) | StoreError::Credentials(_)) => {
+            outcome.or_exit(Exit::Usage)
+        }
         outcome => Ok(outcome?),
     }
 }
@@ -99,7 +118,9 @@ impl Tuning {
             disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
             cache_bytes: tuning.cache.unwrap_or(1 << 30),
             scrub_rest: tuning.scrub_rest.unwrap_or(Duration::from_secs(3600)),
+            catch_up_rate: tuning.catch_up_rate.unwrap_or(200 << 20),
             replica: Config {
+                dead_after: tuning.dead_after.unwrap_or(defaults.dead_after),
                 checkpoint_bytes: tuning.checkpoint_after.unwrap_or(defaults.checkpoint_bytes),
                 election: tuning
                     .election_timeout
@@ -118,6 +139,8 @@ impl Tuning {
             checkpoint_after,
             scrub_rest,
             election_timeout,
+            dead_after,
+            catch_up_rate,
         } = self;
         let flags = [
             shards.map(|count| format!("--shards={count}")),
@@ -127,6 +150,8 @@ impl Tuning {
             checkpoint_after.map(|bytes| format!("--checkpoint-after={bytes}")),
             scrub_rest.map(|rest| format!("--scrub-rest={}", rest.as_secs_f64())),
             election_timeout.map(|wait| format!("--election-timeout={}", wait.as_secs_f64())),
+            dead_after.map(|wait| format!("--dead-after={}", wait.as_secs_f64())),
+            catch_up_rate.map(|bytes| format!("--catch-up-rate={bytes}")),
         ];
         flags.into_iter().flatten().collect()
     }

@@ -3,6 +3,7 @@
 //! ```text
 //! access.toml, store.toml, authority.toml    credentials
 //! shape.json                                 its nodes, as they were first configured
+//! joined.json                                the stores that were added later
 //! nodes.json                                 its processes, for scripts
 //! store-1/, worker-1/, ...                   each process's data
 //! logs/                                      each process's output
@@ -11,6 +12,7 @@
 //! Founding ends with the writing of `shape.json`, before any node starts. Until then there is no data,
 //! so an interrupted founding is simply done again; after that it is never done again.
 
+mod joined;
 mod ports;
 mod processes;
 mod shape;
@@ -94,7 +96,8 @@ impl LocalCluster {
         let shape: Shape =
             serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
-        let stores = (1..).zip(addresses).map(|(number, address)| store(&folder, &shape, number, address));
+        let addresses = (1..).zip(addresses).chain(joined::load(&folder)?);
+        let stores = addresses.map(|(number, address)| store(&folder, &shape, number, address));
         let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
         let mut nodes: Vec<Node> = stores.chain(workers).collect();
         processes::find(&mut nodes)?;
@@ -164,7 +167,12 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
         return Err(Exit::Usage.because(format!("{} exists already; choose another folder", taken.display())));
     }
     private::write(&draft, &serde_json::to_vec_pretty(shape)?)?;
-    founding::write_credentials(folder, ports::choose(shape.stores as usize, folder)?, shape.partitioning)?;
+    founding::write_credentials(
+        folder,
+        ports::choose(shape.stores as usize, folder)?,
+        &[],
+        shape.partitioning,
+    )?;
     let (file, tuning) =
         (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
     for number in 1..=shape.stores {
@@ -179,6 +187,7 @@ fn store(folder: &Path, shape: &Shape, number: u32, address: String) -> Node {
     let naming =
         ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
     let mut arguments = vec![format!("--data={}", text(folder, &name))];
+    arguments.extend((number > shape.stores).then(|| format!("--cluster={}", text(folder, ACCESS_FILE))));
     arguments.extend(shape.tuning.sharing_with(shape.stores).flags());
     let ports = address.rsplit(':').next().and_then(|port| port.parse().ok()).into_iter().collect();
     Node { ports, address: Some(address), ..Node::new(folder, name, Role::Store, naming, arguments) }

@@ -67,8 +67,9 @@ impl Files {
 
 impl Kernel {
     pub(crate) fn hear_lend(&mut self, lender: PartitionId, key: Key, exclusive: bool, node: Option<Node>) {
+        let is_awaited = !self.files.recounting.contains(&lender);
         match self.files.loans.get_mut(&key) {
-            Some(loan) if loan.lender == lender && loan.held().is_none() => {
+            Some(loan) if is_awaited && loan.lender == lender && loan.held().is_none() => {
                 loan.state = LoanState::Held(Held { exclusive, node, recalled: None, used: self.ticks });
                 self.files.touched.push(key);
             }
@@ -120,7 +121,7 @@ impl Kernel {
         idle.iter().for_each(|key| self.give_back(key));
     }
 
-    fn give_back(&mut self, key: &Key) {
+    pub(super) fn give_back(&mut self, key: &Key) {
         if let Some(Loan { lender, state: LoanState::Held(held) }) = self.files.loans.remove(key) {
             self.post(lender, Record::Return(key.clone(), held.node.filter(|_| held.exclusive)));
         }

@@ -29,7 +29,7 @@ impl Lent {
 
 impl Kernel {
     pub(crate) fn hear_borrow(&mut self, borrower: PartitionId, key: Key, demand: Demand) {
-        if self.redirect_borrower(borrower, &key) {
+        if self.files.recounting.contains(&borrower) || self.redirect_borrower(borrower, &key) {
             return;
         }
         let lent = self.files.lent.get_or_insert_with(&key, Lent::default);
@@ -43,7 +43,9 @@ impl Kernel {
     }
 
     pub(crate) fn hear_return(&mut self, borrower: PartitionId, key: Key, node: Option<Node>) {
-        let Some(lent) = self.files.lent.get_mut(&key) else { return };
+        let Some(lent) = self.files.lent.get_mut(&key).filter(|lent| lent.holders.contains(&borrower)) else {
+            return self.salvage(borrower, key, node);
+        };
         lent.holders.retain(|holder| *holder != borrower);
         lent.exclusive = false;
         match node {

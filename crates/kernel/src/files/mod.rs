@@ -17,6 +17,7 @@ mod lend;
 mod parked;
 mod plan;
 mod purge;
+mod recount;
 mod spread;
 mod transact;
 
@@ -26,6 +27,7 @@ pub use parked::{Claim, Parked, Purpose};
 pub(crate) use plan::{Plan, Stop};
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::planted::Bug;
@@ -46,6 +48,8 @@ pub struct Files {
     /// Each directory that was made here, until it spreads or is purged, with how many new names other
     /// partitions have borrowed in it.
     pub visits: Tree<Inode, u32>,
+    /// The partitions whose answer to a [recount](recount) is awaited.
+    recounting: BTreeSet<PartitionId>,
     inodes_made: u64,
     transactions_parked: u64,
     /// Where the search for idle loans goes on.
@@ -56,7 +60,7 @@ pub struct Files {
 }
 
 tablestack_tables::persist!(Files {
-    values: inodes_made, transactions_parked, next_to_review;
+    values: recounting, inodes_made, transactions_parked, next_to_review;
     tables: entries, lent, loans, parked, claims, spreads, visits;
     scratch: touched
 });

@@ -173,6 +173,13 @@ impl Kernel {
         }
     }
 
+    pub(crate) fn end_all_grants(&mut self) {
+        for id in self.scheduler.grants_where(|_| true) {
+            self.scheduler.grants.get_mut(&id).into_iter().for_each(|grant| grant.deadline = 0);
+        }
+        self.expire_grants();
+    }
+
     pub(crate) fn expire_grants(&mut self) {
         let late = if Bug::ExpireLate.is_planted() { LEASE_TICKS + GRACE_TICKS } else { 0 };
         for id in self.scheduler.grants_where(|grant| grant.deadline + late <= self.ticks) {

@@ -74,7 +74,7 @@ impl Scheduler {
 
     pub(crate) fn open_part(&mut self, job: JobId) {
         self.parts.entry(job).or_default();
-        self.newest_job = job;
+        self.newest_job = self.newest_job.max(job);
     }
 }
 
@@ -85,6 +85,15 @@ impl Kernel {
         part.stopped = Some(state);
         part.ready = Tree::default();
         self.cancel_leases(job);
+    }
+
+    pub(crate) fn stop_unfinished_parts(&mut self) {
+        let parts = self.scheduler.parts.iter();
+        let unfinished =
+            parts.filter(|(_, part)| part.is_open() && part.progress.ended() < part.progress.tasks);
+        for job in unfinished.map(|(&job, _)| job).collect::<Vec<_>>() {
+            self.stop_part(job, JobState::Cancelled);
+        }
     }
 
     pub(crate) fn begin_round(&mut self, job: JobId, round: u32) {

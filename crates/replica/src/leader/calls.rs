@@ -9,7 +9,7 @@ use crate::entry::LoggedCall;
 use bytes::Bytes;
 use serde::Deserialize;
 use std::collections::VecDeque;
-use tablestack_protocol::procedures::{CallId, Class};
+use tablestack_protocol::procedures::{Call, CallId, Class, Invocation};
 use tablestack_protocol::{GrantId, Refusal, codec, limits};
 
 /// An entry must fit in a frame, or no follower could ever be sent it.
@@ -79,6 +79,11 @@ impl Queues {
         !self.vital.calls.is_empty() || !self.growth.calls.is_empty()
     }
 
+    /// Whether a call of the leader's own still waits.
+    pub fn has_own_call(&self) -> bool {
+        self.vital.calls.iter().any(|call| matches!(call.caller, Caller::Nobody))
+    }
+
     /// Each class has its own share of an entry, so none can starve another.
     pub fn take_batch(&mut self, bytes: usize, growth_bytes: usize) -> Vec<Queued> {
         let mut batch = Vec::with_capacity(self.vital.calls.len() + self.heartbeats.calls.len() + 1);
@@ -105,6 +110,11 @@ impl Queues {
             .flat_map(|queue| queue.calls)
             .map(|call| call.caller)
     }
+}
+
+/// Encodes a call of the leader's own.
+pub(super) fn invocation(call: impl Into<Call>) -> Bytes {
+    codec::encode(&Invocation { id: None, call: call.into() })
 }
 
 pub(super) fn join_attachments(batch: &[Queued]) -> Bytes {
@@ -141,6 +151,7 @@ pub(super) fn check_from_client(invocation: &[u8], attachment: &[u8]) -> Result<
         (_, CallName::Deliver | CallName::Trim) => {
             Err(Refusal::malformed("only stores may work the streams"))
         }
+        (_, CallName::TendMap) => Err(Refusal::malformed("only stores may tend the map")),
         _ => Ok(()),
     }
 }

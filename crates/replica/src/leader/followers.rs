@@ -8,7 +8,7 @@
 
 use crate::context::Context;
 use crate::log::Raft;
-use crate::peer::{Kind, RaftMessage};
+use crate::peer::{Kind, RaftMessage, Standing};
 use crate::{Effect, Entry, LogRead, Shortage};
 use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState};
@@ -22,6 +22,8 @@ pub(crate) const APPENDS_IN_FLIGHT: usize = 256;
 pub(crate) struct Followers {
     partition: PartitionId,
     all: BTreeMap<NodeId, Follower>,
+    /// How far the log was committed at the last two checks, and when the later was.
+    checks: ([u64; 2], Duration),
 }
 
 #[derive(Default)]
@@ -29,10 +31,13 @@ pub(super) struct Follower {
     /// The life that all the rest is about.
     life: Option<u64>,
     trusted: bool,
+    /// It is not a learner.
+    votes: bool,
+    /// As it last said.
+    pub standing: Standing,
     heard_at: Duration,
     pub acknowledged: u64,
     pub applied: u64,
-    shortage: Option<Shortage>,
     /// The last index and the size of each append in flight.
     window: VecDeque<(u64, usize)>,
     full: bool,
@@ -71,14 +76,26 @@ impl Follower {
 }
 
 fn progress(raft: &mut Raft, node: NodeId) -> &mut Progress {
-    raft.mut_prs().get_mut(node.0.into()).expect("Raft tracks every voter")
+    raft.mut_prs().get_mut(node.0.into()).expect("Raft tracks every member")
 }
 
 impl Followers {
     pub fn new(cx: &Context, partition: PartitionId, raft: &Raft) -> Followers {
-        let others = raft.store().voters.iter().filter(|&&voter| voter != cx.node);
-        let all = others.map(|&node| (node, Follower::new(cx, None))).collect();
-        Followers { partition, all }
+        let checks = ([raft.raft_log.last_index(); 2], cx.now);
+        let mut followers = Followers { partition, all: BTreeMap::new(), checks };
+        followers.adopt(cx, raft);
+        followers
+    }
+
+    /// Follows a change of the partition's members.
+    pub fn adopt(&mut self, cx: &Context, raft: &Raft) {
+        let members = &raft.store().members;
+        self.all.retain(|&node, _| members.is_on(node));
+        for node in members.replicas.iter().copied().chain(members.learner()).filter(|&node| node != cx.node)
+        {
+            self.all.entry(node).or_insert_with(|| Follower::new(cx, None)).votes =
+                members.learner() != Some(node);
+        }
     }
 
     /// Takes a follower's response in this term, and returns whether Raft should see it too.
@@ -92,12 +109,11 @@ impl Followers {
     ) -> bool {
         let Some(follower) = self.all.get_mut(&from) else { return false };
         if follower.life.replace(life).is_some_and(|known| known != life) {
-            *follower = Follower::new(cx, Some(life));
+            *follower = Follower { votes: follower.votes, ..Follower::new(cx, Some(life)) };
             *progress(raft, from) = Progress::new(raft.raft_log.last_index() + 1, APPENDS_IN_FLIGHT);
         }
         progress(raft, from).recent_active = true;
-        follower.heard_at = cx.now;
-        follower.shortage = response.sender.shortage;
+        (follower.heard_at, follower.standing) = (cx.now, response.sender);
         follower.trusted |= !response.sender.suspect;
         follower.applied = follower.applied.max(response.sender.applied);
         // This is how the leader learns that a checkpoint has been installed.
@@ -139,16 +155,21 @@ impl Followers {
         suspects.filter_map(|(&node, follower)| Some((node, follower.life?))).collect()
     }
 
-    /// Those that could lead: trusted, and heard of lately.
+    /// Those that could lead: voters, trusted, and heard of lately.
     pub(super) fn fit(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &Follower)> {
-        let fit = self.all.iter().filter(|(_, follower)| follower.trusted && follower.is_alive(cx));
+        let fit = self.all.iter().filter(|(_, it)| it.votes && it.trusted && it.is_alive(cx));
         fit.map(|(&node, follower)| (node, follower))
     }
 
     /// The worst on this store or on a follower that has been heard of lately.
     pub fn shortage(&self, cx: &Context) -> Option<Shortage> {
         let alive = self.all.values().filter(|follower| follower.is_alive(cx));
-        alive.filter_map(|follower| follower.shortage).chain(cx.shortage).max()
+        alive.filter_map(|follower| follower.standing.shortage).chain(cx.shortage).max()
+    }
+
+    /// Whether a follower is trusted, and has applied what was committed a moment ago.
+    pub(super) fn keeps_up(&self, cx: &Context, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|it| it.trusted && it.is_alive(cx) && it.applied >= self.checks.0[0])
     }
 
     /// Every follower has the log up to here.
@@ -194,6 +215,9 @@ impl Followers {
     }
 
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft) {
+        if cx.since(self.checks.1) >= cx.config.election / 2 + cx.pace.delay {
+            self.checks = ([self.checks.0[1], raft.raft_log.committed], cx.now);
+        }
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {
             let progress = progress(raft, node);

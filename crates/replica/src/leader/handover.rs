@@ -1,23 +1,29 @@
-//! Giving the leadership away.
+//! Giving the leadership away. In order of urgency:
 //!
-//! It goes back to the map's preferred replica once that has kept up for a while, which keeps the
-//! stores evenly loaded. And it leaves a store whose own disk is stuck while a follower's is not.
+//! 1. this store's disk is stuck, and a follower's is not;
+//! 2. this store is stopping, or its replica is about to be dropped;
+//! 3. this store has been much [slower](crate::pace) than a follower for a while;
+//! 4. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
+//!
+//! Between "much slower" and "fast enough to be handed back" lies a wide gap, so it does not flap.
 
-use super::followers::Followers;
+use super::followers::{Follower, Followers};
 use crate::context::Context;
 use crate::log::Raft;
+use crate::peer::Readiness;
 use std::time::Duration;
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::NodeId;
 
 pub(super) struct Handover {
-    preferred: Option<NodeId>,
-    /// An entry for the preferred replica to apply, and when that was set.
-    goal: (u64, Duration),
-    /// Since when it has reached each goal in time.
+    /// Since when the preferred replica has kept up.
     keeping_up_since: Duration,
     /// The last entry on the leader's own disk, and for how long a follower has been ahead of it.
     own_disk: (u64, Duration),
+    /// It grows while this store is much slower than its heir, and shrinks while it is not.
+    slow_for: Duration,
     attempt: Option<Attempt>,
+    /// An attempt holds up all calls, so after one that failed they are let through for a while.
+    not_before: Duration,
 }
 
 struct Attempt {
@@ -28,14 +34,22 @@ struct Attempt {
     invited: bool,
 }
 
+fn is_much_slower(cx: &Context, delay: Duration, than: Duration) -> bool {
+    delay > 3 * than + cx.config.slow_margin
+}
+
+fn is_about_as_fast(cx: &Context, delay: Duration, as_this: Duration) -> bool {
+    delay <= 2 * as_this + cx.config.slow_margin * 2 / 3
+}
+
 impl Handover {
-    pub fn new(cx: &Context, partition: PartitionId) -> Handover {
+    pub fn new(cx: &Context) -> Handover {
         Handover {
-            preferred: cx.replicas(partition).first().copied(),
-            goal: (0, cx.now),
             keeping_up_since: cx.now,
             own_disk: (0, Duration::ZERO),
+            slow_for: Duration::ZERO,
             attempt: None,
+            not_before: cx.now,
         }
     }
 
@@ -44,15 +58,20 @@ impl Handover {
         self.attempt.is_some()
     }
 
-    pub fn poll(&mut self, cx: &Context, raft: &mut Raft, followers: &Followers) {
+    /// A new voter is invited only once its generation has `settled`, since an invitation skips the
+    /// pre-vote, which is how the others would otherwise be sure to know of that generation.
+    pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, followers: &Followers, settled: bool) {
         if cx.beat {
             if self.attempt.take_if(|attempt| cx.now >= attempt.until).is_some() {
-                self.keeping_up_since = cx.now;
+                (self.keeping_up_since, self.not_before) = (cx.now, cx.now + cx.config.election);
             }
-            let urgent = self.rescuer(cx, raft, followers);
-            if let Some(to) = urgent.or(self.deserving(cx, raft, followers)) {
-                let until = cx.now + cx.config.election / 2;
-                self.attempt.get_or_insert(Attempt { to, until, orderly: urgent.is_none(), invited: false });
+            let rescuer = self.rescuer(cx, raft, followers).map(|to| (to, false));
+            let may_choose = settled && self.attempt.is_none() && cx.now >= self.not_before;
+            if let Some((to, orderly)) =
+                rescuer.or_else(|| may_choose.then(|| self.choose(cx, raft, followers))?)
+            {
+                let until = cx.now + cx.config.election / 2 + cx.pace.delay.min(cx.config.election);
+                self.attempt.get_or_insert(Attempt { to, until, orderly, invited: false });
             }
         }
         let Some(attempt) = self.attempt.as_mut().filter(|attempt| !attempt.invited) else { return };
@@ -73,15 +92,53 @@ impl Handover {
         ahead.filter(|_| self.own_disk.1 >= cx.config.election).map(|(node, _)| node)
     }
 
+    /// Whom to hand over to, if anybody, and whether in good order.
+    fn choose(&mut self, cx: &mut Context, raft: &Raft, followers: &Followers) -> Option<(NodeId, bool)> {
+        let deserving = self.deserving(cx, raft, followers);
+        let Some((heir, its)) = heir(cx, raft, followers) else {
+            self.slow_for = Duration::ZERO;
+            return None;
+        };
+        if cx.leaving || raft.store().members.leaver() == Some(cx.node) {
+            return Some((heir, true));
+        }
+        self.slow_for = match is_much_slower(cx, cx.pace.delay, its.standing.delay()) {
+            true => self.slow_for + cx.config.beat,
+            false => self.slow_for.saturating_sub(cx.config.beat),
+        };
+        if self.slow_for >= cx.config.slow_patience {
+            tracing::info!(delay = ?cx.pace.delay, "this store is slow; handing a partition to store {heir}");
+            cx.pace.shun(cx.now);
+            return Some((heir, false));
+        }
+        deserving.map(|preferred| (preferred, true))
+    }
+
     /// The preferred replica, if it has kept up for long enough.
     fn deserving(&mut self, cx: &Context, raft: &Raft, followers: &Followers) -> Option<NodeId> {
-        let preferred = followers.fit(cx).find(|(node, _)| Some(*node) == self.preferred);
-        if preferred.is_some_and(|(_, follower)| follower.applied >= self.goal.0) {
-            self.goal = (raft.raft_log.committed, cx.now);
-        }
-        if preferred.is_none() || cx.since(self.goal.1) > cx.config.election / 2 {
+        let preferred = *raft.store().members.replicas.first()?;
+        let is_fit = followers.fit(cx).any(|(node, Follower { standing, .. })| {
+            node == preferred
+                && standing.readiness == Readiness::Willing
+                && is_about_as_fast(cx, standing.delay(), cx.pace.delay)
+        });
+        if !is_fit || !followers.keeps_up(cx, preferred) {
             self.keeping_up_since = cx.now;
         }
-        self.preferred.filter(|_| cx.since(self.keeping_up_since) >= cx.config.hand_back)
+        (cx.since(self.keeping_up_since) >= cx.config.hand_back).then_some(preferred)
     }
+}
+
+/// Of the followers that could take over at once, the first in the map that is not slow.
+fn heir<'a>(cx: &Context, raft: &Raft, followers: &'a Followers) -> Option<(NodeId, &'a Follower)> {
+    let members = &raft.store().members;
+    let able = || {
+        let staying = followers.fit(cx).filter(|(_, it)| it.standing.readiness != Readiness::Leaving);
+        staying.filter(|&(node, _)| followers.keeps_up(cx, node) && members.leaver() != Some(node))
+    };
+    let fastest = able().map(|(_, it)| it.standing.delay()).min()?;
+    able().min_by_key(|(node, it)| {
+        let rank = members.replicas.iter().position(|voter| voter == node);
+        (!is_about_as_fast(cx, it.standing.delay(), fastest), it.standing.readiness, rank)
+    })
 }

@@ -3,19 +3,21 @@
 
 mod calls;
 mod followers;
+mod generation;
 mod handover;
 mod images;
 mod orders;
 mod reads;
 mod streams;
 mod tape;
+mod warden;
 
 pub(crate) use followers::APPENDS_IN_FLIGHT;
 
 use crate::context::{Asker, Context};
 use crate::entry::Body;
 use crate::log::Raft;
-use crate::peer::Parcels;
+use crate::peer::{Parcels, Readiness};
 use crate::{ConnectionId, Entry, Kernel};
 use bytes::Bytes;
 use calls::{Caller, Queued, Queues};
@@ -36,6 +38,7 @@ pub(crate) struct Leader {
     /// The entry that opened the term. Once that is applied, the kernel has all that came before.
     first_index: u64,
     elected_at: Duration,
+    partition: PartitionId,
     bulk: bool,
     queues: Queues,
     /// Who waits for each call of the entries that are logged and not yet applied.
@@ -44,6 +47,9 @@ pub(crate) struct Leader {
     routes: orders::Routes,
     receipts: streams::Receipts,
     handover: handover::Handover,
+    generation: generation::Generation,
+    /// It has work only on the map partition.
+    pub warden: warden::Warden,
     pub senders: streams::Senders,
     pub followers: followers::Followers,
     pub reads: reads::Reads,
@@ -57,13 +63,16 @@ impl Leader {
             term: raft.term,
             first_index: raft.raft_log.last_index(),
             elected_at: cx.now,
+            partition,
             bulk: kind == Some(PartitionKind::Bulk),
             queues: Queues::default(),
             logged: VecDeque::new(),
             tape: tape::Tape::new(partition, raft.term),
             routes: orders::Routes::default(),
             receipts: streams::Receipts::new(partition),
-            handover: handover::Handover::new(cx, partition),
+            handover: handover::Handover::new(cx),
+            generation: generation::Generation::new(partition, raft.raft_log.last_index()),
+            warden: warden::Warden::default(),
             senders: streams::Senders::new(partition),
             followers: followers::Followers::new(cx, partition, raft),
             reads: reads::Reads::default(),
@@ -73,6 +82,22 @@ impl Leader {
 
     fn is_ready(&self, raft: &Raft) -> bool {
         raft.raft_log.applied >= self.first_index
+    }
+
+    pub fn has_settled(&self) -> bool {
+        self.generation.settled
+    }
+
+    /// Follows a change of the partition's members.
+    pub fn adopt(&mut self, cx: &Context, raft: &Raft, is_new_generation: bool) {
+        self.followers.adopt(cx, raft);
+        if is_new_generation {
+            self.generation = generation::Generation::new(self.partition, raft.raft_log.last_index() + 1);
+        }
+    }
+
+    pub fn has_successor(&self, cx: &Context) -> bool {
+        self.followers.fit(cx).any(|(_, follower)| follower.standing.readiness != Readiness::Leaving)
     }
 
     pub fn take_call(
@@ -111,9 +136,16 @@ impl Leader {
 
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, kernel: &Kernel) {
         self.followers.poll(cx, raft);
-        self.handover.poll(cx, raft, &self.followers);
+        self.generation.poll(cx, raft, &self.followers);
+        self.handover.poll(cx, raft, &self.followers, self.generation.settled);
         if !self.is_ready(raft) {
             return;
+        }
+        if self.partition == PartitionId::MAP
+            && let Some(news) = self.warden.poll(cx, kernel)
+            && !self.queues.has_own_call()
+        {
+            let _ = self.queues.push(cx, Class::Vital, Queued::bare(Caller::Nobody, calls::invocation(news)));
         }
         self.senders.poll(cx, kernel);
         self.receipts.poll(cx);
@@ -154,7 +186,14 @@ impl Leader {
         let held = self.followers.shortage(cx).is_some_and(|shortage| shortage.severe);
         let body = Body {
             placement: self.tape.place(cx, attachments.len() as u32),
-            header: Header { stamp: cx.stamp(), term: self.term, leader: cx.node, tick, held },
+            header: Header {
+                stamp: cx.stamp(),
+                term: self.term,
+                leader: cx.node,
+                tick,
+                held,
+                forced: raft.store().members.forced,
+            },
             suspects: self.followers.suspects(),
             busy,
             calls: batch.iter().map(Queued::logged).collect(),

@@ -5,6 +5,7 @@
 //! outbox be trimmed, so they are gathered for a beat. The receiving kernel drops repeats and whatever
 //! follows a gap, which is why a sender in any doubt can simply go back to its last receipt.
 
+use super::calls::invocation;
 use crate::Kernel;
 use crate::context::Context;
 use crate::peer::{Parcels, Receipt, Says};
@@ -12,7 +13,8 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
-use tablestack_protocol::procedures::{Answer, Call, Invocation};
+use tablestack_kernel::Outbox;
+use tablestack_protocol::procedures::Answer;
 use tablestack_protocol::streams::{Deliver, Parcel, Trim};
 use tablestack_protocol::{NodeId, PartitionId, codec};
 
@@ -75,7 +77,7 @@ impl Senders {
                     sender.go_back(if sender.in_flight.is_empty() { sender.pace } else { Pace::Probing });
                     sender.node = node;
                 }
-                let parcels = sender.pack(cx, self.source, outbox.iter_from(sender.next()));
+                let parcels = sender.pack(cx, self.source, outbox);
                 cx.send(node, to, Says::Parcels(parcels));
             }
         }
@@ -153,15 +155,11 @@ impl Sender {
         }
     }
 
-    fn pack<'a>(
-        &mut self,
-        cx: &Context,
-        source: PartitionId,
-        unsent: impl Iterator<Item = &'a Parcel>,
-    ) -> Parcels {
+    fn pack(&mut self, cx: &Context, source: PartitionId, outbox: &Outbox) -> Parcels {
         let urgent = self.pace == Pace::Probing;
         let limit = if urgent { 0 } else { cx.config.stream_window_bytes / PARTS_OF_WINDOW };
         let (mut parcels, mut bytes) = (Vec::new(), 0);
+        let (first, unsent) = outbox.run_from(self.next());
         for parcel in unsent {
             bytes += size_of::<Parcel>() + parcel.records.len();
             parcels.push(parcel.clone());
@@ -169,9 +167,9 @@ impl Sender {
                 break;
             }
         }
-        let first = self.next();
+        let after = self.in_flight.back().map_or(0, |(end, _)| *end);
         let end = first + parcels.len() as u64;
-        let deliver = invocation(Deliver { from: source, first, parcels });
+        let deliver = invocation(Deliver { from: source, after, first, parcels });
         if self.in_flight.is_empty() {
             self.since = cx.now;
         }
@@ -179,10 +177,6 @@ impl Sender {
         self.bytes += deliver.len();
         Parcels { source, attempt: self.attempt, end, urgent, deliver }
     }
-}
-
-fn invocation(call: impl Into<Call>) -> Bytes {
-    codec::encode(&Invocation { id: None, call: call.into() })
 }
 
 /// What the receiver remembers of a message of parcels while it is being committed.

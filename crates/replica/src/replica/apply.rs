@@ -100,7 +100,7 @@ impl Replica {
             len
         });
         self.checkpoints.count(cx, entry.body.len() as u64 + u64::from(attached), body.busy);
-        if self.rejoin.is_suspect() && body.suspects.contains(&(cx.node, cx.life)) {
+        if self.rejoin.is_suspect() && body.suspects.contains(&(cx.node, cx.life(self.partition))) {
             tracing::debug!(partition = %self.partition, "rejoined by an entry that names it");
             self.rejoin = Rejoin::default();
             self.forgo_vote();

@@ -174,7 +174,7 @@ impl Replica {
         let term = log.state.term_at(index).expect("the log is never compacted beyond what was applied");
         // Earlier terms have ended, so what they wrote and never committed can be released too.
         let tape = self.tape.max(Address { segment: Segment { term: term as u32, number: 0 }, offset: 0 });
-        let mark = Mark { partition: self.partition, index, term, voters: log.voters.clone(), tape };
+        let mark = Mark { partition: self.partition, index, term, tape };
         Checkpoint { mark, kernel: Arc::new(self.kernel.clone()) }
     }
 
@@ -191,12 +191,10 @@ impl Replica {
             // The next checkpoint looks this entry's term up among those that have gone to the host.
             self.write(cx);
         } else {
-            let log = self.raft.mut_store();
-            log.voters.clone_from(&mark.voters);
             let mut snapshot = Snapshot::default();
             let metadata = snapshot.mut_metadata();
             (metadata.index, metadata.term) = (mark.index, mark.term);
-            metadata.set_conf_state(log.conf_state());
+            metadata.set_conf_state(self.raft.store().conf_state());
             assert!(self.raft.restore(snapshot), "a checkpoint is sent only to a member");
             self.raft.mut_store().restart_after(Position { term: mark.term, index: mark.index });
             self.raft.raft_log.stable_snap(mark.index);

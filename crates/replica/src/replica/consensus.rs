@@ -7,7 +7,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::log::Position;
-use crate::peer::{self, Kind, RaftMessage, Says, Standing};
+use crate::peer::{self, Kind, RaftMessage, Readiness, Says, Standing};
 use crate::{Effect, Entry, Write};
 use raft::StateRole;
 use std::collections::VecDeque;
@@ -39,7 +39,9 @@ impl Replica {
         life: u64,
         mut message: RaftMessage,
     ) {
-        if !self.raft.store().voters.contains(&from) || !self.admit(cx, from, life, &mut message) {
+        let is_response = matches!(message.kind, Kind::AppendResponse | Kind::HeartbeatResponse);
+        let is_member = self.is_voter(from) || is_response && self.members().learner() == Some(from);
+        if !is_member || !self.admit(cx, from, life, &mut message) {
             return;
         }
         let (kind, term, everywhere) = (message.kind, message.term, message.sender.everywhere);
@@ -60,11 +62,15 @@ impl Replica {
     /// Raft trusts every disk. This keeps from it whatever would make that trust matter.
     fn admit(&mut self, cx: &Context, from: NodeId, life: u64, message: &mut RaftMessage) -> bool {
         let this_term = message.term == self.raft.term;
+        let (ours, theirs) = (self.members().generation, message.sender.generation);
         match message.kind {
+            Kind::RequestPreVote | Kind::RequestVote | Kind::PreVote | Kind::Vote if theirs != ours => false,
+            // An earlier life may have had the leader's generation, so this one is not cleared without it.
+            Kind::Append | Kind::Heartbeat if theirs > ours && self.rejoin.is_suspect() => false,
             Kind::RequestPreVote | Kind::RequestVote => {
                 self.rejoin.may_elect(Position { term: message.log_term, index: message.index })
             }
-            Kind::PreVote | Kind::Vote => message.to_life == Some(cx.life),
+            Kind::PreVote | Kind::Vote => message.to_life == Some(cx.life(self.partition)),
             // The leader will send it again, when a slow disk has caught up.
             Kind::Append => self.writes.bytes <= 2 * cx.config.follower_window_bytes,
             // The leader may remember a log that this disk no longer has, and Raft commits what a
@@ -93,7 +99,7 @@ impl Replica {
         if let Some(leader) = self.leader.take_if(|leader| !leads || leader.term != term) {
             tracing::info!(partition = %self.partition, term, "no longer leading");
             leader.resign(cx, self.known_leader());
-            self.timer.resigned(cx, self.raft.store().voters.len());
+            self.timer.resigned(cx, self.members().replicas.len());
         }
         if leads && self.leader.is_none() {
             tracing::info!(partition = %self.partition, term, "leading");
@@ -122,6 +128,13 @@ impl Replica {
             applied: self.applied(),
             everywhere: self.everywhere,
             shortage: cx.shortage,
+            generation: self.members().generation,
+            delay_ms: cx.pace.delay.as_millis() as u32,
+            readiness: match (cx.leaving, cx.pace.is_shunned(cx.now)) {
+                (true, _) => Readiness::Leaving,
+                (false, true) => Readiness::Shunned,
+                (false, false) => Readiness::Willing,
+            },
         }
     }
 

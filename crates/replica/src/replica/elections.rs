@@ -24,14 +24,22 @@ pub(super) struct Timer {
     invited: Option<u64>,
 }
 
+fn ahead(cx: &Context, partition: PartitionId) -> Vec<NodeId> {
+    cx.replicas(partition).iter().copied().take_while(|&node| node != cx.node).collect()
+}
+
 impl Timer {
     pub fn new(cx: &Context, partition: PartitionId) -> Timer {
-        let ahead: Vec<_> =
-            cx.replicas(partition).iter().copied().take_while(|&node| node != cx.node).collect();
+        let ahead = ahead(cx, partition);
         let courtesy = cx.config.stagger * ahead.len() as u32;
         // Stores start at about the same time, and the preferred one should win even if it is not first.
         let patience = if ahead.is_empty() { Duration::ZERO } else { cx.config.election / 2 + courtesy };
         Timer { ahead, courtesy, patience, invited: None }
+    }
+
+    /// Takes this replica's place in line from a new map.
+    pub fn rank(&mut self, cx: &Context, partition: PartitionId) {
+        self.ahead = ahead(cx, partition);
     }
 
     pub fn heard_leader(&mut self, cx: &Context, leader: NodeId) {
@@ -74,16 +82,18 @@ impl Replica {
             }
         }
         let invited = self.timer.invited == Some(self.raft.term);
-        if (invited || self.timer.patience.is_zero()) && self.may_stand() {
+        if (invited || self.timer.patience.is_zero()) && self.may_stand(cx) {
             self.stand(cx, invited);
         } else if cx.beat {
             self.timer.invited = None;
         }
     }
 
-    fn may_stand(&self) -> bool {
+    fn may_stand(&self, cx: &Context) -> bool {
         let log = &self.raft.raft_log;
-        self.rejoin.may_elect(self.last_position())
+        self.is_voter(cx.node)
+            && !cx.leaving
+            && self.rejoin.may_elect(self.last_position())
             && log.applied == log.committed
             && log.persisted == log.last_index()
     }
@@ -113,6 +123,10 @@ impl Replica {
     fn keep_rejoining(&mut self, cx: &mut Context) {
         let index = self.raft.raft_log.persisted;
         self.rejoin.reached(Position { term: self.raft.raft_log.term(index).unwrap_or(0), index });
+        // A learner is cleared by an entry that names it, or else once it is a voter.
+        if !self.is_voter(cx.node) {
+            return;
+        }
         // The best log may since have been lost with its store, and then only asking again can tell.
         if self.rejoin.is_suspect() || (self.rejoin.is_under_way() && self.timer.patience.is_zero()) {
             self.weigh_testimony(cx);
@@ -122,7 +136,7 @@ impl Replica {
 
     fn inquire(&self, cx: &mut Context) {
         let me = cx.node;
-        for &peer in self.raft.store().voters.iter().filter(|&&voter| voter != me) {
+        for &peer in self.members().replicas.iter().filter(|&&voter| voter != me) {
             if let Some(round) = self.rejoin.question_for(peer) {
                 cx.send(peer, self.partition, Says::Inquiry { round });
             }
@@ -130,13 +144,14 @@ impl Replica {
     }
 
     pub(super) fn testify(&self, cx: &mut Context, to: NodeId, to_life: u64, round: u64) {
-        let testimony = Testimony { to_life, round, term: self.raft.term, last: self.last_position() };
+        let (generation, term, last) = (self.members().generation, self.raft.term, self.last_position());
+        let testimony = Testimony { to_life, round, generation, term, last };
         cx.send(to, self.partition, Says::Testimony(testimony));
     }
 
     pub(super) fn hear_testimony(&mut self, cx: &mut Context, from: NodeId, life: u64, testimony: Testimony) {
-        let from_voter = self.raft.store().voters.contains(&from);
-        if testimony.to_life != cx.life || !from_voter || !self.rejoin.is_under_way() {
+        let from_voter = self.is_voter(from) && testimony.generation == self.members().generation;
+        if testimony.to_life != cx.life(self.partition) || !from_voter || !self.rejoin.is_under_way() {
             return;
         }
         if testimony.term > self.raft.term {
@@ -148,7 +163,7 @@ impl Replica {
     }
 
     fn weigh_testimony(&mut self, cx: &mut Context) {
-        match self.rejoin.weigh(self.raft.store().voters.len().saturating_sub(1), self.raft.term) {
+        match self.rejoin.weigh(self.members().replicas.len().saturating_sub(1), self.raft.term) {
             Inquiry::Idle => {}
             Inquiry::NextRound => self.inquire(cx),
             Inquiry::Cleared => {

@@ -7,6 +7,7 @@ mod apply;
 mod checkpoints;
 mod consensus;
 mod elections;
+mod members;
 
 use crate::context::Context;
 use crate::leader::Leader;
@@ -16,7 +17,7 @@ use crate::rejoin::Rejoin;
 use crate::{Checkpoint, Entry, Kernel, LogRead, LogState, Mark, PeerMessage, Start};
 use raft::StateRole;
 use std::sync::Arc;
-use tablestack_protocol::cluster::{ReplicaRole, ReplicaStatus};
+use tablestack_protocol::cluster::{ClusterMap, ReplicaRole, ReplicaStatus};
 use tablestack_protocol::content::Address;
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{NodeId, PartitionId, Refusal};
@@ -98,7 +99,11 @@ impl Replica {
             (Says::Redirect { of, attempt, leader: hint }, Some(leader)) => {
                 leader.senders.redirect(cx, of, attempt, hint);
             }
-            (Says::Receipt(_) | Says::Redirect { .. }, None) => {}
+            (Says::Alive, Some(leader)) => leader.warden.hear_from(from),
+            (Says::Moved(report), Some(leader)) => leader.warden.hear_report(report),
+            // These are for a leader, or for the shard as a whole.
+            (Says::Receipt(_) | Says::Redirect { .. } | Says::Alive | Says::Moved(_), None)
+            | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_), _) => {}
         }
     }
 
@@ -109,6 +114,11 @@ impl Replica {
             (Some(follower), Some(leader)) => leader.followers.send_old(&mut self.raft, follower, entries),
             (Some(_), None) => {}
         }
+    }
+
+    /// Whether it leads, and another replica could take over.
+    pub fn could_hand_over(&self, cx: &Context) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_successor(cx))
     }
 
     pub fn applied(&self) -> u64 {
@@ -147,14 +157,13 @@ impl Replica {
 
 /// What a partition is before its first entry.
 fn beginning(cx: &Context, partition: PartitionId) -> Checkpoint {
-    let voters = cx.replicas(partition).to_vec();
-    let mark = Mark { partition, index: 0, term: 0, voters, tape: Address::default() };
-    Checkpoint { mark, kernel: Arc::new(Kernel::new(partition, cx.map.clone())) }
+    let mark = Mark { partition, index: 0, term: 0, tape: Address::default() };
+    Checkpoint { mark, kernel: Arc::new(Kernel::new(partition, ClusterMap::clone(&cx.founding))) }
 }
 
 fn open_raft(cx: &Context, saved: Option<LogState>, mark: &Mark) -> Raft {
     let lost = saved.is_none();
-    let mut log = Log::new(saved.unwrap_or_default(), mark.voters.clone());
+    let mut log = Log::new(saved.unwrap_or_default(), cx.map.partitions[&mark.partition].clone());
     if lost || log.state.term_at(mark.index) != Some(mark.term) {
         log.restart_after(Position { term: mark.term, index: mark.index });
     }

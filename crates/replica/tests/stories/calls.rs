@@ -80,7 +80,7 @@ fn short_of_disk(node: NodeId) -> Shortage {
 #[test]
 fn a_client_cannot_work_the_streams() {
     let mut cluster = Cluster::of(1);
-    let deliver = Deliver { from: PartitionId(2), first: 0, parcels: Vec::new() };
+    let deliver = Deliver { from: PartitionId(2), after: 0, first: 0, parcels: Vec::new() };
     for call in [Call::from(deliver), Trim { delivered: Vec::new() }.into()] {
         let call = cluster.call(A, HOME, call, &[]);
         assert!(matches!(cluster.answer(call), Err(Refusal::Malformed(_))));

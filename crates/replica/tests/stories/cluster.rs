@@ -11,7 +11,7 @@ use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Orders;
 use tablestack_protocol::procedures::Answer;
 use tablestack_protocol::wire::{Response, Tell};
-use tablestack_protocol::{Name, NodeId, PartitionId, Refusal, Stamp};
+use tablestack_protocol::{NodeId, PartitionId, Refusal, Stamp};
 use tablestack_replica::{Checkpoint, Config, Effect, Kernel, PeerMessage, Shard, Start, Write};
 
 pub const STEP: Duration = Duration::from_millis(5);
@@ -22,6 +22,8 @@ pub type Disks = BTreeMap<PartitionId, Disk>;
 pub struct Store {
     pub shard: Option<Shard>,
     pub disks: Disks,
+    /// The map on its disk.
+    pub map: Option<Arc<ClusterMap>>,
     /// Its disk finishes nothing.
     pub stalled: bool,
     /// It does nothing, and its messages wait.
@@ -58,8 +60,7 @@ pub fn seconds(seconds: f64) -> Duration {
 impl Cluster {
     /// Stores that have never been started.
     pub fn unborn(stores: usize, config: Config) -> Cluster {
-        let store =
-            |number| cluster::Store { name: format!("store-{number}").into(), address: Name::default() };
+        let store = |number| cluster::Store::new(NodeId(number as u32 + 1), &format!("host:{number}"), "");
         let mut map = ClusterMap::founding((0..stores).map(store).collect(), stores, 2, 0);
         map.mailbox_partitions = 1;
         map.partitions.values_mut().for_each(|partition| partition.replicas.rotate_right(1));
@@ -98,6 +99,7 @@ impl Cluster {
         self.serial += 1;
         let mut shard = Shard::new(self.config.clone(), node, self.serial, self.map.clone());
         let store = self.stores.get_mut(&node).unwrap();
+        store.map.iter().for_each(|map| shard.adopt(self.now, map.clone()));
         for &partition in self.map.partitions.keys() {
             shard.start(self.now, partition, start(store.disks.entry(partition).or_default()));
         }
@@ -106,8 +108,8 @@ impl Cluster {
 
     /// Loses whatever was not yet durable.
     pub fn kill(&mut self, node: NodeId) {
-        let disks = mem::take(&mut self.store(node).disks);
-        *self.store(node) = Store { disks, ..Store::default() };
+        let Store { disks, map, .. } = mem::take(self.store(node));
+        *self.store(node) = Store { disks, map, ..Store::default() };
     }
 
     pub fn restart(&mut self, node: NodeId) {
@@ -116,7 +118,7 @@ impl Cluster {
     }
 
     pub fn restart_from(&mut self, node: NodeId, disks: Disks) {
-        self.store(node).disks = disks;
+        (self.store(node).disks, self.store(node).map) = (disks, None);
         self.restart(node);
     }
 
@@ -193,6 +195,19 @@ impl Cluster {
                 self.disk(node, partition).release(below, &keep)
             }
             Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
+            Effect::KeepMap(map) if map.version > self.shard(node).map().version => {
+                self.store(node).map = Some(map.clone());
+                let now = self.now;
+                self.shard(node).adopt(now, map);
+            }
+            Effect::KeepMap(_) => {}
+            Effect::Discard(partition) => {
+                let store = self.store(node);
+                store.writes.retain(|write| write.partition != partition);
+                store.checkpoints.retain(|checkpoint| checkpoint.mark.partition != partition);
+                store.disks.insert(partition, Disk::default());
+                self.shard(node).discarded(partition);
+            }
             Effect::Image { token, image } => drop(self.images.insert(token, image)),
         }
     }
@@ -215,7 +230,8 @@ impl Cluster {
     }
 
     pub fn statuses(&self, partition: PartitionId) -> BTreeMap<NodeId, ReplicaStatus> {
-        let status = |store: &Store| Some(store.shard.as_ref()?.status().swap_remove(partition.0.into()));
+        let status =
+            |store: &Store| store.shard.as_ref()?.status().into_iter().find(|it| it.partition == partition);
         self.stores.iter().filter_map(|(&node, store)| Some((node, status(store)?))).collect()
     }
 

@@ -40,7 +40,10 @@ fn first_remnant(world: &World) -> Option<(Promise, String)> {
     let mut kernels = world.map.partitions.keys().filter_map(|&partition| world.newest(partition));
     let rows = kernels.find_map(|kernel| Some(rows_in(kernel)).filter(|rows| !rows.is_empty()));
     let tape = || {
-        let store = world.stores.values().find(|store| store.disk.tape_bytes() > 0)?;
+        let store = world
+            .stores
+            .values()
+            .find(|store| store.disk.tape_bytes() > 0 && !world.map.is_removed(store.node))?;
         Some(format!("store {} has {} bytes of tape", store.node, store.disk.tape_bytes()))
     };
     Some((Promise::NoLeak, rows.or_else(tape)?))

@@ -37,7 +37,7 @@ pub fn try_mutants(kernel: &Kernel, request: &Request) {
             Ask::Read { read, .. } => {
                 let _ = codec::decode(&garble(&codec::encode(read), random)).map(|read| copy.read(&read));
             }
-            Ask::Fetch { .. } | Ask::Status => {}
+            Ask::Fetch { .. } | Ask::Status | Ask::Impose(_) => {}
         }
     }
     // Some harm shows only when a lease ends.
@@ -52,7 +52,8 @@ pub fn try_mutants(kernel: &Kernel, request: &Request) {
 
 fn call(kernel: &mut Kernel, header: Header, invocation: &[u8], attachment: &[u8]) {
     // A leader takes these only from other stores.
-    if let Ok(Invocation { call: Call::Deliver(_) | Call::Trim(_), .. }) | Err(_) = codec::decode(invocation)
+    if let Ok(Invocation { call: Call::Deliver(_) | Call::Trim(_) | Call::TendMap(_), .. }) | Err(_) =
+        codec::decode(invocation)
     {
         return;
     }

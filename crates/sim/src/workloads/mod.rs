@@ -41,6 +41,7 @@ async fn take_snapshots(sim: &Arc<Sim>) {
     let map = client.map();
     while sim.is_stormy() {
         sleep(a_while(random, Duration::from_secs(6))).await;
+        let leaders = sim.world().leaderships();
         let Ok(epoch) = client.call(PartitionId::MAP, OpenEpoch).await else { continue };
         // Partitions that are asked late have heard of the epoch from others, or not at all.
         let ask = |&partition| {
@@ -53,6 +54,10 @@ async fn take_snapshots(sim: &Arc<Sim>) {
         let images = timeout(Duration::from_secs(5), join_all(map.partitions.keys().map(ask))).await;
         match images.ok().and_then(|images| images.into_iter().collect::<Option<Vec<_>>>()) {
             Some(images) => check_cut(&images),
+            // Images go with their leader, so a move or a restart makes a query begin again.
+            None if sim.scenario.moves && (leaders.is_none() || leaders != sim.world().leaderships()) => {
+                count("check: snapshots that a handover spoilt")
+            }
             None if sim.scenario.climate == Climate::Calm && sim.now() > PROMPT => {
                 violate(Promise::Snapshot, "it could not be taken")
             }

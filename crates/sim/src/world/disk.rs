@@ -6,12 +6,16 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tablestack_protocol::PartitionId;
+use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::content::Extent;
 use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, LogState, Start, Write};
 use tablestack_tables::{LoadError, MemoryPages, PageId, Persist, Sink, Source};
 
 #[derive(Clone, Default)]
-pub struct Disk(BTreeMap<PartitionId, Folder>);
+pub struct Disk {
+    pub map: Option<Arc<ClusterMap>>,
+    folders: BTreeMap<PartitionId, Folder>,
+}
 
 #[derive(Clone, Default)]
 pub struct Folder {
@@ -28,19 +32,19 @@ pub struct Folder {
 
 impl Disk {
     pub fn folder(&mut self, partition: PartitionId) -> &mut Folder {
-        self.0.entry(partition).or_default()
+        self.folders.entry(partition).or_default()
     }
 
     pub fn tape_bytes(&self) -> usize {
-        self.0.values().map(|folder| folder.tape.bytes()).sum()
+        self.folders.values().map(|folder| folder.tape.bytes()).sum()
     }
 
     pub fn has_intact(&self, partition: PartitionId, extent: Extent) -> bool {
-        self.0.get(&partition).is_some_and(|folder| folder.tape.read_intact(extent).is_some())
+        self.folders.get(&partition).is_some_and(|folder| folder.tape.read_intact(extent).is_some())
     }
 
     pub fn lose_unsynced(&mut self) {
-        for Folder { tape, unsynced, .. } in self.0.values_mut() {
+        for Folder { tape, unsynced, .. } in self.folders.values_mut() {
             unsynced
                 .drain(..)
                 .for_each(|extent| tape.punch(extent.address, end_of(extent.address, extent.len)));
@@ -49,11 +53,11 @@ impl Disk {
 
     /// As when a store finds that a log fails its checksums.
     pub fn lose_logs(&mut self) {
-        self.0.values_mut().for_each(|folder| (folder.state, folder.entries) = Default::default());
+        self.folders.values_mut().for_each(|folder| (folder.state, folder.entries) = Default::default());
     }
 
     pub fn lose_checkpoints(&mut self) {
-        self.0.values_mut().for_each(|folder| folder.checkpoint = None);
+        self.folders.values_mut().for_each(|folder| folder.checkpoint = None);
     }
 }
 

@@ -155,10 +155,34 @@ impl World {
         claims.max().map(|(_, node)| node)
     }
 
+    /// Each partition's leader and term, if all have one.
+    pub fn leaderships(&self) -> Option<Vec<(NodeId, u64)>> {
+        let leadership = |&partition| {
+            let leader = self.leader(partition)?;
+            Some((leader, self.stores[&leader].status().iter().find(|it| it.partition == partition)?.term))
+        };
+        self.map.partitions.keys().map(leadership).collect()
+    }
+
     /// The most advanced copy of a partition on any store that is up.
     pub fn newest(&self, partition: PartitionId) -> Option<&Kernel> {
         let copies = self.stores.values().filter_map(|store| store.shard()?.kernel(partition));
         copies.max_by_key(|&(applied, _)| applied).map(|(_, kernel)| kernel)
+    }
+
+    /// Brings `map` up to the newest that any store has had.
+    pub fn learn_map(&mut self) -> ClusterMap {
+        let maps = self.stores.values().filter_map(|store| store.disk.map.as_deref());
+        if let Some(newest) = maps.max_by_key(|map| map.version).filter(|map| map.version > self.map.version)
+        {
+            self.map = newest.clone();
+        }
+        self.map.clone()
+    }
+
+    /// Starts a store that is not in the founding map, unless it is there already.
+    pub fn add_store(&mut self, node: NodeId, scenario: &Scenario) {
+        self.stores.entry(node).or_insert_with(|| Store::found(node, scenario, &mut self.network));
     }
 
     pub fn store(&mut self, node: NodeId) -> &mut Store {
@@ -170,7 +194,7 @@ impl World {
         let Some(store) = self.stores.get_mut(&node).filter(|store| store.shard().is_some()) else { return };
         store.crash(&mut self.network);
         if machine_lives {
-            self.network.close_all(node, self.map.stores.keys().copied());
+            self.network.close_all(node, self.stores.keys().copied());
         }
     }
 

@@ -54,6 +54,8 @@ struct Life {
     wake_at: Duration,
     unsynced: VecDeque<Write>,
     syncing: bool,
+    /// When the last checkpoint that was begun will be saved.
+    saved_at: Duration,
     connections: BTreeSet<ConnectionId>,
     images: BTreeMap<u64, oneshot::Sender<Result<Arc<Kernel>, Refusal>>>,
     majority: Majority,
@@ -65,6 +67,8 @@ pub enum Chore {
     ReadLog(LogRead),
     Save(Checkpoint),
     Send(PartitionId, NodeId),
+    KeepMap(Arc<ClusterMap>),
+    Discard(PartitionId),
 }
 
 pub struct Transfer {
@@ -81,9 +85,8 @@ impl Life {
 impl Store {
     pub(super) fn found(node: NodeId, scenario: &Scenario, network: &mut Network) -> Store {
         let (map, config) = (scenario.map(), scenario.config.clone());
-        let held = map.partitions.iter().filter(|(_, partition)| partition.replicas.contains(&node));
         let (partitions, wear) =
-            (held.map(|(&id, _)| id).collect(), Wear { sync_ms: scenario.sync_ms, ..Wear::default() });
+            (map.partitions.keys().copied().collect(), Wear { sync_ms: scenario.sync_ms, ..Wear::default() });
         let mut store = Store {
             node,
             partitions,
@@ -108,6 +111,7 @@ impl Store {
         let wall = ((DAWN + network.now).as_micros() as u64)
             .saturating_add_signed(self.wear.wall_error_s * 1_000_000);
         shard.hear(Duration::ZERO, Stamp { time: Time(wall), ..Stamp::default() });
+        self.disk.map.iter().for_each(|map| shard.adopt(Duration::ZERO, map.clone()));
         for &partition in &self.partitions {
             shard.start(Duration::ZERO, partition, from(&mut self.disk, partition));
         }
@@ -119,6 +123,7 @@ impl Store {
             wake_at: network.now,
             unsynced: VecDeque::new(),
             syncing: false,
+            saved_at: Duration::ZERO,
             connections: BTreeSet::new(),
             images: BTreeMap::new(),
             majority: Majority::default(),
@@ -147,6 +152,10 @@ impl Store {
         self.shard().map(Shard::status).unwrap_or_default()
     }
 
+    pub fn leave(&mut self) {
+        self.life.iter_mut().for_each(|life| life.shard.leave());
+    }
+
     pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
         if let Some(life) = &mut self.life {
             life.shard.set_shortage(shortage);
@@ -170,6 +179,7 @@ impl Store {
         match payload {
             Payload::Peer(message) => life.shard.receive(now, message),
             Payload::PeerLost(peer) => life.shard.peer_lost(peer),
+            Payload::Checkpoint(it) if !life.shard.map().holds(self.node, it.checkpoint.mark.partition) => {}
             Payload::Checkpoint(transfer) => {
                 count("store: received a checkpoint");
                 self.disk.folder(transfer.checkpoint.mark.partition).import(transfer.extents);
@@ -183,7 +193,7 @@ impl Store {
                 life.connections.remove(&id);
                 life.shard.connection_closed(id);
             }
-            Payload::Done { life: id, chore } if id == life.id => self.finish(chore),
+            Payload::Done { life: id, chore } if id == life.id => self.finish(network, chore),
             Payload::WantImage { partition, epoch, answer } => {
                 let token = network.random.random();
                 life.images.insert(token, answer);
@@ -201,7 +211,7 @@ impl Store {
                 life.majority.asked(
                     network,
                     self.node,
-                    &self.map.partitions[partition].replicas,
+                    &life.shard.map().partitions[partition].replicas,
                     from,
                     request.id,
                 );
@@ -210,6 +220,10 @@ impl Store {
                 }
                 return life.shard.request(now, from, request);
             }
+            Ask::Impose(_) => return life.shard.request(now, from, request),
+            Ask::Fetch { partition, .. } if !life.shard.map().holds(self.node, *partition) => {
+                Err(Refusal::NotLeader { leader: None })
+            }
             Ask::Fetch { partition, extents } => {
                 let tape = &self.disk.folder(*partition).tape;
                 let pieces: Option<Vec<Bytes>> =
@@ -217,8 +231,11 @@ impl Store {
                 pieces.map(|pieces| codec::encode(&pieces)).ok_or(Refusal::NoBytes)
             }
             Ask::Status => {
-                let status =
-                    StoreStatus { node: self.node, map: self.map.clone(), replicas: life.shard.status() };
+                let status = StoreStatus {
+                    node: self.node,
+                    map: ClusterMap::clone(life.shard.map()),
+                    replicas: life.shard.status(),
+                };
                 Ok(codec::encode(&status))
             }
         };
@@ -228,7 +245,7 @@ impl Store {
         );
     }
 
-    fn finish(&mut self, chore: Chore) {
+    fn finish(&mut self, network: &mut Network, chore: Chore) {
         let Some(life) = &mut self.life else { return };
         match chore {
             Chore::Sync(number) => {
@@ -254,6 +271,21 @@ impl Store {
                 life.shard.checkpoint_written(partition);
             }
             Chore::Send(partition, to) => life.shard.checkpoint_sent(partition, to),
+            Chore::KeepMap(map) if map.version > life.shard.map().version => {
+                self.disk.map = Some(map.clone());
+                life.shard.adopt(life.clock(network.now), map);
+            }
+            Chore::KeepMap(_) => {}
+            Chore::Discard(partition) => {
+                if network.now <= life.saved_at
+                    || life.unsynced.iter().any(|write| write.partition == partition)
+                {
+                    let later = Payload::Done { life: life.id, chore: Chore::Discard(partition) };
+                    return network.after(Duration::from_millis(5), self.node, later);
+                }
+                *self.disk.folder(partition) = Default::default();
+                life.shard.discarded(partition);
+            }
         }
     }
 
@@ -287,7 +319,12 @@ impl Store {
             Effect::Send { to, message } => network.send(here, Place::Store(to), message, Payload::Peer),
             Effect::Write(write) => life.unsynced.push_back(write),
             Effect::ReadLog(read) => _ = self.begin(network, 1, Chore::ReadLog(read)),
-            Effect::Checkpoint(checkpoint) => _ = self.begin(network, 8, Chore::Save(checkpoint)),
+            Effect::Checkpoint(checkpoint) => {
+                let at = network.now + self.begin(network, 8, Chore::Save(checkpoint));
+                self.life.iter_mut().for_each(|life| life.saved_at = life.saved_at.max(at));
+            }
+            Effect::KeepMap(map) => _ = self.begin(network, 2, Chore::KeepMap(map)),
+            Effect::Discard(partition) => _ = self.begin(network, 2, Chore::Discard(partition)),
             Effect::ReleaseTape { partition, below, keep } => {
                 self.disk.folder(partition).tape.release(below, keep.extents());
                 self.released.push((partition, keep.stamp().time));

@@ -79,6 +79,15 @@ impl Checkpoints {
         }
     }
 
+    /// Deletes the checkpoint, durably.
+    pub fn clear(&mut self) -> Result<()> {
+        if self.latest.take().is_some() {
+            fs::remove_file(self.folder.join(MANIFEST)).at(&self.folder)?;
+            private::sync_folder(&self.folder).at(&self.folder)?;
+        }
+        self.delete_unused_packs()
+    }
+
     /// The pages of a checkpoint, if it is the latest.
     pub fn pages(&self, mark: &Mark) -> Result<Option<PackReader>> {
         let latest = self.latest.as_ref().filter(|latest| latest.mark == *mark);

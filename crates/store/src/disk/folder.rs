@@ -11,11 +11,12 @@ use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::{NodeId, PartitionId};
 
 const IDENTITY: &str = "identity";
+const MAP: &str = "map";
 const LOGS: &str = "logs";
 const CHECKPOINTS: &str = "checkpoints";
 const TAPES: &str = "tapes";
 
-/// Which shard runs each of a store's partitions.
+/// Which shard runs each partition, whenever the store has a replica of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// Each shard's partitions. None mixes bulk partitions with others.
@@ -24,11 +25,9 @@ pub struct Layout {
 
 impl Layout {
     /// Goes by partition number alone, so that a shard's batch of messages is for one shard of its peer.
-    pub fn new(map: &ClusterMap, node: NodeId, shards: usize) -> Layout {
+    pub fn new(map: &ClusterMap, shards: usize) -> Layout {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for (&id, partition) in
-            map.partitions.iter().filter(|(_, partition)| partition.replicas.contains(&node))
-        {
+        for (&id, partition) in &map.partitions {
             let bulk = partition.kind == PartitionKind::Bulk;
             let count = if bulk { shards / 2 } else { shards }.max(1);
             // Leaders go round the stores. Skipping a shard whenever the two rounds meet keeps one
@@ -36,10 +35,6 @@ impl Layout {
             let meeting = (1..).map(|rounds| rounds * map.stores.len()).find(|step| step % count == 0);
             let number = usize::from(id.0);
             by_shard.entry((bulk, (number + number / meeting.unwrap_or(1)) % count)).or_default().push(id);
-        }
-        if by_shard.is_empty() {
-            // Even a store without partitions needs a shard, to send clients elsewhere.
-            return Layout { shards: vec![Vec::new()] };
         }
         Layout { shards: by_shard.into_values().collect() }
     }
@@ -71,7 +66,7 @@ impl Folder {
     }
 
     pub fn is_unused(&self) -> bool {
-        [IDENTITY, LOGS, CHECKPOINTS, TAPES].iter().all(|name| !self.path.join(name).exists())
+        [IDENTITY, MAP, LOGS, CHECKPOINTS, TAPES].iter().all(|name| !self.path.join(name).exists())
     }
 
     /// Checks that the folder is this store's, and returns its layout. An unused one gets `fresh`.
@@ -94,6 +89,22 @@ impl Folder {
         }
         sealed::write(&path, &Identity { cluster: cluster.into(), node, layout: fresh.clone() })?;
         Ok(fresh)
+    }
+
+    /// Reads without the lock.
+    pub fn member_in(path: &Path) -> Option<NodeId> {
+        let node = sealed::read::<Identity>(&path.join(IDENTITY)).ok()??.node;
+        sealed::read::<ClusterMap>(&path.join(MAP)).ok()??.stores.contains_key(&node).then_some(node)
+    }
+
+    pub fn read_map(&self) -> Result<Option<ClusterMap>> {
+        // A killed store may have replaced it without syncing its name.
+        private::sync_folder(&self.path).at(&self.path)?;
+        sealed::read(&self.path.join(MAP))
+    }
+
+    pub fn write_map(&self, map: &ClusterMap) -> Result<()> {
+        sealed::write(&self.path.join(MAP), map)
     }
 
     pub fn log(&self, shard: usize) -> PathBuf {

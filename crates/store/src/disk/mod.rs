@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity                     whose folder it is, and which shard runs each partition
+//! map                          the newest map that the store has heard of, unless that is the first
 //! logs/SHARD/                  the logs of one shard's partitions, interleaved
 //! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
 //! tapes/PARTITION/             one file for each segment

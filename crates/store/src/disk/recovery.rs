@@ -77,6 +77,18 @@ impl ShardDisk {
         Ok((disk, starts))
     }
 
+    /// Answers [`Effect::Discard`](tablestack_replica::Effect::Discard). A crash at any point leaves
+    /// what an old disk might have.
+    pub fn discard(&self, id: PartitionId) -> Result<()> {
+        let files = &self.partitions[&id];
+        let _alone = files.receiving.lock();
+        if self.log.state(id)?.is_some() {
+            self.log.forget(id)?;
+        }
+        files.checkpoints.lock().clear()?;
+        files.tape.clear()
+    }
+
     /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog). An entry whose attachments
     /// have changed on the tape is passed to `mend`.
     pub fn read_log(&self, read: &LogRead, mend: impl Fn(&mut Entry) -> Result<()>) -> Result<Vec<Entry>> {

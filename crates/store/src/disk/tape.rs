@@ -169,6 +169,14 @@ impl Tape {
         Ok(())
     }
 
+    /// Deletes every segment.
+    pub fn clear(&self) -> Result<()> {
+        let segments = super::list(&self.folder, parse_name)?;
+        segments.iter().try_for_each(|(_, path)| fs::remove_file(path).at(path))?;
+        let _closed_outside_the_lock = mem::take(&mut *self.state.lock());
+        Ok(())
+    }
+
     fn file(&self, segment: Segment, create: bool) -> io::Result<Arc<File>> {
         if let Some(file) = self.state.lock().open.get(&segment) {
             return Ok(file.clone());

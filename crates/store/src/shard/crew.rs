@@ -39,6 +39,7 @@ pub enum DiskWork {
 pub enum Save {
     Checkpoint(Checkpoint),
     ReleaseTape { partition: PartitionId, below: Address, keep: Arc<Kernel> },
+    Discard(PartitionId),
 }
 
 impl DiskWork {
@@ -140,6 +141,7 @@ fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
         Save::ReleaseTape { partition, below, keep } => {
             disk.partitions[&partition].tape.release(below, keep.extents().map(Span::from))
         }
+        Save::Discard(partition) => disk.discard(partition).map(|()| inbox.push(Input::Discarded(partition))),
     }
 }
 

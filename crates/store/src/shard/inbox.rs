@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
+use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::wire::Request;
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::{Checkpoint, ConnectionId, Entry, LogRead, PeerMessage, Shard, Shortage};
@@ -36,6 +37,10 @@ pub enum Input {
     Shortage(Option<Shortage>),
     /// A quick look at the replicas, for another thread.
     Inspect(Box<dyn FnOnce(&Shard) + Send>),
+    Discarded(PartitionId),
+    /// It is durable.
+    Map(Arc<ClusterMap>),
+    Leave,
 }
 
 #[derive(Clone, Copy)]

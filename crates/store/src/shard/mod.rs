@@ -11,7 +11,7 @@ use crate::disk::ShardDisk;
 use crate::error::Result;
 use crate::node::Node;
 use crate::sockets::{Links, Outbox};
-use crew::{Crew, DiskWork};
+use crew::{Crew, DiskWork, Save};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -28,6 +28,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Report {
     pub stamp: Stamp,
     pub replicas: Vec<ReplicaStatus>,
+    pub has_left: bool,
 }
 
 struct Host<'a> {
@@ -47,12 +48,13 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let partitions = &node.layout.shards[number];
     let (origin, stamp) = (Instant::now(), wall_clock());
     port.report.lock().stamp = stamp;
-    let (disk, starts) =
-        ShardDisk::recover(&node.folder, number, partitions, &settings.map, node.cache_share())?;
+    let map = node.maps.kept();
+    let (disk, starts) = ShardDisk::recover(&node.folder, number, partitions, &map, node.cache_share())?;
     port.disk.get_or_init(|| disk);
 
     let mut shard = Shard::new(settings.replica.clone(), settings.node, node.life, settings.map.clone());
     shard.hear(Duration::ZERO, stamp);
+    shard.adopt(Duration::ZERO, map);
     starts.into_iter().for_each(|(partition, start)| shard.start(origin.elapsed(), partition, start));
     let mut host = Host {
         node,
@@ -75,7 +77,9 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
         host.filled.drain(..).for_each(|outbox| outbox.wake());
         if now >= reported + REPORT_INTERVAL {
             reported = now;
-            *port.report.lock() = Report { stamp: host.shard.stamp(now), replicas: host.shard.status() };
+            let shard = &host.shard;
+            *port.report.lock() =
+                Report { stamp: shard.stamp(now), replicas: shard.status(), has_left: shard.has_left() };
         }
         port.inbox.take(&mut inputs, origin + host.shard.next_poll().min(now + LONGEST_SLEEP));
     }
@@ -102,6 +106,9 @@ impl Host<'_> {
             Input::LogDamaged(partition) => shard.log_damaged(partition),
             Input::Shortage(shortage) => shard.set_shortage(shortage),
             Input::Inspect(look) => look(shard),
+            Input::Discarded(partition) => shard.discarded(partition),
+            Input::Map(map) => shard.adopt(now, map),
+            Input::Leave => shard.leave(),
         }
     }
 
@@ -122,6 +129,8 @@ impl Host<'_> {
             Effect::ReleaseTape { partition, below, keep } => {
                 self.disk_work.push(DiskWork::release_tape(partition, below, keep));
             }
+            Effect::KeepMap(map) => self.node.maps.offer(map),
+            Effect::Discard(partition) => self.disk_work.push(DiskWork::Save(Save::Discard(partition))),
             Effect::SendCheckpoint { to, checkpoint } => {
                 crate::sockets::send_checkpoint(self.node, to, checkpoint)
             }

@@ -14,7 +14,8 @@ use crate::shard::Input;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 use tablestack_net::{Connection, FrameError};
 use tablestack_protocol::content::{Address, Extent};
 use tablestack_protocol::{NodeId, PartitionId};
@@ -53,6 +54,8 @@ struct Stream<'a> {
     node: &'a Node,
     connection: Connection,
     page: Bytes,
+    /// When it may send again, so that healing leaves the disk and the link to running work.
+    due: Instant,
 }
 
 pub fn send_checkpoint(node: &Arc<Node>, to: NodeId, checkpoint: Checkpoint) {
@@ -110,6 +113,9 @@ pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, mark: Mark, connection
     node.spawn(format!("receive-{partition}"), move |node| {
         let Some(files) = node.files(partition) else { return Ok(()) };
         let Some(_alone) = files.receiving.try_lock() else { return Ok(()) };
+        if !node.maps.kept().holds(node.settings.node, partition) {
+            return Ok(());
+        }
         match receive(Stream::new(node, connection), files, mark) {
             Ok(()) => tracing::info!(%partition, index, "received a checkpoint from store {from}"),
             Err(Failure::Disk(error)) => return Err(error),
@@ -139,13 +145,16 @@ fn receive(mut stream: Stream, files: &Partition, mark: Mark) -> Result<(), Fail
 
 impl<'a> Stream<'a> {
     fn new(node: &'a Node, connection: Connection) -> Self {
-        Stream { node, connection, page: Bytes::new() }
+        Stream { node, connection, page: Bytes::new(), due: Instant::now() }
     }
 
     fn send(&mut self, piece: Piece) -> Result<(), Failure> {
         let writer = &mut self.connection.writer;
         writer.push(&piece)?;
         if matches!(piece, Piece::End) || writer.pending() >= PIECE_BYTES as usize {
+            thread::sleep(self.due.saturating_duration_since(Instant::now()));
+            let rate = self.node.settings.catch_up_rate.max(PIECE_BYTES.into());
+            self.due = Instant::now() + Duration::from_secs_f64(writer.pending() as f64 / rate as f64);
             wait(self.node, writer.flush())?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tablestack_net::{Connection, FrameError, Reader};
 use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
-use tablestack_protocol::{Stamp, codec};
+use tablestack_protocol::{PartitionId, Stamp, codec};
 use tablestack_replica::ConnectionId;
 
 /// There are thousands of these connections, so they keep only small buffers.
@@ -43,18 +43,23 @@ impl Client {
             let request: Request = codec::decode(frame).map_err(FrameError::Undecodable)?;
             match request.ask {
                 Ask::Call { partition, .. } | Ask::Read { partition, .. } => {
-                    let shard = self.node.shard_of(partition);
-                    let inbox = &self.node.shards[shard].inbox;
-                    if !self.shards.contains(&shard) {
-                        self.shards.push(shard);
-                        inbox.push(Input::Opened(self.id, self.outbox.clone()));
-                    }
-                    inbox.send(Input::Request(self.id, request), Payer::Client, frame.len()).await;
+                    self.pass_on(partition, request, frame.len()).await;
                 }
+                Ask::Impose(_) => self.pass_on(PartitionId::MAP, request, frame.len()).await,
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
                 Ask::Status => self.outbox.send(&status(&self.node, request.id)),
             }
         }
+    }
+
+    async fn pass_on(&mut self, partition: PartitionId, request: Request, bytes: usize) {
+        let shard = self.node.shard_of(partition);
+        let inbox = &self.node.shards[shard].inbox;
+        if !self.shards.contains(&shard) {
+            self.shards.push(shard);
+            inbox.push(Input::Opened(self.id, self.outbox.clone()));
+        }
+        inbox.send(Input::Request(self.id, request), Payer::Client, bytes).await;
     }
 }
 
@@ -65,6 +70,7 @@ fn status(node: &Node, id: u64) -> Response {
         replicas.extend_from_slice(&report.replicas);
     }
     replicas.sort_by_key(|replica| replica.partition);
-    let status = StoreStatus { node: node.settings.node, map: node.settings.map.clone(), replicas };
+    let status =
+        StoreStatus { node: node.settings.node, map: Arc::unwrap_or_clone(node.maps.kept()), replicas };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }

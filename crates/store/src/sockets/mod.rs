@@ -95,7 +95,8 @@ async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connecti
 
 /// Opens a connection to another store.
 async fn dial(node: &Node, to: NodeId, purpose: Purpose) -> Result<Connection, String> {
-    let store = node.settings.map.stores.get(&to).ok_or("it is not in the map")?;
+    let map = node.maps.kept();
+    let store = map.stores.get(&to).ok_or("it is not in the map")?;
     let mut connection = node.connector.connect(&store.address).await.map_err(|error| error.to_string())?;
     let hello = Hello { from: node.settings.node, to, purpose };
     connection.writer.send(&hello).await.map_err(|error| error.to_string())?;

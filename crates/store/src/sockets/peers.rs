@@ -45,7 +45,8 @@ impl Default for Peer {
 impl Peers {
     /// The encoded answer of the first other replica that has all of the extents.
     pub async fn fetch(&self, node: &Node, partition: PartitionId, extents: &[Extent]) -> Option<Bytes> {
-        let replicas = &node.settings.map.partitions.get(&partition)?.replicas;
+        let map = node.maps.kept();
+        let replicas = &map.partitions.get(&partition)?.replicas;
         let ask = Ask::Fetch { partition, extents: extents.to_vec() };
         let request = Request { id: 0, stamp: Stamp::default(), ask };
         for &id in replicas.iter().filter(|&&id| id != node.settings.node) {

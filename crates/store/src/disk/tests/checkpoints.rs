@@ -12,7 +12,7 @@ type Table = Tree<u32, String>;
 const ROWS: u32 = 20_000;
 
 fn mark(index: u64) -> Mark {
-    Mark { partition: PartitionId(1), index, term: 1, voters: Vec::new(), tape: Default::default() }
+    Mark { partition: PartitionId(1), index, term: 1, tape: Default::default() }
 }
 
 fn change(table: &mut Table, keys: impl Iterator<Item = u32>, version: u64) {

@@ -6,14 +6,14 @@ use tablestack_protocol::cluster::{ClusterMap, PartitionKind, Store};
 use tablestack_protocol::{FORMAT_VERSION, NodeId, codec};
 
 pub fn map(stores: usize, work: u16) -> ClusterMap {
-    ClusterMap::founding(vec![Store { name: "store".into(), address: "nowhere".into() }; stores], 3, work, 1)
+    ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", ""); stores], 3, work, 1)
 }
 
 #[test]
 fn a_stores_leaders_spread_over_its_shards_and_bulk_is_kept_apart() {
     let map = map(3, 16);
     for shards in 1..=6 {
-        let layout = Layout::new(&map, NodeId(1), shards);
+        let layout = Layout::new(&map, shards);
         let (bulk, work) = layout.shards.split_last().unwrap();
         assert!(bulk.iter().copied().eq(map.of_kind(PartitionKind::Bulk)));
         let leads =
@@ -25,8 +25,7 @@ fn a_stores_leaders_spread_over_its_shards_and_bulk_is_kept_apart() {
 #[test]
 fn a_folder_keeps_its_layout_and_refuses_another_format() {
     let path = tempfile::tempdir().unwrap();
-    let (folder, layout) =
-        (Folder::lock(path.path()).unwrap(), |shards| Layout::new(&map(3, 4), NodeId(1), shards));
+    let (folder, layout) = (Folder::lock(path.path()).unwrap(), |shards| Layout::new(&map(3, 4), shards));
     let claim = |shards, has_peers| folder.claim("ours", NodeId(1), layout(shards), has_peers);
     assert_eq!(claim(2, true).unwrap(), layout(2));
     assert_eq!(claim(4, true).unwrap(), layout(2));

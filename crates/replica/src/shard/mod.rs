@@ -1,57 +1,50 @@
 //! The replicas that one thread runs.
 
+mod tenancy;
+
 use crate::context::{Asker, Context};
+use crate::gossip::Gossip;
 use crate::leader::Leader;
+use crate::peer::Says;
 use crate::repeats::Repeats;
 use crate::replica::Replica;
-use crate::{Checkpoint, Config, ConnectionId, Effect, Entry, Kernel, LogRead, PeerMessage, Shortage, Start};
+use crate::{Checkpoint, Config, ConnectionId, Effect, Entry, Kernel, LogRead, PeerMessage, Shortage};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, ReplicaStatus};
 use tablestack_protocol::wire::{Ask, Request};
-use tablestack_protocol::{Clock, Epoch, NodeId, PartitionId, Refusal, Stamp, limits};
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal, Stamp, limits};
+use tenancy::Vacancy;
 
 /// Every `now` is a reading of one monotonic clock, from any origin.
 pub struct Shard {
     cx: Context,
     replicas: BTreeMap<PartitionId, Replica>,
+    /// Its partitions of which this store has no replica.
+    vacancies: BTreeMap<PartitionId, Vacancy>,
+    gossip: Gossip,
     repeats: Repeats,
     next_beat: Duration,
     /// All the shard's leaders log their ticks together, so that they share a write.
     next_tick: Duration,
+    next_ping: Duration,
 }
 
 impl Shard {
-    /// `life` must be drawn at random at every start of the store.
-    pub fn new(config: Config, node: NodeId, life: u64, map: ClusterMap) -> Shard {
-        let cx = Context {
-            config,
-            node,
-            life,
-            map,
-            now: Duration::ZERO,
-            clock: Clock::default(),
-            beat: false,
-            tick: false,
-            shortage: None,
-            last_write: 0,
-            written: 0,
-            leaders: BTreeMap::new(),
-            effects: Vec::new(),
-        };
+    /// `life` must be drawn at random at every start of the store. A store that has kept a later map
+    /// than the `founding` one must have it [adopted](Shard::adopt) before any partition starts.
+    pub fn new(config: Config, node: NodeId, life: u64, founding: ClusterMap) -> Shard {
         Shard {
-            cx,
+            cx: Context::new(config, node, life, Arc::new(founding)),
             replicas: BTreeMap::new(),
+            vacancies: BTreeMap::new(),
+            gossip: Gossip::default(),
             repeats: Repeats::default(),
             next_beat: Duration::ZERO,
             next_tick: Duration::ZERO,
+            next_ping: Duration::ZERO,
         }
-    }
-
-    /// Starts this store's replica of a partition.
-    pub fn start(&mut self, now: Duration, partition: PartitionId, start: Start) {
-        self.cx.now = now;
-        self.replicas.insert(partition, Replica::start(&mut self.cx, partition, start));
     }
 
     /// Moves the cluster's clock forward. The host tells it the wall clock when it starts.
@@ -80,6 +73,10 @@ impl Shard {
             Ask::Read { partition, read, wait_ms } => {
                 self.leader(partition).and_then(|(cx, leader)| leader.reads.take(cx, asker, read, wait_ms))
             }
+            Ask::Impose(map) => self.cx.map.check_successor(&map).map(|()| {
+                self.gossip.offer(&mut self.cx, &Arc::new(*map));
+                self.cx.answer(asker, Ok(Default::default()));
+            }),
             Ask::Fetch { .. } | Ask::Status => Err(Refusal::malformed("it is not for a partition's leader")),
         };
         if let Err(refusal) = taken {
@@ -97,8 +94,22 @@ impl Shard {
     /// Takes a message from an authenticated store.
     pub fn receive(&mut self, now: Duration, message: PeerMessage) {
         self.hear(now, message.stamp);
-        if let Some(replica) = self.replicas.get_mut(&message.partition) {
-            replica.receive(&mut self.cx, message);
+        let (cx, from, partition) = (&mut self.cx, message.from, message.partition);
+        self.gossip.compare(cx, from, message.map_version);
+        match &message.says {
+            _ if cx.map.is_removed(from) => {}
+            Says::Map(map) => self.gossip.offer(cx, map),
+            Says::RollCall(news) => {
+                self.gossip.roll_called_at = now;
+                news.iter().for_each(|map| self.gossip.offer(cx, map));
+            }
+            &Says::Ping(sent_at) => cx.send(from, partition, Says::Echo(sent_at)),
+            &Says::Echo(sent_at) => cx.pace.hear_echo(now, from, sent_at),
+            _ => {
+                if let Some(replica) = self.replicas.get_mut(&partition) {
+                    replica.receive(cx, message);
+                }
+            }
         }
     }
 
@@ -184,8 +195,32 @@ impl Shard {
         if cx.tick {
             self.next_tick = now + limits::TICK;
         }
+        if cx.beat {
+            cx.pace.review(now);
+        }
         self.replicas.values_mut().for_each(|replica| replica.poll(cx));
-        effects.append(&mut cx.effects);
+        cx.pace.watch_disk(now, cx.last_write, cx.written, cx.config.beat);
+        self.keep_in_touch();
+        effects.append(&mut self.cx.effects);
+    }
+
+    fn keep_in_touch(&mut self) {
+        let cx = &mut self.cx;
+        let map_replica = self.replicas.get(&PartitionId::MAP);
+        if let Some(replica) = map_replica {
+            self.gossip.offer(cx, replica.kernel.shared_map());
+        }
+        if cx.beat && (map_replica.is_some() || self.vacancies.contains_key(&PartitionId::MAP)) {
+            self.gossip.show_life(cx);
+        }
+        if cx.beat && cx.now >= self.next_ping {
+            self.next_ping = cx.now + 2 * cx.config.heartbeat;
+            // An echo finds its way back to this shard by a partition that both stores have.
+            let shared =
+                self.replicas.keys().flat_map(|&id| cx.replicas(id).iter().map(move |&peer| (peer, id)));
+            let peers: BTreeMap<_, _> = shared.filter(|&(peer, _)| peer != cx.node).collect();
+            peers.into_iter().for_each(|(peer, id)| cx.send(peer, id, Says::Ping(cx.now)));
+        }
     }
 
     /// When to poll if no input comes first. It may have passed already.

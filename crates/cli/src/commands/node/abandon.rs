@@ -1,0 +1,126 @@
+//! `tablestack node abandon`: the one command that can lose saved data.
+//!
+//! It works from what the living stores say, since the map partition may be among those without a
+//! majority. If it is, the new map is imposed on the stores directly.
+
+use super::Stores;
+use crate::survey::{Health, PartitionView, Survey};
+use crate::{Exit, Global, output};
+use std::time::Instant;
+use tablestack_protocol::cluster::Store;
+use tablestack_protocol::membership::Abandon;
+use tablestack_protocol::{NodeId, PartitionId};
+
+const RISKS: &str = "\
+This can lose data that was acknowledged as saved, and nobody can tell how much.
+  - Each of those partitions goes back to what its remaining replicas have. Whatever only the
+    abandoned stores had is lost: usually the last moments, but more if those replicas lagged.
+  - Every running job is cancelled. Remove it and submit it again. A job that had only just
+    finished may lack results or files; verify it.
+  - Files that were changed in that time may be missing, be back as they were, or fail to read.
+  - Mail to named mailboxes from that time may be missing, or be delivered a second time.
+  - The abandoned stores can never come back. If they still run somewhere, cut off, they go on
+    as a cluster of their own, and all that is written there is lost too. Stop them first.
+If any of them can be started again, even from an old copy of its folder, do that instead.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub stores: Stores,
+    /// Do it. Without this, it only says what would happen
+    #[arg(long)]
+    pub accept_data_loss: bool,
+}
+
+pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let survey = Survey::take(&global.access()?, global.timeout).await?;
+    let abandon = plan(&survey, args.stores.stores)?;
+    let map = abandon.applied_to(&survey.map)?;
+    describe(&survey, &abandon);
+    if !args.accept_data_loss {
+        return Err(Exit::Usage.because("nothing was changed; to go ahead, add --accept-data-loss"));
+    }
+    let client = global.client().await?;
+    if abandon.partitions.contains(&PartitionId::MAP) {
+        for (_, store) in map.members() {
+            client.impose(&store.address, map.clone()).await?;
+        }
+    } else {
+        client.call(PartitionId::MAP, abandon.clone()).await?;
+    }
+    await_leaders(global, &abandon.partitions).await?;
+    if global.json {
+        return output::json(&serde_json::json!({ "forced": abandon.partitions }));
+    }
+    output::line(
+        "The partitions serve again. They regain their replicas as soon as there are stores for them.",
+    )
+}
+
+fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
+    if survey.partitions.is_empty() {
+        return Err(Exit::Unavailable.because(survey.summary()));
+    }
+    let is_named = |name: &str| stores.iter().any(|&node| Store::name_of(node) == name);
+    if let Some(alive) = survey.nodes.iter().find(|store| is_named(&store.node) && store.error.is_none()) {
+        return Err(
+            Exit::Usage.because(format!("{} answers; use `node remove` for a living store", alive.node))
+        );
+    }
+    let stuck =
+        survey.partitions.iter().filter(|it| is_stuck(it) && it.replicas.iter().any(|it| is_named(&it.node)));
+    let stuck: Vec<_> = stuck.collect();
+    if stuck.is_empty() {
+        return Err(
+            Exit::Usage.because("no partition is waiting for those stores; `node remove` loses nothing")
+        );
+    }
+    // One that is only cut off could hold a newer map, or the best copy of a partition.
+    if let Some(silent) = survey.nodes.iter().find(|store| !is_named(&store.node) && store.error.is_some()) {
+        return Err(
+            Exit::Usage.because(format!("{} does not answer either; start it, or name it too", silent.node))
+        );
+    }
+    if let Some(empty) = stuck.iter().find(|partition| partition.term == 0) {
+        let id = empty.partition_id;
+        return Err(Exit::Failed.because(format!(
+            "no living store has anything of partition {id}; start one of its stores, from a backup if need be"
+        )));
+    }
+    Ok(Abandon { stores, partitions: stuck.iter().map(|partition| partition.partition_id).collect() })
+}
+
+/// A partition that is merely between leaders has a majority that votes.
+fn is_stuck(partition: &PartitionView) -> bool {
+    let voters = || partition.replicas.iter().filter(|replica| replica.role != "learner");
+    let voting = voters().filter(|replica| !["unreachable", "rejoining"].contains(&replica.role));
+    partition.health == Health::Unavailable && voting.count() <= voters().count() / 2
+}
+
+fn describe(survey: &Survey, abandon: &Abandon) {
+    eprintln!("These partitions have lost their majority, and would go on with the replicas that are left:");
+    for partition in survey.partitions.iter().filter(|it| abandon.partitions.contains(&it.partition_id)) {
+        let left = partition.replicas.iter().filter(|replica| replica.role != "learner");
+        let left = left.filter_map(|it| Some(format!("{} (at entry {})", it.node, it.committed?)));
+        let left = left.collect::<Vec<_>>().join(", ");
+        eprintln!("  partition {} ({}): {left}", partition.partition_id, partition.kind);
+    }
+    eprintln!("\n{RISKS}\n");
+}
+
+async fn await_leaders(global: &Global, forced: &[PartitionId]) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let survey = Survey::take(&global.access()?, global.timeout).await?;
+        let leads = |id: &PartitionId| {
+            survey.partitions.iter().any(|it| it.partition_id == *id && it.leader.is_some())
+        };
+        if forced.iter().all(leads) {
+            return Ok(());
+        }
+        if started.elapsed() > global.timeout {
+            return Err(Exit::Unavailable.because(format!("the map has changed, but {}", survey.summary())));
+        }
+        tokio::time::sleep(super::POLL).await;
+    }
+}

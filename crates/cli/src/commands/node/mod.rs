@@ -1,0 +1,143 @@
+//! `tablestack node`
+
+mod abandon;
+
+use crate::survey::Survey;
+use crate::{Exit, Global, block_on, output};
+use std::time::{Duration, Instant};
+use tablestack_client::Client;
+use tablestack_protocol::cluster::{ClusterMap, GetMap, StoreState};
+use tablestack_protocol::membership::SetStoreState;
+use tablestack_protocol::{NodeId, PartitionId};
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// List, drain and remove stores, and force partitions back. A store joins with `store --join`
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    pub verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Show what each store holds and leads, and the replicas that are moving
+    List,
+    /// Move all replicas off stores, and wait until they are gone. The stores stay in the cluster
+    Drain(Stores),
+    /// End a drain: the stores take replicas again
+    Undrain(Stores),
+    /// Drain stores, living or dead, and then remove them for good. Their processes exit
+    Remove(Stores),
+    /// Wait until every store is up or has had its replicas rebuilt, and no replica is moving
+    Settle,
+    /// Give up dead stores, and force the partitions that lost their majority with them to go on
+    Abandon(abandon::Args),
+}
+
+#[derive(clap::Args)]
+pub struct Stores {
+    /// By name, such as store-4, or by number
+    #[arg(required = true, value_name = "STORE", value_parser = store)]
+    pub stores: Vec<NodeId>,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    block_on(async {
+        match args.verb {
+            Verb::List => list(&Survey::take(&global.access()?, global.timeout).await?, global),
+            Verb::Drain(Stores { stores }) => drain(&global.client().await?, &stores).await,
+            Verb::Undrain(Stores { stores }) => {
+                set(&global.client().await?, &stores, StoreState::Active).await
+            }
+            Verb::Remove(Stores { stores }) => remove(&global.client().await?, stores).await,
+            Verb::Settle => settle(&global.client().await?).await,
+            Verb::Abandon(args) => abandon::run(args, global).await,
+        }
+    })
+}
+
+fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
+    let map = &survey.map;
+    if map.stores.is_empty() {
+        return Err(Exit::Unavailable.because(survey.summary()));
+    }
+    let name = |node| map.stores[&node].name.as_str();
+    let moves = map.partitions.iter().filter_map(|(id, partition)| Some((id, partition.moving?)));
+    if global.json {
+        let moves = moves.map(|(id, it)| serde_json::json!({ "partition_id": id, "from": it.from.map(name), "to": name(it.to) }));
+        return output::json(
+            &serde_json::json!({ "nodes": survey.nodes, "moves": moves.collect::<Vec<_>>() }),
+        );
+    }
+    let stores = survey.nodes.iter().map(|store| {
+        let (replicas, leads) = (store.replicas.to_string(), store.leads.to_string());
+        [store.node.clone(), store.address.clone(), store.zone.clone(), replicas, leads, store.state.into()]
+    });
+    output::table(["store", "address", "zone", "replicas", "leads", "state"], stores)?;
+    for (id, moving) in moves {
+        let from = moving.from.map_or(String::new(), |from| format!(" from {}", name(from)));
+        output::line(format!("A replica of partition {id} is moving{from} to {}.", name(moving.to)))?;
+    }
+    Ok(())
+}
+
+async fn set(client: &Client, stores: &[NodeId], state: StoreState) -> anyhow::Result<()> {
+    for &store in stores {
+        client.call(PartitionId::MAP, SetStoreState { store, state }).await?;
+    }
+    Ok(())
+}
+
+async fn drain(client: &Client, stores: &[NodeId]) -> anyhow::Result<()> {
+    set(client, stores, StoreState::Draining).await?;
+    await_none(client, "replicas are left", |map| {
+        // A partition is not safe without the store until it has settled among its new voters.
+        let held: usize = stores.iter().map(|&store| map.held_by(store).count()).sum();
+        if held > 0 { held } else { map.partitions.values().filter(|it| !it.settled).count() }
+    })
+    .await
+}
+
+async fn remove(client: &Client, mut stores: Vec<NodeId>) -> anyhow::Result<()> {
+    let map = client.read(PartitionId::MAP, GetMap).await?;
+    stores.retain(|&store| !map.is_removed(store));
+    drain(client, &stores).await?;
+    set(client, &stores, StoreState::Removed).await
+}
+
+async fn settle(client: &Client) -> anyhow::Result<()> {
+    await_none(client, "partitions are not at rest", |map| {
+        let is_sound = |node| map.stores[node].condition() == "up";
+        map.partitions.values().filter(|it| !it.is_at_rest() || !it.replicas.iter().all(is_sound)).count()
+    })
+    .await
+}
+
+/// Waits until the map has none of something. It gives up only while nothing at all is moving.
+async fn await_none(client: &Client, what: &str, count: impl Fn(&ClusterMap) -> usize) -> anyhow::Result<()> {
+    let (mut told, mut moving_at) = (0, Instant::now());
+    loop {
+        let map = client.read(PartitionId::MAP, GetMap).await?;
+        let left = count(&map);
+        if left == 0 {
+            return Ok(());
+        }
+        if std::mem::replace(&mut told, left) != left {
+            eprintln!("{left} {what}");
+        }
+        if map.partitions.values().any(|partition| partition.learner().is_some()) {
+            moving_at = Instant::now();
+        } else if moving_at.elapsed() > client.timeout() {
+            let advice =
+                "see `tablestack status`; a replica needs a majority to copy from, and a store to go to";
+            return Err(Exit::Failed.because(format!("{left} {what}, and nothing is moving; {advice}")));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn store(text: &str) -> Result<NodeId, String> {
+    let number = text.strip_prefix("store-").unwrap_or(text).parse();
+    number.map(NodeId).map_err(|_| "expected a store, such as store-4".into())
+}

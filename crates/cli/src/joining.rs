@@ -1,0 +1,46 @@
+//! How a store that is starting finds out which one it is.
+//!
+//! A founding store is in its file, and one that has run before is in its folder's map. Only a later
+//! store with an empty folder has to ask the cluster.
+
+use crate::commands::store::Args;
+use crate::founding::StoreFile;
+use crate::{Exit, Global, block_on};
+use tablestack_protocol::cluster::{ClusterMap, GetMap, Store};
+use tablestack_protocol::membership::AddStore;
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_store::StoreError;
+
+/// The store's number, and a map for its folder if that needs one.
+pub fn identify(
+    args: &Args,
+    file: &StoreFile,
+    global: &Global,
+) -> anyhow::Result<(NodeId, Option<ClusterMap>)> {
+    let (named, member) = (args.node.map(NodeId), tablestack_store::member_in(&args.data));
+    let is_founder = named.is_some_and(|node| node.0 as usize <= file.access.stores.len());
+    match named.or(member) {
+        Some(node) if is_founder || member.is_some() || args.found => Ok((node, None)),
+        _ => block_on(ask_cluster(args, global)).map(|(node, map)| (node, Some(map))),
+    }
+}
+
+async fn ask_cluster(args: &Args, global: &Global) -> anyhow::Result<(NodeId, ClusterMap)> {
+    let client = global.client().await?;
+    let find = |map: &ClusterMap| match &args.join {
+        Some(address) => map.store_at(address),
+        None => args.node.map(NodeId).filter(|node| map.stores.contains_key(node)),
+    };
+    // Any store's word will do for one that was wiped, since the map partition may be waiting for it.
+    let mut map = ClusterMap::clone(&client.map());
+    if find(&map).is_none() {
+        if let Some(address) = &args.join {
+            let store = Store::new(NodeId::default(), address, args.zone.as_deref().unwrap_or_default());
+            let node = client.call(PartitionId::MAP, AddStore(store)).await?;
+            tracing::info!("joined the cluster as store {node}");
+        }
+        map = client.read(PartitionId::MAP, GetMap).await?;
+    }
+    let unknown = || Exit::Usage.because(StoreError::NoSuchNode(NodeId(args.node.unwrap_or(0))).to_string());
+    Ok((find(&map).ok_or_else(unknown)?, map))
+}

@@ -1,0 +1,43 @@
+//! The stores that were added to a local cluster after its founding.
+
+use super::{LocalCluster, lock, ports};
+use crate::block_on;
+use crate::global::connect;
+use anyhow::Context;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+use tablestack_net::{Access, private};
+use tablestack_protocol::cluster::Store;
+use tablestack_protocol::membership::AddStore;
+use tablestack_protocol::{NodeId, PartitionId};
+
+const JOINED_FILE: &str = "joined.json";
+
+/// Their addresses, by their numbers.
+pub(super) fn load(folder: &Path) -> anyhow::Result<BTreeMap<u32, String>> {
+    match fs::read(folder.join(JOINED_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+        bytes => serde_json::from_slice(&bytes?).with_context(|| format!("{JOINED_FILE} is damaged")),
+    }
+}
+
+impl LocalCluster {
+    /// Puts new stores in the map and in the access file. The next [`up`](LocalCluster::up) starts them.
+    pub fn add_stores(&self, count: u32, timeout: Duration) -> anyhow::Result<()> {
+        let _lock = lock(&self.folder)?;
+        let (mut access, mut joined) = (Access::load(&self.access_file())?, load(&self.folder)?);
+        block_on(async {
+            let client = connect(&access, timeout).await?;
+            for address in ports::choose(count as usize, &self.folder)? {
+                let store = AddStore(Store::new(NodeId::default(), &address, ""));
+                joined.insert(client.call(PartitionId::MAP, store).await?.0, address.clone());
+                private::write(&self.folder.join(JOINED_FILE), &serde_json::to_vec_pretty(&joined)?)?;
+                access.stores.push(address);
+                access.save(&self.access_file())?;
+            }
+            Ok(())
+        })
+    }
+}

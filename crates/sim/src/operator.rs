@@ -1,0 +1,112 @@
+//! An operator who keeps changing the stores while faults strike, in scenarios [with moves](Scenario::with_moves).
+//!
+//! Stores join, drain, are removed and are restarted in good order. Stores also count as dead after
+//! seconds, so that any fault may start a rebuild, and any other may hit it half way.
+
+use crate::record::violate;
+use crate::scenario::{a_while, pick};
+use crate::world::{Sim, World};
+use crate::{Climate, Promise, Scenario};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
+use tablestack_protocol::membership::{AddStore, SetStoreState};
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::Config;
+use tokio::time::sleep;
+
+const MOST_STORES: usize = 10;
+/// How long a healed cluster has to end its moves.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+impl Scenario {
+    pub fn with_moves(self) -> Scenario {
+        let dead_after = Duration::from_secs([2, 4, 8, 300][self.seed as usize % 4]);
+        Scenario { moves: true, config: Config { dead_after, ..self.config }, ..self }
+    }
+}
+
+pub async fn operate(sim: &Arc<Sim>) {
+    if !sim.scenario.moves {
+        return;
+    }
+    let (client, random) = (sim.connect(sim.new_process(), Duration::from_secs(5)).await, &mut sim.random());
+    while sim.is_stormy() {
+        sleep(a_while(random, Duration::from_secs(8))).await;
+        let map = sim.world().learn_map();
+        let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
+        // Whatever is refused or times out is simply not done.
+        let set =
+            async |state| client.call(PartitionId::MAP, SetStoreState { store: node, state }).await.is_ok();
+        let (what, done) = match (random.random_range(0..4), store.state) {
+            (0, _) => ("the operator joined a store", join(sim, &client, &map, random).await),
+            (1, _) if sim.scenario.climate == Climate::Calm => {
+                ("the operator restarted a store", restart(sim, node).await)
+            }
+            (_, StoreState::Active) => ("the operator drained a store", set(StoreState::Draining).await),
+            // The clients know only the founders' addresses.
+            _ if node.0 > 1 && random.random() => {
+                ("the operator removed a store", set(StoreState::Removed).await)
+            }
+            _ => ("the operator ended a drain", set(StoreState::Active).await),
+        };
+        if done {
+            tracing::info!(target: "fault", store = %node, "{what}");
+        }
+    }
+}
+
+async fn join(sim: &Sim, client: &Client, map: &ClusterMap, random: &mut SmallRng) -> bool {
+    let node = NodeId(map.stores.len() as u32 + 1);
+    if node.0 as usize > MOST_STORES {
+        return false;
+    }
+    // Its machine is there first, in case the call takes effect unheard.
+    sim.world().add_store(node, &sim.scenario);
+    let store = Store::new(node, &node.to_string(), pick(random, &["", "", "east", "west"]));
+    client.call(PartitionId::MAP, AddStore(store)).await.is_ok()
+}
+
+/// As on SIGTERM, and then as a rolling restart does.
+async fn restart(sim: &Sim, node: NodeId) -> bool {
+    if sim.scenario.replicas == 1 {
+        return false;
+    }
+    sim.world().store(node).leave();
+    for _ in 0..30 {
+        sleep(Duration::from_millis(100)).await;
+        if sim.world().store(node).shard().is_some_and(|shard| shard.has_left()) {
+            break;
+        }
+    }
+    sim.world().crash(node, true);
+    sim.world().restart(node);
+    sleep(Duration::from_secs(2)).await;
+    true
+}
+
+/// All moves end, and leave every partition with its number of replicas and all stores with one map.
+pub async fn await_rest(sim: &Sim) {
+    let deadline = sim.now() + PATIENCE;
+    loop {
+        let Some(what) = unrest(&mut sim.world()) else { return };
+        if sim.now() >= deadline {
+            return violate(Promise::Progress, what);
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+fn unrest(world: &mut World) -> Option<String> {
+    let map = world.learn_map();
+    let mut partitions = map.partitions.iter();
+    let restless =
+        partitions.find(|(_, it)| !it.is_at_rest() || it.replicas.len() != usize::from(map.copies));
+    let is_behind = |node| world.stores[&node].shard().is_none_or(|shard| shard.map().version < map.version);
+    let behind = map.members().find(|&(node, _)| is_behind(node));
+    let restless = restless.map(|(id, it)| format!("partition {id} does not come to rest: {it:?}"));
+    restless.or(behind.map(|(node, _)| format!("store {node} does not learn the newest map")))
+}
