@@ -36,8 +36,9 @@ struct Arguments {
 struct Totals {
     counts: Counts,
     failures: u64,
-    slowest_reassignment: Duration,
-    longest_stall: Duration,
+    /// Each with its seed.
+    slowest_reassignment: (Duration, u64),
+    longest_stall: (Duration, u64),
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
@@ -64,9 +65,11 @@ fn main() -> ExitCode {
     let Totals { counts, failures, slowest_reassignment, longest_stall } =
         totals.into_inner().expect("no thread has panicked");
     counts.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
-    println!(
-        "with a minority harmed: slowest reassignment {slowest_reassignment:.2?}, longest stall {longest_stall:.2?}"
-    );
+    for (what, (time, seed)) in
+        [("slowest reassignment", slowest_reassignment), ("longest stall", longest_stall)]
+    {
+        println!("{what} with a minority harmed: {time:.2?}, in seed {seed}");
+    }
     println!("{} seeds in {:.1?}, of which {failures} failed", seeds.count(), started.elapsed());
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -86,7 +89,8 @@ fn run(scenario: Scenario, narrate: bool, totals: &Mutex<Totals>) {
             scenario.replay_command()
         );
     }
-    totals.slowest_reassignment = totals.slowest_reassignment.max(outcome.slowest_reassignment);
-    totals.longest_stall = totals.longest_stall.max(outcome.longest_stall);
+    totals.slowest_reassignment =
+        totals.slowest_reassignment.max((outcome.slowest_reassignment, scenario.seed));
+    totals.longest_stall = totals.longest_stall.max((outcome.longest_stall, scenario.seed));
     outcome.counts.into_iter().for_each(|(what, count)| *totals.counts.entry(what).or_default() += count);
 }
