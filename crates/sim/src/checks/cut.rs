@@ -7,7 +7,7 @@ use crate::Promise;
 use crate::record::{count, ensure, violate};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tablestack_kernel::files::Key;
+use tablestack_kernel::files::{Files, Key};
 use tablestack_kernel::record::Record;
 use tablestack_kernel::streams::records;
 use tablestack_protocol::files::Node;
@@ -16,6 +16,7 @@ use tablestack_replica::Kernel;
 
 /// A record that has been posted and not yet received.
 struct InFlight {
+    from: PartitionId,
     to: PartitionId,
     record: Record,
 }
@@ -50,7 +51,11 @@ fn check_streams(images: &[Arc<Kernel>]) -> Vec<InFlight> {
             held.contains(&received),
             "{to} has {received} parcels from {from}, which holds {held:?}"
         );
-        in_flight.extend(outbox.iter_from(received).flat_map(records).map(|record| InFlight { to, record }));
+        in_flight.extend(outbox.iter_from(received).flat_map(records).map(|record| InFlight {
+            from,
+            to,
+            record,
+        }));
     }
     in_flight
 }
@@ -74,7 +79,7 @@ fn check_mail(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
         }
     }
     let mut forwarded = 0;
-    for InFlight { to, record } in in_flight {
+    for InFlight { to, record, .. } in in_flight {
         match record {
             Record::TaskMail { job, task, message } => for_tasks.push((*job, *to, *task, message)),
             Record::MailboxMail { .. } => forwarded += 1,
@@ -99,25 +104,35 @@ fn check_mail(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
 }
 
 /// A name that is lent exclusively is with its borrower, on its way there, or on its way back.
+///
+/// When a spread directory is purged, its names' homes go back to its maker while old loans run out. No
+/// path reaches those names, and only for them may two lenders each have a loan out.
 fn check_loans(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
-    let mut places = BTreeMap::<&Key, usize>::new();
-    for (key, _) in
-        images.iter().flat_map(|image| image.files.loans.iter()).filter(|row| row.1.held().is_some())
-    {
-        *places.entry(key).or_default() += 1;
+    let mut lenders = BTreeMap::<&Key, Vec<PartitionId>>::new();
+    for (key, loan) in images.iter().flat_map(|image| image.files.loans.iter()) {
+        lenders.entry(key).or_default().extend(loan.held().map(|_| loan.lender));
     }
-    for InFlight { record, .. } in in_flight {
-        if let Record::Lend { key, .. } | Record::Return(key, _) = record {
-            *places.entry(key).or_default() += 1;
+    for InFlight { from, to, record } in in_flight {
+        match record {
+            Record::Lend { key, .. } => lenders.entry(key).or_default().push(*from),
+            Record::Return(key, _) => lenders.entry(key).or_default().push(*to),
+            _ => {}
         }
     }
-    for (key, lent) in images.iter().flat_map(|image| image.files.lent.iter()) {
-        let found = places.get(key).copied().unwrap_or(0);
-        ensure!(
-            Snapshot,
-            !lent.exclusive || found == 1,
-            "{key:?} is lent exclusively, and in {found} places"
-        );
+    for image in images {
+        for (key, _) in image.files.lent.iter().filter(|(_, lent)| lent.exclusive) {
+            let Files { visits, spreads, .. } = &images[usize::from(key.directory.maker().0)].files;
+            let lives = key.directory == Inode::ROOT
+                || visits.contains(&key.directory)
+                || spreads.contains(&key.directory);
+            let found = lenders
+                .get(key)
+                .into_iter()
+                .flatten()
+                .filter(|&&lender| lives || lender == image.partition())
+                .count();
+            ensure!(Snapshot, found == 1, "{key:?} is lent exclusively, and in {found} places");
+        }
     }
 }
 
