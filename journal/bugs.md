@@ -6,7 +6,7 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | --- | --- | --- |
 | A follower never caught up. Raft believed a late refusal and went back before what the follower had since acknowledged; the answers said nothing new, so the leader sent the same entries for ever. | the simulator: progress, in 2 of about 2,000 seeds, with delayed frames and small appends | `replica`: `late_refusals_do_not_send_the_leader_back_for_ever` |
 | Requests for names that arrived after their directory was purged began a count of visits, and could even spread it; nothing removed either. The count's row now lives exactly as long as its directory. | the simulator: leaks (the count), and reading on from there (the spread) | `kernel`: `late_requests_leave_nothing_behind` |
-| A message was saved twice. One copy of a repeated frame took effect, the cluster's clock jumped, the other copy was refused as `Forgotten`, and the client began again under a new id. TLS would not have repeated the frame. | the simulator: mail, in 2 of about 4,000 seeds | `replica`: `a_frame_that_was_refused_is_not_acted_on_when_it_comes_again` |
-| Reading a file that had just been deleted, during an outage, failed with a store's raw "does not have those bytes", which reads as damage. It now reports the outage. | the simulator: files, in 1 of about 3,000 seeds | `sim`: `a_read_that_cannot_tell_why_its_bytes_are_gone_blames_the_outage` |
+| A message was saved twice. One copy of a repeated frame took effect, the cluster's clock jumped, the other copy was refused as `Forgotten`, and the client began again under a new id. TLS would not have repeated the frame. | the simulator: mail, in 2 of some thousands of seeds | `replica`: `a_frame_that_was_refused_is_not_acted_on_when_it_comes_again` |
+| Reading a file that had just been deleted, during an outage, failed with a store's raw "does not have those bytes", which reads as damage. It now reports the outage. | the simulator: files, in 1 of some thousands of seeds | `sim`: `a_read_that_cannot_tell_why_its_bytes_are_gone_blames_the_outage` |
 | A store could not start, because another local cluster had drawn the same free port. `up` now claims its ports for as long as its folder exists. | tests on real processes, side by side | `cli`: `clusters_whose_stores_are_not_running_still_get_different_ports` |
-| A transaction waited for ever, and all that needed its names waited behind it. It had missed a name in a spread directory that was deleted in the same entry; the name's home became this partition, so no loan came to wake it. `Kernel::check` now looks for such claims. | the simulator: progress, in 1 of about 10,000 seeds | `kernel`: `a_transaction_wakes_when_its_spread_directory_is_deleted_under_it` |
+| A transaction waited for ever, and all that needed its names waited behind it. It had missed a name in a spread directory that was deleted in the same entry; the name's home became this partition, so no loan came to wake it. `Kernel::check` now looks for such claims. | the simulator: progress, in 1 of some thousands of seeds | `kernel`: `a_transaction_wakes_when_its_spread_directory_is_deleted_under_it` |

@@ -22,9 +22,11 @@ regrouped at random. The kernel that is simulated is exactly the one that ships.
 **Planted bugs** hang on `debug_assertions`, not on a cargo feature, since building the workspace would turn
 a feature on for the real binary too.
 
-**Speed.** A seed takes about 0.3 CPU-seconds on a busy 32-core machine, with a flat profile.
+**Speed.** 6,000 seeds took 2,640 CPU-seconds, 0.44 each, on a 32-core machine with a load average of about
+100. The profile is flat. A heavy seed takes about 3 s.
 
-**Wrong guesses.** We expected the kernel, which was new and untested, to fail first. The worst finding was
-in the border around Raft instead (see `bugs.md`). Three early failures were the simulator's own: it took
-the root directory's row for a leak, took a worker for idle while its slots were draining elsewhere, and let
-a crash take bytes that a later log write had synced.
+**Wrong guesses.** We expected the kernel, which was new and untested, to fail at once. Its one deadlock took
+thousands of seeds to find (see `bugs.md`). As many failures were the simulator's own as the system's. It took
+the root directory's row for a leak; took a worker for idle while its slots were draining elsewhere; let a
+crash take bytes that a later log write had synced; timed clients on a network that lost their frames for
+good; and objected to two loans of one name in a directory that had been purged.
