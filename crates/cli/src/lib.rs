@@ -10,8 +10,11 @@ pub mod global;
 pub mod job_file;
 mod joining;
 pub mod local;
+pub mod operator;
 pub mod output;
+mod queries;
 pub mod report;
+mod results;
 pub mod survey;
 pub mod usage;
 

@@ -33,6 +33,7 @@ pub enum EventKind {
     StoreChanged,
     ReplicasMoved,
     Forced,
+    WorkerDrained,
 }
 
 impl EventKind {
@@ -46,6 +47,7 @@ impl EventKind {
             EventKind::StoreChanged => "store_changed",
             EventKind::ReplicasMoved => "replicas_moved",
             EventKind::Forced => "forced",
+            EventKind::WorkerDrained => "worker_drained",
         }
     }
 }

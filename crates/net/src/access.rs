@@ -38,6 +38,16 @@ impl Access {
         Ok(access)
     }
 
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate
+    }
+
+    /// The password of the SQL port of a store with these credentials. It tells nothing of them.
+    pub fn sql_password(&self) -> String {
+        let secret = blake3::derive_key("tablestack SQL password", self.key.as_bytes());
+        blake3::Hash::from(secret).to_hex()[..32].into()
+    }
+
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let fields = toml::to_string(self).map_err(io::Error::other)?;
         let text = format!("# Whoever holds this file can use the cluster. Keep it secret.\n{fields}");

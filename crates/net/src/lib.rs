@@ -13,4 +13,6 @@ mod tls;
 pub use access::{Access, AccessError};
 pub use authority::{Authority, Role};
 pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
-pub use tls::{Acceptor, ConnectError, Connection, Connector, Reader, Writer};
+pub use tls::{
+    Acceptor, ConnectError, Connection, Connector, Reader, Service, Writer, keep_watch, password_acceptor,
+};

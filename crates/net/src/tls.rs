@@ -1,7 +1,7 @@
 //! Connections: TCP, then TLS 1.3 in which both ends show a certificate from the cluster's authority.
 //!
-//! The format version is the handshake's application protocol, so a process of another version is
-//! turned away before it has sent a frame.
+//! The handshake's application protocol names the format version and the [`Service`], so a process of
+//! another version is turned away before it has sent a frame.
 
 use crate::{Access, AccessError, FrameReader, FrameWriter, Role};
 use rustls::crypto::CryptoProvider;
@@ -32,10 +32,38 @@ type Stream = TlsStream<BufReader<TcpStream>>;
 pub type Reader = FrameReader<ReadHalf<Stream>>;
 pub type Writer = FrameWriter<WriteHalf<Stream>>;
 
+/// What a connection to a store is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// A client's or worker's requests.
+    Requests,
+    /// Raft's messages and checkpoints, between stores.
+    Replication,
+    /// The parts of SQL queries, between stores.
+    Queries,
+    /// How to get in at the store's SQL port.
+    SqlLogin,
+}
+
+impl Service {
+    const ALL: [Service; 4] = [Service::Requests, Service::Replication, Service::Queries, Service::SqlLogin];
+
+    fn protocol(self) -> Vec<u8> {
+        let suffix = match self {
+            Service::Requests => "",
+            Service::Replication => "/replication",
+            Service::Queries => "/queries",
+            Service::SqlLogin => "/sql-login",
+        };
+        format!("tablestack/{FORMAT_VERSION}{suffix}").into_bytes()
+    }
+}
+
 /// It closes when both halves have been dropped.
 pub struct Connection {
     /// What the other end has proved to be.
     pub role: Role,
+    pub service: Service,
     pub reader: Reader,
     pub writer: Writer,
 }
@@ -81,18 +109,27 @@ impl Connector {
         let Keys { roots, chain, key } = Keys::parse(access)?;
         let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
         let builder = builder.map_err(damaged)?.with_root_certificates(roots);
-        let mut config = builder.with_client_auth_cert(chain, key).map_err(damaged)?;
-        config.alpn_protocols = vec![protocol()];
+        let config = builder.with_client_auth_cert(chain, key).map_err(damaged)?;
         Ok(Connector(Arc::new(config).into()))
     }
 
-    /// Connects to the store at `host:port`.
+    /// Connects to the store at `host:port`, to send it requests.
     pub async fn connect(&self, address: &str) -> Result<Connection, ConnectError> {
+        self.connect_to(address, Service::Requests).await
+    }
+
+    pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, ConnectError> {
+        let connector = self.0.with_alpn(vec![service.protocol()]);
         establish(async {
             let socket = prepare(TcpStream::connect(address).await?)?;
-            Ok(self.0.connect(Role::Store.server_name(), socket).await?.into())
+            Ok(connector.connect(Role::Store.server_name(), socket).await?.into())
         })
         .await
+    }
+
+    /// Begins TLS with a store on a socket that speaks another protocol than ours.
+    pub async fn secure(&self, socket: TcpStream) -> io::Result<tokio_rustls::client::TlsStream<TcpStream>> {
+        self.0.connect(Role::Store.server_name(), socket).await
     }
 }
 
@@ -111,7 +148,7 @@ impl Acceptor {
         let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
         let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
-        config.alpn_protocols = vec![protocol()];
+        config.alpn_protocols = Service::ALL.map(Service::protocol).into();
         config.send_tls13_tickets = 0;
         Ok(Acceptor(Arc::new(config).into()))
     }
@@ -124,19 +161,17 @@ impl Acceptor {
 async fn establish(handshake: impl Future<Output = io::Result<Stream>>) -> Result<Connection, ConnectError> {
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)??;
     let (_, session) = stream.get_ref();
-    if session.alpn_protocol() != Some(&protocol()) {
-        return Err(ConnectError::WrongVersion);
-    }
+    let service =
+        Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(&service.protocol()));
+    let service = service.ok_or(ConnectError::WrongVersion)?;
     let certificate = session.peer_certificates().and_then(<[_]>::first);
     let role = certificate.and_then(Role::of).ok_or(ConnectError::WrongCluster)?;
     let (reader, writer) = tokio::io::split(stream);
-    Ok(Connection { role, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
+    Ok(Connection { role, service, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
 }
 
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 5);
-    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    keep_watch(&socket)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
     Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
 }
@@ -146,8 +181,19 @@ fn provider() -> Arc<CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
 }
 
-fn protocol() -> Vec<u8> {
-    format!("tablestack/{FORMAT_VERSION}").into_bytes()
+/// TLS for a port of a store's at which clients show a password, and no certificate.
+pub fn password_acceptor(access: &Access) -> Result<TlsAcceptor, AccessError> {
+    let Keys { chain, key, .. } = Keys::parse(access)?;
+    let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    let config = builder.map_err(damaged)?.with_no_client_auth().with_single_cert(chain, key);
+    Ok(Arc::new(config.map_err(damaged)?).into())
+}
+
+/// Sends small writes at once, and has the connection end if the other machine vanishes.
+pub fn keep_watch(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 5);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
 struct Keys {

@@ -12,7 +12,7 @@ use crate::content::{Content, NewContent};
 use crate::files::FileOp;
 use crate::mail::{Message, Outgoing};
 use crate::tasks::{TaskRefs, Work};
-use crate::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket, Time};
+use crate::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,15 @@ pub struct Orders {
     pub move_to: Option<PartitionId>,
     /// Leases of stopped jobs. Each keeps its slots until the worker reports it abandoned.
     pub cancelled: Vec<Ticket>,
+    /// An operator wants the worker to finish its tasks and leave the cluster.
+    pub dismissed: bool,
+}
+
+/// Tells a worker, in its orders, to finish its tasks and leave. It does nothing on a partition where
+/// the worker has no grant, so it is repeated until the worker is seen to be leaving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainWorker {
+    pub worker: WorkerId,
 }
 
 /// A lease, with all that its task needs and that is small enough to travel.

@@ -5,7 +5,7 @@
 
 use crate::cluster::{ClusterMap, GetMap, OpenEpoch};
 use crate::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
-use crate::exchange::Exchange;
+use crate::exchange::{DrainWorker, Exchange};
 use crate::files::{FileOp, List, Listing, Node, Transact};
 use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
 use crate::mail::{Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
@@ -51,6 +51,7 @@ macro_rules! with_calls {
             SetStoreState -> (),
             Abandon -> (),
             TendMap -> (),
+            DrainWorker -> (),
         }
     };
 }

@@ -3,13 +3,13 @@
 use crate::pace::Pace;
 use crate::peer::Says;
 use crate::{Config, ConnectionId, Effect, PeerMessage, Shortage};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::procedures::Answer;
 use tablestack_protocol::wire::{Response, Tell};
-use tablestack_protocol::{Clock, NodeId, PartitionId, Stamp};
+use tablestack_protocol::{Clock, Epoch, NodeId, PartitionId, Stamp};
 
 pub(crate) struct Context {
     pub config: Config,
@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub written: u64,
     /// Who is thought to lead each partition, where that has been learnt from using it.
     pub leaders: BTreeMap<PartitionId, NodeId>,
+    /// The latest epochs whose queries have ended.
+    pub released: BTreeSet<Epoch>,
     pub effects: Vec<Effect>,
 }
 
@@ -64,6 +66,7 @@ impl Context {
             last_write: 0,
             written: 0,
             leaders: BTreeMap::new(),
+            released: BTreeSet::new(),
             effects: Vec::new(),
         }
     }

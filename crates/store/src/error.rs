@@ -9,6 +9,8 @@ pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
+    #[error("cannot serve SQL: {0}")]
+    NoQueries(io::Error),
     #[error("the cluster has no store {0}; stores are numbered from 1")]
     NoSuchNode(NodeId),
     #[error("store {0} has been removed from the cluster; to use its machine, join it with an empty folder")]

@@ -6,7 +6,7 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, Maps};
 use crate::shard::{self, Inbox, Input, Report};
 use crate::sockets::Peers;
-use crate::{Settings, pressure, sockets};
+use crate::{QUERY_THREADS, Queries, Settings, pressure, sockets};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -36,6 +36,7 @@ pub struct Node {
     pub connector: Connector,
     pub peers: Peers,
     pub runtime: Handle,
+    pub queries: Box<dyn Queries>,
     shard_of: BTreeMap<PartitionId, usize>,
     stop: mpsc::SyncSender<Result<()>>,
 }
@@ -62,7 +63,12 @@ pub fn found(settings: &Settings) -> Result<()> {
 }
 
 /// Runs a store until it is told to stop, or something fails. The process must then end, which stops the other threads.
-pub fn serve(settings: Settings) -> Result<()> {
+///
+/// `start_queries` is called with the latest map, once the data folder and the port are this process's.
+pub fn serve(
+    settings: Settings,
+    start_queries: impl FnOnce(&ClusterMap) -> io::Result<Box<dyn Queries>>,
+) -> Result<()> {
     end_on_panic();
     let acceptor = Acceptor::new(&settings.access)?;
     if membership::member_in(&settings.data).is_none() {
@@ -85,6 +91,7 @@ pub fn serve(settings: Settings) -> Result<()> {
         connector: Connector::new(&settings.access)?,
         peers: Peers::default(),
         runtime: runtime.handle().clone(),
+        queries: start_queries(&map).map_err(StoreError::NoQueries)?,
         life: RandomState::new().hash_one(SystemTime::now()),
         maps: Maps::new(map),
         settings,
@@ -180,6 +187,9 @@ fn end_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
+        if thread::current().name() == Some(QUERY_THREADS) {
+            return;
+        }
         // A panic is the log engine's only way to say that a sync has failed.
         if panic.location().is_some_and(|location| location.file().contains("raft-engine")) {
             tracing::error!("the log cannot be written; check the disk, then start the store again");

@@ -79,12 +79,13 @@ impl Worker {
         }
     }
 
-    /// Works until `told_to_leave`, and then leaves in good order. To drop this is to kill the worker.
+    /// Works until `told_to_leave`, and then leaves in good order; or until an operator drains it, and its
+    /// last task has ended. To drop this is to kill the worker.
     pub async fn run(mut self, told_to_leave: impl Future<Output = ()>) {
         tokio::select! {
             biased;
             () = told_to_leave => {}
-            () = self.serve_while(|_| true) => {}
+            () = self.serve_while(|ledger| !ledger.has_left()) => tracing::info!(worker = %self.ledger.name(), "drained"),
         }
         self.ledger.leave();
         let drain = self.workshop.host.settings.drain;

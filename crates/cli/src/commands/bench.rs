@@ -3,6 +3,7 @@
 use super::generate::{self, Measures};
 use super::verify::{Allowances, Verification};
 use crate::local::{self, LocalCluster, Role};
+use crate::operator::{Operator, Timings};
 use crate::report::JobReport;
 use crate::usage::Usage;
 use crate::{Global, block_on, global, job_file, output};
@@ -39,6 +40,9 @@ pub struct Args {
     /// Where to make the cluster's folder; it should be on a real disk [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Leave out the operator's query of capacity against leases, which otherwise runs every second
+    #[arg(long)]
+    no_operator_query: bool,
     #[command(flatten)]
     allowances: Allowances,
     #[command(flatten)]
@@ -100,14 +104,20 @@ async fn bench(
         job_file::generate(args.measures.recipe(args.shape), &file).await?;
     }
     eprintln!("running it on {}", cluster.shape());
-    let client = global::connect(&Access::load(&cluster.access_file())?, timeout).await?;
-    let run = measure(&client, cluster, &file, Pace { rate: args.rate, ..Pace::default() }).await?;
+    let access = Access::load(&cluster.access_file())?;
+    let client = global::connect(&access, timeout).await?;
+    let mut operator = Operator::connect(access, timeout).await?;
+    let run = tokio::select! {
+        run = measure(&client, cluster, &file, Pace { rate: args.rate, ..Pace::default() }) => run?,
+        error = operator.watch(), if !args.no_operator_query => return Err(error),
+    };
     eprintln!("{}", run.report);
     run.report.outcome()?;
+    let queries = operator.timings(JOB).await?;
     let verification = Verification::of(&client, JOB, job_file::open(&file)?, args.allowances.into()).await?;
     eprintln!("{verification}");
     let replicas = client.map().partitions.get(&Inode::ROOT.maker()).map_or(1, |first| first.replicas.len());
-    Ok((figures(args, &run, replicas, &verification), verification))
+    Ok((figures(args, &run, replicas, &verification, &queries), verification))
 }
 
 async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pace) -> anyhow::Result<Run> {
@@ -137,7 +147,7 @@ async fn keep_count(client: &Client, done_each_second: &mut Vec<u64>) -> std::co
     }
 }
 
-fn figures(args: &Args, run: &Run, replicas: usize, verification: &Verification) -> Value {
+fn figures(args: &Args, run: &Run, replicas: usize, verification: &Verification, queries: &Timings) -> Value {
     let (report, recipe) = (&run.report, args.measures.recipe(args.shape));
     let round = |figure: f64| (figure * 1e3).round() / 1e3;
     let a_second = |total: u64| (total as f64 / run.seconds).round();
@@ -165,6 +175,7 @@ fn figures(args: &Args, run: &Run, replicas: usize, verification: &Verification)
         "disk_bytes_written": run.stores.disk_bytes_written,
         "files_read_back": verification.files_read,
         "digest": report.digest,
+        "sql": queries,
         "done_each_second": run.done_each_second,
         "conditions": {
             "job": job,
@@ -175,7 +186,7 @@ fn figures(args: &Args, run: &Run, replicas: usize, verification: &Verification)
             "cluster": args.cluster,
             "fsync": true,
             "tls": true,
-            "operator_query": false,
+            "operator_query": !args.no_operator_query,
         },
     })
 }

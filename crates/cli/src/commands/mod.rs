@@ -30,6 +30,7 @@ pub mod job;
 pub mod mail;
 pub mod node;
 pub mod run;
+pub mod sql;
 pub mod status;
 pub mod store;
 pub mod submit;
@@ -50,6 +51,7 @@ commands! {
     Check => check,
     Job => job,
     Task => task,
+    Sql => sql,
     Fs => fs,
     Mail => mail,
     Generate => generate,

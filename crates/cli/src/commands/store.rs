@@ -2,7 +2,7 @@
 
 use crate::founding::StoreFile;
 use crate::global::seconds;
-use crate::{Exit, Global, OrExit, joining};
+use crate::{Exit, Global, OrExit, joining, queries};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -36,6 +36,9 @@ pub struct Args {
     /// Where to listen [default: the address that the other nodes know it by]
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
+    /// Where to serve SQL; `tablestack sql --url` finds it [default: any free port beside the other]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub sql_listen: Option<String>,
     #[command(flatten)]
     pub tuning: Tuning,
 }
@@ -71,6 +74,12 @@ pub struct Tuning {
     /// Bytes a second at which one replica is copied; a store sends two at a time [default: 200M]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub catch_up_rate: Option<u64>,
+    /// The longest that an SQL statement runs, and that a transaction keeps its snapshot [default: 60]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub sql_timeout: Option<Duration>,
+    /// Memory for the joins, sorts and aggregates of all queries together [default: 1G]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub sql_memory: Option<u64>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
@@ -82,7 +91,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let outcome = match args.found {
         true => tablestack_store::found(&settings),
-        false => tablestack_store::serve(settings),
+        false => {
+            let limits = args.tuning.sql_limits(settings.shards);
+            let start_sql = |map: &_| queries::start(&settings, map, args.sql_listen, limits);
+            tablestack_store::serve(settings.clone(), start_sql)
+        }
     };
     match outcome {
         Err(StoreError::NoSuchNode(_) | StoreError::Removed(_) | StoreError::Credentials(_)) => {
@@ -130,6 +143,14 @@ impl Tuning {
         }
     }
 
+    fn sql_limits(&self, shards: usize) -> tablestack_sql::Limits {
+        tablestack_sql::Limits {
+            timeout: self.sql_timeout.unwrap_or(Duration::from_secs(60)),
+            memory_bytes: self.sql_memory.unwrap_or(1 << 30) as usize,
+            threads: shards.max(2),
+        }
+    }
+
     pub fn flags(&self) -> Vec<String> {
         let Tuning {
             shards,
@@ -141,6 +162,8 @@ impl Tuning {
             election_timeout,
             dead_after,
             catch_up_rate,
+            sql_timeout,
+            sql_memory,
         } = self;
         let flags = [
             shards.map(|count| format!("--shards={count}")),
@@ -152,6 +175,8 @@ impl Tuning {
             election_timeout.map(|wait| format!("--election-timeout={}", wait.as_secs_f64())),
             dead_after.map(|wait| format!("--dead-after={}", wait.as_secs_f64())),
             catch_up_rate.map(|bytes| format!("--catch-up-rate={bytes}")),
+            sql_timeout.map(|limit| format!("--sql-timeout={}", limit.as_secs_f64())),
+            sql_memory.map(|bytes| format!("--sql-memory={bytes}")),
         ];
         flags.into_iter().flatten().collect()
     }

@@ -4,6 +4,7 @@
 //! access.toml, store.toml, authority.toml    credentials
 //! shape.json                                 its nodes, as they were first configured
 //! joined.json                                the stores that were added later
+//! sql-ports.json                             where its stores serve SQL
 //! nodes.json                                 its processes, for scripts
 //! store-1/, worker-1/, ...                   each process's data
 //! logs/                                      each process's output
@@ -96,8 +97,9 @@ impl LocalCluster {
         let shape: Shape =
             serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
-        let addresses = (1..).zip(addresses).chain(joined::load(&folder)?);
-        let stores = addresses.map(|(number, address)| store(&folder, &shape, number, address));
+        let addresses =
+            ports::with_sql((1..).zip(addresses).chain(joined::load(&folder)?).collect(), &folder)?;
+        let stores = addresses.into_iter().map(|(number, both)| store(&folder, &shape, number, both));
         let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
         let mut nodes: Vec<Node> = stores.chain(workers).collect();
         processes::find(&mut nodes)?;
@@ -108,7 +110,7 @@ impl LocalCluster {
     fn launch(&mut self) -> anyhow::Result<Vec<(Node, Child)>> {
         private::create_folder(&self.folder.join("logs"))?;
         let launch = |node: &mut Node| {
-            node.address.as_deref().map_or(Ok(()), ports::await_free)?;
+            node.addresses.iter().try_for_each(|address| ports::await_free(address))?;
             node.launch().map(|child| (node.clone(), child))
         };
         let outcomes: Vec<_> = self.nodes.iter_mut().filter(|node| node.pid.is_none()).map(launch).collect();
@@ -182,15 +184,17 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
     Ok(private::sync_folder(folder)?)
 }
 
-fn store(folder: &Path, shape: &Shape, number: u32, address: String) -> Node {
+/// `addresses` are its own and that for SQL.
+fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 2]) -> Node {
     let name = founding::store_name(number);
     let naming =
         ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
     let mut arguments = vec![format!("--data={}", text(folder, &name))];
     arguments.extend((number > shape.stores).then(|| format!("--cluster={}", text(folder, ACCESS_FILE))));
+    arguments.push(format!("--sql-listen={}", addresses[1]));
     arguments.extend(shape.tuning.sharing_with(shape.stores).flags());
-    let ports = address.rsplit(':').next().and_then(|port| port.parse().ok()).into_iter().collect();
-    Node { ports, address: Some(address), ..Node::new(folder, name, Role::Store, naming, arguments) }
+    let ports = addresses.iter().filter_map(|address| address.rsplit(':').next()?.parse().ok()).collect();
+    Node { ports, addresses: addresses.into(), ..Node::new(folder, name, Role::Store, naming, arguments) }
 }
 
 fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {

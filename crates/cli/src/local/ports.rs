@@ -6,6 +6,7 @@
 //! cluster's folder that counts for as long as that folder exists.
 
 use anyhow::{Context, bail};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, TcpListener};
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tablestack_net::private;
 
+const SQL_PORTS_FILE: &str = "sql-ports.json";
 /// Below this are the ports of well-known services.
 const LOWEST: u16 = 10_000;
 /// A store that has just been killed holds its port until its memory has been freed.
@@ -36,6 +38,22 @@ pub fn choose(count: usize, cluster: &Path) -> anyhow::Result<Vec<String>> {
         bail!("cannot find {count} free ports on 127.0.0.1");
     }
     Ok(addresses)
+}
+
+/// Adds to each store's address the one at which it serves SQL, which is chosen once and then kept.
+pub fn with_sql(stores: Vec<(u32, String)>, cluster: &Path) -> anyhow::Result<Vec<(u32, [String; 2])>> {
+    let file = cluster.join(SQL_PORTS_FILE);
+    let mut kept: BTreeMap<u32, String> = match fs::read(&file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
+        bytes => serde_json::from_slice(&bytes?).with_context(|| format!("{SQL_PORTS_FILE} is damaged"))?,
+    };
+    let new: Vec<u32> =
+        stores.iter().map(|store| store.0).filter(|number| !kept.contains_key(number)).collect();
+    if !new.is_empty() {
+        kept.extend(new.iter().copied().zip(choose(new.len(), cluster)?));
+        private::write(&file, &serde_json::to_vec_pretty(&kept)?)?;
+    }
+    Ok(stores.into_iter().map(|(number, address)| (number, [address, kept[&number].clone()])).collect())
 }
 
 /// The folder of this user's claims, without those of clusters that have been deleted. Where there

@@ -30,7 +30,7 @@ pub struct Node {
     pub ports: Vec<u16>,
     pub log: PathBuf,
     #[serde(skip)]
-    pub(super) address: Option<String>,
+    pub(super) addresses: Vec<String>,
     /// The arguments that tell it from every other process. They come first.
     #[serde(skip)]
     pub(super) naming: [String; NAMING_ARGUMENTS],
@@ -56,7 +56,17 @@ impl Node {
         other_arguments: Vec<String>,
     ) -> Node {
         let (data, log) = (folder.join(&name), folder.join(format!("logs/{name}.log")));
-        Node { name, role, pid: None, data, ports: Vec::new(), log, address: None, naming, other_arguments }
+        Node {
+            name,
+            role,
+            pid: None,
+            data,
+            ports: Vec::new(),
+            log,
+            addresses: Vec::new(),
+            naming,
+            other_arguments,
+        }
     }
 
     /// Starts it apart from this process's terminal and output.

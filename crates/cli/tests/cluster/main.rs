@@ -9,5 +9,6 @@ mod mailboxes;
 mod nodes;
 mod recovery;
 mod room;
+mod sql;
 mod steering;
 mod workers;

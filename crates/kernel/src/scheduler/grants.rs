@@ -32,6 +32,8 @@ pub struct Grant {
     /// Whether it takes no more tasks, and releases each slot that comes free.
     pub draining: bool,
     pub move_to: Option<PartitionId>,
+    /// An operator has asked the worker to leave.
+    pub dismissed: bool,
     pub opened_at: Time,
     pub last_start: Time,
     /// The tick of its last renewal.

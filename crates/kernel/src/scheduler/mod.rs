@@ -13,6 +13,7 @@
 
 mod commit;
 mod dispatch;
+mod drain;
 mod exchange;
 mod grants;
 mod graph;

@@ -24,6 +24,7 @@ impl Kernel {
             assignments: Vec::new(),
             released: grant.released,
             move_to: grant.move_to,
+            dismissed: grant.dismissed,
             cancelled: grant
                 .leases
                 .iter()

@@ -48,6 +48,11 @@ tablestack_tables::persist!(Part {
 });
 
 impl Part {
+    /// How many of its tasks are queued for slots.
+    pub fn queued(&self) -> usize {
+        self.ready.len()
+    }
+
     pub(super) fn is_open(&self) -> bool {
         self.stopped.is_none() && !self.removed
     }

@@ -43,7 +43,7 @@ impl Images {
 
     /// Keeps the kernel as it is now for all epochs after `old`, up to `new`.
     pub fn freeze(&mut self, cx: &Context, kernel: &Kernel, old: Epoch, new: Epoch) {
-        if new <= old {
+        if new <= old || are_released(cx, &(Epoch(old.0 + 1)..=new)) {
             return;
         }
         if self.images.len() == MAX_IMAGES {
@@ -62,9 +62,9 @@ impl Images {
             });
             cx.effects.push(Effect::Image { token, image: image.ok_or(Refusal::NoSnapshot) });
         }
-        if cx.beat {
-            self.images.retain(|image| cx.since(image.used_at) < cx.config.image_life);
-        }
+        self.images.retain(|image| {
+            cx.since(image.used_at) < cx.config.image_life && !are_released(cx, &image.epochs)
+        });
     }
 
     pub fn refuse_all(self, cx: &mut Context, refusal: &Refusal) {
@@ -72,4 +72,8 @@ impl Images {
             cx.effects.push(Effect::Image { token, image: Err(refusal.clone()) });
         }
     }
+}
+
+fn are_released(cx: &Context, epochs: &RangeInclusive<Epoch>) -> bool {
+    (epochs.start().0..=epochs.end().0).all(|epoch| cx.released.contains(&Epoch(epoch)))
 }

@@ -17,6 +17,9 @@ use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal, Stamp, limits};
 use tenancy::Vacancy;
 
+/// An image whose release has been forgotten expires all the same.
+const RELEASES_REMEMBERED: usize = 256;
+
 /// Every `now` is a reading of one monotonic clock, from any origin.
 pub struct Shard {
     cx: Context,
@@ -179,6 +182,15 @@ impl Shard {
             self.leader(partition).and_then(|(cx, leader)| leader.images.want(cx, epoch, token))
         {
             self.cx.effects.push(Effect::Image { token, image: Err(refusal) });
+        }
+    }
+
+    /// Says that nobody will ask for an image of this epoch again, so that writes need not copy pages for
+    /// it. A partition that has yet to hear of the epoch then freezes nothing.
+    pub fn release_images(&mut self, epoch: Epoch) {
+        self.cx.released.insert(epoch);
+        if self.cx.released.len() > RELEASES_REMEMBERED {
+            self.cx.released.pop_first();
         }
     }
 

@@ -11,14 +11,16 @@ use std::sync::Arc;
 use std::time::Instant;
 use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::wire::Request;
-use tablestack_protocol::{NodeId, PartitionId};
-use tablestack_replica::{Checkpoint, ConnectionId, Entry, LogRead, PeerMessage, Shard, Shortage};
-use tokio::sync::Semaphore;
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal};
+use tablestack_replica::{Checkpoint, ConnectionId, Entry, Kernel, LogRead, PeerMessage, Shard, Shortage};
+use tokio::sync::{Semaphore, oneshot};
 
 /// The size of each allowance.
 const INBOX_BYTES: usize = 32 << 20;
 /// What an input costs beyond its frame.
 const INPUT_BYTES: usize = 256;
+
+pub type ImageReply = oneshot::Sender<Result<Arc<Kernel>, Refusal>>;
 
 pub enum Input {
     /// Comes before a connection's first request to this shard.
@@ -41,6 +43,9 @@ pub enum Input {
     /// It is durable.
     Map(Arc<ClusterMap>),
     Leave,
+    /// A connection from a query's coordinator asks for one at a time.
+    ImageWanted(PartitionId, Epoch, ImageReply),
+    ImagesReleased(Epoch),
 }
 
 #[derive(Clone, Copy)]

@@ -41,6 +41,9 @@ struct Host<'a> {
     disk_work: Vec<DiskWork>,
     /// The outboxes that one poll has filled. Each is woken once, at the end.
     filled: Vec<Arc<Outbox>>,
+    /// Who waits for an image, by the token of its request.
+    image_replies: HashMap<u64, inbox::ImageReply>,
+    images_wanted: u64,
 }
 
 pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
@@ -64,6 +67,8 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
         crew: Crew::start(node, number),
         disk_work: Vec::new(),
         filled: Vec::new(),
+        image_replies: HashMap::new(),
+        images_wanted: 0,
     };
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
@@ -109,6 +114,12 @@ impl Host<'_> {
             Input::Discarded(partition) => shard.discarded(partition),
             Input::Map(map) => shard.adopt(now, map),
             Input::Leave => shard.leave(),
+            Input::ImageWanted(partition, epoch, reply) => {
+                self.images_wanted += 1;
+                self.image_replies.insert(self.images_wanted, reply);
+                shard.want_image(now, partition, epoch, self.images_wanted);
+            }
+            Input::ImagesReleased(epoch) => shard.release_images(epoch),
         }
     }
 
@@ -134,8 +145,11 @@ impl Host<'_> {
             Effect::SendCheckpoint { to, checkpoint } => {
                 crate::sockets::send_checkpoint(self.node, to, checkpoint)
             }
-            // Nothing in this process asks for an image.
-            Effect::Image { .. } => {}
+            Effect::Image { token, image } => {
+                if let Some(reply) = self.image_replies.remove(&token) {
+                    let _ = reply.send(image);
+                }
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The store's one port.
 //!
-//! The certificate decides what a connection may say. A client's frames are requests. A store's first
-//! frame is a [`Hello`], and only then may Raft's messages or a checkpoint follow.
+//! A connection names its service, and its certificate decides whether it may have it. For replication
+//! the first frame is a [`Hello`], and only then may Raft's messages or a checkpoint follow.
 
 mod catch_up;
 mod clients;
@@ -15,12 +15,13 @@ pub use links::Links;
 pub use outbox::Outbox;
 pub use peers::Peers;
 
+use crate::Images;
 use crate::node::Node;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_net::{Acceptor, Connection, Role};
+use tablestack_net::{Acceptor, Connection, Role, Service};
 use tablestack_protocol::NodeId;
 use tablestack_replica::{ConnectionId, Mark};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -71,11 +72,21 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
             let connection = acceptor.accept(socket).await;
             drop(handshake);
             match connection {
-                Ok(connection) if connection.role == Role::Store => serve_store(node, id, connection).await,
-                Ok(connection) => clients::serve(node, id, connection).await,
+                Ok(connection) => serve(node, id, connection).await,
                 Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
             }
         });
+    }
+}
+
+async fn serve(node: Arc<Node>, id: ConnectionId, connection: Connection) {
+    match (connection.service, connection.role) {
+        (Service::Requests, _) => clients::serve(node, id, connection).await,
+        (Service::Replication, Role::Store) => serve_store(node, id, connection).await,
+        (Service::Queries, Role::Store) | (Service::SqlLogin, Role::Admin) => {
+            node.queries.serve(connection, Images(node.clone())).await;
+        }
+        (service, role) => tracing::debug!(?service, ?role, "turned a connection away"),
     }
 }
 
@@ -97,7 +108,8 @@ async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connecti
 async fn dial(node: &Node, to: NodeId, purpose: Purpose) -> Result<Connection, String> {
     let map = node.maps.kept();
     let store = map.stores.get(&to).ok_or("it is not in the map")?;
-    let mut connection = node.connector.connect(&store.address).await.map_err(|error| error.to_string())?;
+    let connection = node.connector.connect_to(&store.address, Service::Replication).await;
+    let mut connection = connection.map_err(|error| error.to_string())?;
     let hello = Hello { from: node.settings.node, to, purpose };
     connection.writer.send(&hello).await.map_err(|error| error.to_string())?;
     Ok(connection)

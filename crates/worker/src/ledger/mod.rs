@@ -84,6 +84,11 @@ impl<T> Ledger<T> {
         !self.grants.is_empty()
     }
 
+    /// Whether it was leaving, and has nothing left to tell anyone.
+    pub fn has_left(&self) -> bool {
+        self.leaving && self.grants.is_empty()
+    }
+
     pub fn running(&self) -> usize {
         self.grants.iter().map(Grant::running).sum()
     }
@@ -113,8 +118,11 @@ impl<T> Ledger<T> {
         if let Some(partition) = orders.move_to.filter(|_| grant.is_current()) {
             self.destination = partition;
         }
-        let partition = grant.partition;
+        let (partition, dismissed) = (grant.partition, orders.dismissed);
         grant.hear(orders, |assignment| start(partition, assignment));
+        if dismissed {
+            self.leave();
+        }
     }
 
     pub fn report(&mut self, grant: GrantId, piece: Piece, now: Instant) {

@@ -84,7 +84,16 @@ fn orders(grant: GrantId, tickets: Range<Ticket>) -> Orders {
         step: None,
     };
     let (from, upto, assignments) = (tickets.start, tickets.end, tickets.map(assignment).collect());
-    Orders { grant, from, upto, assignments, released: 0, move_to: None, cancelled: Vec::new() }
+    Orders {
+        grant,
+        from,
+        upto,
+        assignments,
+        released: 0,
+        move_to: None,
+        cancelled: Vec::new(),
+        dismissed: false,
+    }
 }
 
 fn sent_on(grant: GrantId, upto: Ticket, released: u64) -> Orders {

@@ -1,0 +1,140 @@
+//! `tablestack sql`
+
+use crate::results::{Format, Printer};
+use crate::{Exit, Global, block_on, output};
+use std::io::{self, IsTerminal};
+use std::time::{Duration, Instant};
+use tablestack_net::Access;
+use tablestack_sql::client::{self, Client, Error};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
+
+/// Query the whole cluster at one instant
+#[derive(clap::Args)]
+pub struct Args {
+    /// The statements to run; with none, they are read from a prompt or from standard input
+    query: Option<String>,
+    #[arg(long, value_enum, default_value = "table")]
+    format: Format,
+    /// Print a connection string for psql and other PostgreSQL clients. It holds a password
+    #[arg(long, conflicts_with = "query")]
+    url: bool,
+}
+
+struct Console {
+    access: Access,
+    patience: Duration,
+    format: Format,
+    client: Option<Client>,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let format = if global.json { Format::Json } else { args.format };
+    let mut console = Console { access: global.access()?, patience: global.timeout, format, client: None };
+    block_on(async {
+        match args.query {
+            _ if args.url => {
+                let url = client::url(&console.access, global.timeout).await.map_err(with_exit)?;
+                if global.json { output::json(&serde_json::json!({ "url": url })) } else { output::line(url) }
+            }
+            Some(query) => console.run_once(&query).await,
+            None => console.read_statements().await,
+        }
+    })
+}
+
+impl Console {
+    /// Goes to another store if this one fails, unless that would print or do something twice.
+    async fn run_once(&mut self, statements: &str) -> anyhow::Result<()> {
+        let mut words = statements.split(|letter: char| !letter.is_alphabetic());
+        let (started, only_reads) = (Instant::now(), !words.any(|word| word.eq_ignore_ascii_case("call")));
+        loop {
+            let mut printer = Printer::new(self.format);
+            match self.run(statements, &mut printer).await {
+                Err(Error::Broken(_))
+                    if only_reads && !printer.has_printed() && started.elapsed() < self.patience => {}
+                outcome => return outcome.map_err(with_exit),
+            }
+        }
+    }
+
+    /// At a terminal, an error or Ctrl-C ends only the statement.
+    async fn read_statements(&mut self) -> anyhow::Result<()> {
+        let (is_prompt, mut lines) = (io::stdin().is_terminal(), BufReader::new(tokio::io::stdin()).lines());
+        if is_prompt {
+            eprintln!(
+                "End a statement with `;`, and leave with Ctrl-D. `select * from columns;` lists what there is."
+            );
+        }
+        let mut text = String::new();
+        loop {
+            if is_prompt {
+                eprint!("{}", if text.is_empty() { "tablestack> " } else { "        ...> " });
+            }
+            let line = lines.next_line().await?;
+            text.extend(line.iter().flat_map(|line| [line, "\n"]));
+            if line.is_none() || is_complete(&text) {
+                let (statements, mut printer) = (std::mem::take(&mut text), Printer::new(self.format));
+                tokio::select! {
+                    outcome = self.run(&statements, &mut printer) => match outcome {
+                        Err(error) if is_prompt => eprintln!("error: {error}"),
+                        outcome => outcome.map_err(with_exit)?,
+                    },
+                    _ = async { tokio::signal::ctrl_c().await }, if is_prompt => eprintln!("cancelled"),
+                }
+            }
+            if line.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The connection is kept only if its answer has been read to the end.
+    async fn run(&mut self, statements: &str, printer: &mut Printer) -> Result<(), Error> {
+        let mut client = match self.client.take() {
+            Some(client) => client,
+            None => Client::connect(&self.access, self.patience).await?,
+        };
+        client.send(statements).await?;
+        let silent = || {
+            Error::Unreachable(format!(
+                "nothing came for {:?}; a long query needs a longer --timeout",
+                self.patience
+            ))
+        };
+        loop {
+            match timeout(self.patience, client.next()).await.map_err(|_| silent())? {
+                Ok(Some(piece)) => printer.take(piece)?,
+                ended @ (Ok(None) | Err(Error::Statement { .. })) => {
+                    self.client = Some(client);
+                    return ended.map(drop);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+/// Whether it ends in a semicolon that is outside strings and comments.
+fn is_complete(text: &str) -> bool {
+    let (mut is_quoted, mut last) = (false, ' ');
+    for line in text.lines() {
+        for (position, letter) in line.char_indices() {
+            if !is_quoted && line[position..].starts_with("--") {
+                break;
+            }
+            is_quoted ^= letter == '\'';
+            last = if letter.is_whitespace() { last } else { letter };
+        }
+    }
+    !is_quoted && last == ';'
+}
+
+fn with_exit(error: Error) -> anyhow::Error {
+    let exit = match &error {
+        error if error.is_unavailable() => Exit::Unavailable,
+        error if error.is_invalid() => Exit::Usage,
+        _ => Exit::Failed,
+    };
+    exit.because(error)
+}

@@ -1,0 +1,75 @@
+//! The real psql and psycopg, which `scripts/test` installs, and our own command.
+
+use crate::harness::{Cluster, Outcome};
+use serde_json::{Value, json};
+use std::process::Command;
+
+fn url(cluster: &Cluster) -> String {
+    cluster.run(&["sql", "--url"]).ok().text().trim().into()
+}
+
+fn psql(url: &str, command: &str) -> Outcome {
+    Outcome::of(
+        Command::new("psql").args([url, "--no-psqlrc", "--no-align", "--no-password", "-c", command]),
+        &[],
+    )
+}
+
+#[test]
+fn psql_lists_and_describes_tables_and_needs_tls_and_the_password() {
+    let cluster = Cluster::with_stuck_night();
+    let url = url(&cluster);
+    assert!(url.contains(&format!("127.0.0.1:{}", cluster.node("store-2").ports[1])));
+    for (command, expected) in [
+        (r"\dt", "public|tasks|table|"),
+        (r"\dt work*", "public|workers|table|tablestack\n(1 row)"),
+        (r"\d tasks", "finished_at|timestamp with time zone|"),
+        (r"\d+ leases", "The worker that holds it."),
+        ("select id, slots from tasks where state = 'running'", "id|slots\nstuck|2\n(1 row)"),
+    ] {
+        let text = psql(&url, command).ok().text();
+        assert!(text.contains(expected), "{command}\n{text}");
+    }
+    psql(&url, r"\d nothing").fails(1, "Did not find");
+    psql(&url.replacen("tablestack:", "tablestack:x", 1), "select 1").fails(2, "authentication failed");
+    psql(&format!("{}?sslmode=disable", url.split('?').next().unwrap()), "select 1").fails(2, "needs TLS");
+    cluster.kill(&["store-1"]);
+    psql(&url, "select 1").ok();
+}
+
+#[test]
+fn psycopg_passes_parameters_keeps_a_snapshot_and_cancels() {
+    let cluster = Cluster::with_stuck_night();
+    let script = include_bytes!("psycopg_client.py");
+    let mut python = Command::new("/usr/bin/python3");
+    Outcome::of(python.arg("-").env("URL", url(&cluster)), script).ok();
+}
+
+#[test]
+fn the_command_prints_three_formats_and_reads_scripts() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let query = "select * from (values (1, 'a,\"b\"', true), (200, null, false)) as t(n, text, flag)";
+    assert_eq!(
+        cluster.run(&["sql", query]).ok().text(),
+        "  n  text   flag\n  1  a,\"b\"  t\n200         f\n"
+    );
+    assert_eq!(
+        cluster.run(&["sql", query, "--format=csv"]).ok().text(),
+        "n,text,flag\n1,\"a,\"\"b\"\"\",t\n200,,f\n"
+    );
+    let json =
+        |query| serde_json::from_slice::<Value>(&cluster.run(&["sql", query, "--json"]).ok().stdout).unwrap();
+    assert_eq!(
+        json(query),
+        json!([{"n": 1, "text": "a,\"b\"", "flag": true}, {"n": 200, "text": null, "flag": false}])
+    );
+    assert_eq!(json("select job from jobs"), json!([]));
+    assert_eq!(json("select * from generate_series(1, 50000)").as_array().unwrap().len(), 50_000);
+
+    let script = b"begin; -- it's one snapshot;\nselect ';\n' = '' as a;\ncommit;\nselect 2 as b";
+    assert_eq!(cluster.run_with_input(&["sql", "--format=csv"], script).ok().text(), "a\nf\nb\n2\n");
+    assert_eq!(cluster.run(&["sql", "select nothing from tasks"]).fails(2, "nothing").text(), "");
+    assert_eq!(cluster.run(&["sql", "select 1 / count(*) from tasks"]).fails(1, "zero").text(), "");
+    cluster.down().ok();
+    cluster.run(&["sql", "select 1", "--timeout=0.2"]).fails(3, "is the cluster up?");
+}

@@ -1,0 +1,116 @@
+//! A query cannot hurt the cluster, and a cluster that is hurt gives no part of an answer.
+
+use crate::harness::{Cluster, STORES, eventually, noise};
+use serde_json::json;
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Stdio;
+
+const ENDLESS: &str = "select sum(value % 7) from generate_series(1, 9000000000000000)";
+
+#[test]
+fn sql_writes_nothing_and_survives_what_it_is_sent() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-memory=8M"]);
+    let (mut session, file) = (cluster.session(), cluster.path("stolen.csv"));
+    for statement in [
+        "insert into jobs (job) values ('x')".to_owned(),
+        "update tasks set state = 'done'".into(),
+        "delete from files".into(),
+        "drop table tasks".into(),
+        "create view v as select 1".into(),
+        "select * into copied from tasks".into(),
+        "explain analyze delete from files".into(),
+        format!("copy tasks to '{file}'"),
+        "create external table t (line text) stored as textfile location '/etc/passwd'".into(),
+    ] {
+        session.fails(&statement, "25006");
+    }
+    assert!(!Path::new(&file).exists());
+    session.fails("select * from '/etc/passwd'", "42000");
+    session.fails("set datafusion.runtime.memory_limit = '1T'", "42000");
+    session.fails("select repeat('x', 2000000000)", "42000");
+    session.fails("select * from generate_series(1, 100000000) order by value % 1001", "53200");
+    session.fails(&format!("select 1{}", "+1".repeat(60_000)), "54000");
+    session.fails(&format!("select 1{}", " union select 1".repeat(8000)), "54000");
+    session.fails(&format!("select {}1{}", "(".repeat(30_000), ")".repeat(30_000)), "42601");
+    session.fails("select nothing; select 1", "42000");
+    session.query("set statement_timeout = 100");
+    session.fails(ENDLESS, "57014");
+    session.query("set statement_timeout = 0");
+
+    for (seed, store) in (0..).zip(STORES) {
+        let mut socket = TcpStream::connect(("127.0.0.1", cluster.node(store).ports[1])).unwrap();
+        let _ = socket.write_all(&noise(seed, 1 << 20));
+    }
+    assert_eq!(session.query("select count(*) from tasks"), "0");
+    cluster.await_health();
+}
+
+#[test]
+fn a_transaction_keeps_its_snapshot_for_a_bounded_time() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-timeout=2"]);
+    let (mut session, count) = (cluster.session(), "select count(*) from mailboxes");
+    eventually("a transaction has begun", || session.try_query(&format!("rollback; begin; {count}")).is_ok());
+    cluster.run(&["mail", "send", "box", "hello"]).ok();
+    let mut ending = None;
+    eventually("the transaction has expired", || {
+        ending = session.try_query(count).map(|rows| assert_eq!(rows, "0")).err();
+        ending.is_some()
+    });
+    assert!(ending.unwrap().to_string().contains("keeps its snapshot for at most 2s"));
+    session.await_rows(&format!("rollback; {count}"), "1");
+}
+
+/// The clock ticks that the stores' threads for queries have used.
+fn query_ticks(cluster: &Cluster) -> u64 {
+    let threads = STORES
+        .iter()
+        .flat_map(|store| fs::read_dir(format!("/proc/{}/task", cluster.node(store).pid.unwrap())).unwrap());
+    let stats = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+    stats.filter_map(|stat| stat.split_once("(sql) ")?.1.split(' ').nth(11)?.parse::<u64>().ok()).sum()
+}
+
+#[test]
+fn a_query_stops_when_its_client_vanishes() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-timeout=1000"]);
+    let before = query_ticks(&cluster);
+    let mut client = cluster.command(&["sql", ENDLESS]).stdout(Stdio::null()).spawn().unwrap();
+    eventually("the query runs", || query_ticks(&cluster) > before + 100);
+    client.kill().unwrap();
+    client.wait().unwrap();
+    let mut readings = Vec::new();
+    eventually("the query has stopped", || {
+        readings.push(query_ticks(&cluster));
+        readings.len() > 20 && readings[readings.len() - 20] == readings[readings.len() - 1]
+    });
+}
+
+/// Of five stores, partition 0 is on the first three, and partitions 2 and 3 need one of the last two.
+#[test]
+fn a_partition_without_a_majority_is_named_and_fails_only_the_queries_that_need_it() {
+    let cluster = Cluster::start(&["--stores=5", "--workers=0"]);
+    cluster.with_job("submit", "job", (0..2000).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
+    let task = cluster.session().query("select min(id) from tasks where partition_id = 1");
+    cluster.kill(&["store-4", "store-5"]);
+    let mut session = cluster.session();
+    session.await_rows(&format!("select state from tasks where job = 'job' and id = '{task}'"), "ready");
+    session.await_rows("select job, state from jobs", "job|running");
+    session.await_rows("select count(*) > 0 from tasks where partition_id = 4", "t");
+    session.await_rows("select partition_id from partitions where kind = 'work' and leader is null", "2\n3");
+    let outcome = cluster.run(&["sql", "select id from tasks"]).fails(3, "is unavailable");
+    assert!(
+        outcome.stderr.contains("partition 2 ") || outcome.stderr.contains("partition 3 "),
+        "{}",
+        outcome.stderr
+    );
+    assert_eq!(outcome.text(), "");
+    session.fails("select * from tasks where job = 'job' and id = 'nowhere'", "57P03");
+
+    cluster.kill(&["store-2", "store-3"]);
+    cluster.run(&["sql", "select job from jobs"]).fails(3, "partition 0 is unavailable");
+    cluster.session().await_rows("select node from nodes where role = 'store' and state = 'up'", "store-1");
+    cluster.heal();
+    cluster.session().await_rows("select count(*) from tasks", "2000");
+}

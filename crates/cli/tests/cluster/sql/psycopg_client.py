@@ -1,0 +1,75 @@
+"""Uses the cluster at $URL, which is stuck in the job `night`, as a Python program would."""
+
+import os
+import threading
+from datetime import date, datetime, timedelta, timezone
+
+import psycopg
+
+
+def fails(connection, state, query, parameters=None):
+    try:
+        connection.execute(query, parameters)
+    except psycopg.Error as error:
+        assert error.sqlstate == state, (error.sqlstate, error)
+    else:
+        raise AssertionError(f"{query} did not fail")
+
+
+def parameters_and_types(connection):
+    query = "select id, slots, started_at, error from tasks where job = %s and id = %s and slots >= %s limit %s"
+    # From its sixth time, psycopg prepares a query.
+    for binary in [False, True] * 5:
+        [(task, slots, started_at, error)] = connection.execute(query, ["night", "stuck", 2, 5], binary=binary)
+        assert (task, slots, error) == ("stuck", 2, None)
+        assert abs(datetime.now(timezone.utc) - started_at) < timedelta(hours=1)
+    assert connection.execute("select task from leases where started_at = %s", [started_at]).fetchall() == [("stuck",)]
+    assert connection.execute("select count(*) from jobs where submitted_at > now() - %s", [timedelta(days=1)]).fetchone() == (1,)
+
+    values = ("it's \\ a '); drop table tasks; -- é", -(2**40), 1.5, True, None, date(2001, 2, 3), timedelta(1, 2, 3))
+    for placeholder in ["%t", "%b"]:
+        row = connection.execute("select " + ", ".join(f"{placeholder} as c{n}" for n in range(len(values))), values).fetchone()
+        assert row == values, row
+    [(_, plan)] = connection.execute("explain select state from tasks where job = %s and id = %s", ["night", "stuck"])
+    assert "id=stuck" in plan, plan
+    assert sum(1 for _ in connection.cursor().stream("select * from generate_series(1, 30000)")) == 30000
+
+
+def transactions(url, fresh):
+    state = "select state from jobs where job = %s"
+    with psycopg.connect(url) as kept:
+        assert kept.execute(state, ["night"]).fetchone() == ("running",)
+        fresh.execute("call cancel_job(%s)", ["night"])
+        assert fresh.execute(state, ["night"]).fetchone() == ("cancelled",)
+        assert kept.execute(state, ["night"]).fetchone() == ("running",)
+        assert kept.execute("select task from leases").fetchall() == [("stuck",)]
+        kept.commit()
+        assert kept.execute(state, ["night"], prepare=True).fetchone() == ("cancelled",)
+        fails(kept, "25006", "delete from tasks where job = %s", ["night"])
+        fails(kept, "25P02", "select 1")
+        kept.rollback()
+        assert kept.execute("select 1").fetchone() == (1,)
+
+
+def cancelling(connection):
+    ended = threading.Event()
+
+    def cancel():
+        while not ended.wait(0.1):
+            connection.cancel()
+
+    threading.Thread(target=cancel).start()
+    try:
+        connection.execute("select sum(value % 7) from generate_series(1, 9000000000000000)")
+    except psycopg.errors.QueryCanceled as error:
+        assert "user's request" in str(error), error
+    else:
+        raise AssertionError("the query ended by itself")
+    finally:
+        ended.set()
+
+
+with psycopg.connect(os.environ["URL"], autocommit=True) as connection:
+    parameters_and_types(connection)
+    transactions(os.environ["URL"], connection)
+    cancelling(connection)

@@ -1,0 +1,192 @@
+//! Invariants that span partitions hold in every snapshot of a busy, failing cluster; and they do not
+//! when partitions are read one by one, so these checks can see a torn snapshot.
+
+use crate::harness::{Cluster, STORES, eventually};
+use futures::future::try_join_all;
+use serde_json::json;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::thread;
+use std::time::Duration;
+use tablestack::operator::CAPACITY;
+use tablestack_client::Client;
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::{PartitionId, Path};
+
+/// Of each invariant.
+const QUERIES: usize = 1000;
+const PARTITIONS: u16 = 4;
+/// This many letters go round a ring of as many mailboxes, and as many directories are moved about.
+const RING: usize = 6;
+
+/// Each query with its only right answer.
+const INVARIANTS: [(&str, &str); 4] = [
+    (CAPACITY, "0"),
+    ("select count(*), count(distinct bytes) from messages where receiver like 'ring%'", "6|6"),
+    ("select count(*), count(distinct inode) from files where path like '/ring/%'", "6|6"),
+    (
+        "select (select count(*) from files where path like '/pairs/%') - 2 * done, \
+         (select count(*) from messages where job = 'pairs') - done \
+         from (select count(*) as done from tasks where job = 'pairs' and state = 'done')",
+        "0|0",
+    ),
+];
+
+#[test]
+fn invariants_hold_in_a_thousand_snapshots_of_a_night_with_failovers() {
+    under_load(|cluster| {
+        let answered = &AtomicUsize::new(0);
+        thread::scope(|scope| {
+            let askers =
+                INVARIANTS.map(|invariant| scope.spawn(move || ask_repeatedly(cluster, invariant, answered)));
+            let await_eighths = |eighths: usize| {
+                while answered.load(Relaxed) < eighths * INVARIANTS.len() * QUERIES / 8
+                    && !askers.iter().all(|asker| asker.is_finished())
+                {
+                    thread::sleep(Duration::from_millis(10));
+                }
+            };
+            for (round, store) in STORES.into_iter().enumerate() {
+                await_eighths(2 * round + 1);
+                cluster.kill(&[store]);
+                await_eighths(2 * round + 2);
+                cluster.heal();
+            }
+            await_eighths(7);
+            cluster.pause("store-2");
+            eventually("others lead in its place", || {
+                cluster.status()["partitions"].as_array().is_some_and(|all| {
+                    all.iter().all(|partition| {
+                        partition["leader"].as_str().is_some_and(|leader| leader != "store-2")
+                    })
+                })
+            });
+            cluster.resume("store-2");
+        });
+    });
+}
+
+#[test]
+fn every_invariant_fails_when_partitions_are_read_one_by_one() {
+    under_load(|cluster| {
+        let mut session = cluster.session();
+        session.query("set tablestack.snapshot = 'torn'");
+        for (query, right) in INVARIANTS {
+            eventually(&format!("{query} is wrong"), || {
+                session.try_query(query).is_ok_and(|rows| rows != right)
+            });
+        }
+    });
+}
+
+/// A failure may cost a query its answer, which then does not count. It may never change one.
+fn ask_repeatedly(cluster: &Cluster, (query, right): (&str, &str), answered: &AtomicUsize) {
+    let mut session = cluster.session();
+    for _ in 0..QUERIES {
+        eventually("a query is answered", || match session.try_query(query) {
+            Ok(rows) => {
+                assert_eq!(rows, right, "{query}");
+                true
+            }
+            Err(error) => {
+                assert!(error.is_unavailable(), "{query}: {error}");
+                session = cluster.session();
+                false
+            }
+        });
+        answered.fetch_add(1, Relaxed);
+    }
+}
+
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// There are few slots, so that workers are always full and often move.
+fn under_load(test: impl FnOnce(&Cluster)) {
+    let cluster = Cluster::start(&["--workers=6", "--slots=8", "--worker-processes=2"]);
+    cluster.with_client(async |client| prepare_rings(&client).await);
+    submit_pairs(&cluster);
+    let stop = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        scope.spawn(|| (1..).take_while(|_| !stop.load(Relaxed)).for_each(|seed| run_night(&cluster, seed)));
+        scope.spawn(|| {
+            cluster.with_client(async |client| {
+                try_join_all((0..RING).map(|n| pass_letters(&client, n, &stop))).await
+            })
+        });
+        scope.spawn(|| {
+            cluster.with_client(async |client| {
+                try_join_all((0..RING).map(|n| move_about(&client, n, &stop))).await
+            })
+        });
+        test(&cluster);
+    });
+}
+
+fn run_night(cluster: &Cluster, seed: u64) {
+    let (name, file) = (format!("night{seed}"), cluster.path("night.jsonl"));
+    let job = cluster.run(&["generate", "night", "--tasks=1000", &format!("--seed={seed}")]).ok();
+    std::fs::write(&file, job.stdout).unwrap();
+    cluster.run(&["run", &file, "--name", &name]).ok();
+}
+
+/// Each task writes two files and sends one message, to a task that never starts.
+fn submit_pairs(cluster: &Cluster) {
+    const TASKS: usize = 8000;
+    let task = |n: usize| {
+        let writes = [format!("/pairs/{}/{n}", n % 7), format!("/pairs/{n}")]
+            .map(|path| json!({"path": path, "bytes": 1}));
+        json!({"id": n.to_string(), "sim": {"sleep_ms": 300, "writes": writes, "sends": [{"to": "sink", "bytes": 1}]}})
+    };
+    let sink = json!({"id": "sink", "messages": TASKS, "slots": 1000, "sim": {}});
+    cluster.with_job("submit", "pairs", [sink].into_iter().chain((0..TASKS).map(task))).ok();
+}
+
+fn path(text: String) -> Path {
+    text.parse().unwrap()
+}
+
+fn partition(step: usize) -> PartitionId {
+    PartitionId(1 + step as u16 % PARTITIONS)
+}
+
+/// The places that directories move between are made by different partitions.
+async fn prepare_rings(client: &Client) -> anyhow::Result<()> {
+    for n in 0..RING {
+        client.mailbox(&format!("ring{n}")).send("test", vec![0; n + 1]).await?;
+        let ops = vec![FileOp::MakeDirectory { path: path(format!("/ring/{n}")), existing_ok: false }];
+        client.call(partition(n), Transact { ops }).await?;
+        let content = tablestack_protocol::content::NewContent::Empty;
+        let ops =
+            vec![FileOp::Write { path: path(format!("/ring/{n}/moving{n}/file")), content, replace: false }];
+        client.call(partition(n), Transact { ops }).await?;
+    }
+    Ok(())
+}
+
+async fn pass_letters(client: &Client, n: usize, stop: &AtomicBool) -> anyhow::Result<()> {
+    let (mailbox, next) = (client.mailbox(&format!("ring{n}")), format!("ring{}", (n + 1) % RING));
+    while !stop.load(Relaxed) {
+        let delivery = mailbox.peek(1).await?;
+        match delivery.letters.first() {
+            Some(letter) => _ = mailbox.commit(delivery.step().send(&next, letter.body.clone())).await?,
+            None => tokio::time::sleep(Duration::from_millis(2)).await,
+        }
+    }
+    Ok(())
+}
+
+async fn move_about(client: &Client, n: usize, stop: &AtomicBool) -> anyhow::Result<()> {
+    let place = |step: usize| path(format!("/ring/{}/moving{n}", step % RING));
+    for step in (n..).take_while(|_| !stop.load(Relaxed)) {
+        let ops = vec![FileOp::Rename { from: place(step), to: place(step + 1), replace: false }];
+        client.call(partition(step + step / RING), Transact { ops }).await?;
+    }
+    Ok(())
+}

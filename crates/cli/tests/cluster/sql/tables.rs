@@ -1,0 +1,163 @@
+//! What the tables hold, how little a lookup reads, and what the procedures do.
+
+use crate::driving::FOR_EVER;
+use crate::harness::{Cluster, noise};
+use serde_json::json;
+use tablestack_protocol::codec::checksum;
+
+#[test]
+fn the_tables_tell_of_a_job_in_progress() {
+    let cluster = Cluster::with_stuck_night();
+    let mut session = cluster.session();
+    let last_block = format!("2|5|{}", checksum(&noise(1, (2 << 20) + 5)[2 << 20..]));
+    let result = cluster.explain("night", "align")["result"].as_str().unwrap().to_owned();
+    for (query, expected) in [
+        ("select job, state, tasks, messages, file_bytes, finished_at from jobs", "night|running|8|2|700|"),
+        (
+            "select id, state, attempts from tasks order by id",
+            "align|done|1\nbroken|failed|2\ndoomed|skipped|0\nmove|done|1\npublish|waiting|0\nreport|waiting|0\nstuck|running|1\nwide|ready|0",
+        ),
+        (
+            "select result from tasks where id = 'align' and ready_at <= started_at and started_at <= finished_at",
+            &result,
+        ),
+        ("select waits_for, missing_tasks, missing_messages from tasks where id = 'report'", "messages|0|1"),
+        (
+            "select l.job, task, attempt, l.slots, busy, state from leases l join workers w on w.worker = l.worker",
+            "night|stuck|1|2|2|active",
+        ),
+        (
+            "select task, needs, kind from dependencies order by task",
+            "doomed|broken|after\npublish|report|after\nreport|stuck|message",
+        ),
+        (
+            "select job, sender, receiver, seq, bytes from messages order by bytes",
+            "|me|box|0|5\nnight|align|report|0|20\nnight|align|report|1|3000",
+        ),
+        ("select mailbox, waiting from mailboxes where mailbox = 'box'", "box|1"),
+        (
+            "select path from directories order by path",
+            "/\n/night\n/night/done\n/night/done/sample\n/reference",
+        ),
+        (
+            "select path, size, writer from files order by path",
+            "/night/done/sample/aligned|700|align\n/reference/genome|2097157|",
+        ),
+        ("select count(*), sum(b.size) from files f join blocks b on b.inode = f.inode", "4|2097857"),
+        (
+            "select block, size, checksum from blocks where path = '/reference/genome' and block = 2",
+            &last_block,
+        ),
+        (
+            "select role, state, count(*), count(address) from nodes group by 1, 2 order by 1",
+            "store|up|3|3\nworker|up|2|0",
+        ),
+        ("select count(distinct node) from replicas where partition_id = 1", "3"),
+        ("select count(*) from partitions where kind = 'work'", "4"),
+        ("select sum(tasks), sum(ready), sum(running), sum(done) from partition_load", "8|1|1|2"),
+        ("select count(*) > 0 from streams where sent > 0", "t"),
+        ("select subject, count(*) from events where kind = 'attempt_failed' group by 1", "broken|2"),
+        ("select count(*) from information_schema.columns where table_name = 'leases'", "8"),
+    ] {
+        assert_eq!(session.query(query), expected, "{query}");
+    }
+
+    cluster.run(&["fs", "rm", "-r", "/night"]).ok();
+    cluster.run(&["fs", "rm", "/reference/genome"]).ok();
+    assert_eq!(session.query("select count(*) from files; select count(*) from blocks"), "0\n0");
+    session.query("call cancel_job('night')");
+    cluster.run(&["job", "rm", "night"]).ok();
+    assert_eq!(session.query("select count(*) from tasks; select receiver from messages"), "0\nbox");
+}
+
+/// Every task writes into one directory, which therefore spreads, and whose names are on loan for a while.
+#[test]
+fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
+    const TASKS: usize = 3000;
+    let cluster = Cluster::start(&[]);
+    let task = |n| json!({"id": format!("t{n}"), "sim": {"writes": [{"path": format!("/out/f{n}"), "bytes": n % 7}]}});
+    cluster.with_job("run", "many", (0..TASKS).map(task)).ok();
+    let mut session = cluster.session();
+    assert_eq!(
+        session.query("select count(*) from files where path = '/out/f' || substr(writer, 2)"),
+        TASKS.to_string()
+    );
+    let worker = session.query("select worker from tasks where job = 'many' and id = 't5'");
+    let mut lookups = vec![
+        ("tasks", "job = 'many' and id = 't77'".to_owned()),
+        ("tasks", "job = 'many' and id = 'nobody'".into()),
+        ("tasks", "job = 'other'".into()),
+        ("tasks", format!("worker = '{worker}' and state = 'done'")),
+        ("tasks", "partition_id = 2".into()),
+        ("files", "directory = '/out'".into()),
+        ("files", "directory = '/'".into()),
+        ("files", "path like '/out/f1%'".into()),
+        ("files", "path like '/o_t/f2_'".into()),
+        ("files", "path like '%7'".into()),
+        ("files", "path = '/out/f1/below'".into()),
+        ("directories", "path = '/'".into()),
+        ("directories", "path like '/%'".into()),
+        ("blocks", "path like '/out/%'".into()),
+    ];
+    lookups.extend((0..TASKS).step_by(150).map(|n| ("files", format!("path = '/out/f{n}'"))));
+    for (table, condition) in lookups {
+        // A limit keeps the condition away from the scan.
+        let scan =
+            format!("select * from (select * from {table} limit 1000000) where {condition} order by 1, 2");
+        assert_eq!(
+            session.query(&format!("select * from {table} where {condition} order by 1, 2")),
+            session.query(&scan),
+            "{condition}"
+        );
+    }
+    assert_eq!(
+        session.query(
+            "select count(*) from (select id from tasks where partition_id = 2 and slots > 0 limit 3)"
+        ),
+        "3"
+    );
+
+    for (query, partitions, rows_sent) in [
+        ("select * from tasks where job = 'many' and id = 't77'", 1, 1),
+        ("select * from files where path = '/out/f77'", 1, 1),
+        ("select state, avg(run_ms) from tasks where id like '%7' group by state", 4, 4),
+        ("select id from tasks order by finished_at desc limit 2", 4, 8),
+    ] {
+        let plan = session.query(&format!("explain analyze {query}"));
+        let remote = plan.lines().find(|line| line.contains("RemoteExec")).expect(&plan);
+        assert_eq!(remote.split(']').next().unwrap().split(',').count(), partitions, "{plan}");
+        assert!(remote.contains(&format!("output_rows={rows_sent}]")), "{plan}");
+    }
+}
+
+#[test]
+fn procedures_retry_and_cancel_jobs_and_drain_workers() {
+    let cluster = Cluster::start(&["--slots=1"]);
+    let mut session = cluster.session();
+    cluster.with_job("run", "needy", [json!({"id": "read", "sim": {"reads": ["/input"]}})]).fails(1, "");
+    cluster.run_with_input(&["fs", "put", "-", "/input"], b"here").ok();
+    session.query("call retry_job('needy')");
+    session.await_rows("select state, done from jobs", "done|1");
+    assert!(session.fails("call retry_job('needy')", "55000").contains("done"));
+    session.fails("call cancel_job('nothing')", "55000");
+    session.fails("call drain_worker('nobody')", "55000");
+    session.fails("call reboot()", "42000");
+
+    cluster.with_job("submit", "long", [json!({"id": "nap", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    session.await_rows("select task from leases", "nap");
+    let worker = session.query("select worker from leases");
+    let state = format!("select state, busy from workers where worker = '{worker}'");
+    session.query(&format!("call drain_worker('{worker}')"));
+    assert_eq!(session.query(&state), "draining|1");
+    session.query("call cancel_job('long')");
+    session.await_rows(&state, "left|0");
+    assert_eq!(session.query("select state from jobs where job = 'long'"), "cancelled");
+
+    cluster
+        .with_job("run", "later", (0..20).map(|n| json!({"id": n.to_string(), "sim": {"sleep_ms": 10}})))
+        .ok();
+    assert_eq!(
+        session.query(&format!("select count(*) from tasks where job = 'later' and worker = '{worker}'")),
+        "0"
+    );
+}

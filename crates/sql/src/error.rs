@@ -1,0 +1,115 @@
+//! Why a statement fails, and the SQLSTATE by which a program can tell.
+
+use datafusion::error::DataFusionError;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tablestack_protocol::PartitionId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
+    Unavailable { partition: PartitionId, cause: String },
+    /// A statement outside a transaction starts again by itself, unless it has sent rows.
+    #[error("the snapshot of partition {partition} was lost ({cause}); run the query or transaction again")]
+    SnapshotLost { partition: PartitionId, cause: String },
+    #[error("a transaction keeps its snapshot for at most {0:?}; end it, and begin another")]
+    SnapshotTooOld(Duration),
+    #[error("the statement was cancelled after {0:?}; narrow it, or raise the store's --sql-timeout")]
+    TimedOut(Duration),
+    #[error("the statement was cancelled at the user's request")]
+    Cancelled,
+    #[error(
+        "the query needs more memory than queries may have; narrow it, or raise the store's --sql-memory"
+    )]
+    OutOfMemory,
+    #[error("SQL can only read; to change something, CALL cancel_job, retry_job or drain_worker")]
+    ReadOnly,
+    #[error("the transaction has failed, so statements are ignored until ROLLBACK")]
+    TransactionFailed,
+    #[error("{0}")]
+    Syntax(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("{0}")]
+    Execution(String),
+    /// A procedure was refused, or its outcome is unknown.
+    #[error("{0}")]
+    Procedure(String),
+    #[error("{0}")]
+    Protocol(String),
+}
+
+const MAX_MESSAGE_BYTES: usize = 4 << 10;
+/// The SQLSTATE of [`Error::Unavailable`].
+pub const UNAVAILABLE: &str = "57P03";
+
+impl Error {
+    pub fn state(&self) -> &'static str {
+        match self {
+            Error::Unavailable { .. } => UNAVAILABLE,
+            Error::SnapshotLost { .. } => "40001",
+            Error::SnapshotTooOld(_) => "72000",
+            Error::TimedOut(_) | Error::Cancelled => "57014",
+            Error::OutOfMemory => "53200",
+            Error::ReadOnly => "25006",
+            Error::TransactionFailed => "25P02",
+            Error::Syntax(_) => "42601",
+            Error::Invalid(_) => "42000",
+            Error::TooLarge(_) => "54000",
+            Error::Execution(_) => "22000",
+            Error::Procedure(_) => "55000",
+            Error::Protocol(_) => "08P01",
+        }
+    }
+
+    /// Its message, which may quote the statement, cut to what the protocol can carry.
+    pub fn summary(&self) -> String {
+        let message = self.to_string().replace('\0', " ");
+        message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into()
+    }
+
+    pub fn execution(cause: impl ToString) -> Error {
+        Error::Execution(cause.to_string())
+    }
+
+    pub fn panicked() -> Error {
+        Error::execution("the query engine failed on this statement; the store's log says where")
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Error {
+        match error.find_root() {
+            DataFusionError::External(cause) => {
+                cause.downcast_ref().cloned().unwrap_or_else(|| Error::execution(cause))
+            }
+            DataFusionError::ResourcesExhausted(_) => Error::OutOfMemory,
+            root @ (DataFusionError::Plan(_)
+            | DataFusionError::SchemaError(..)
+            | DataFusionError::SQL(..)
+            | DataFusionError::NotImplemented(_)) => Error::Invalid(root.message().into()),
+            root => Error::execution(root.message()),
+        }
+    }
+}
+
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> DataFusionError {
+        DataFusionError::External(Box::new(error))
+    }
+}
+
+impl From<tablestack_client::Error> for Error {
+    fn from(error: tablestack_client::Error) -> Error {
+        match error {
+            tablestack_client::Error::Unavailable { partition, cause } => {
+                Error::Unavailable { partition, cause }
+            }
+            other => Error::Procedure(other.to_string()),
+        }
+    }
+}

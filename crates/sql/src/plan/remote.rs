@@ -1,0 +1,201 @@
+//! Sending the work to the rows.
+//!
+//! A scan has one output for each partition that it reads. Many operators treat each output of their
+//! input on its own: filters, projections, limits, partial aggregates, and sorts that keep the first few.
+//! A scan with all such operators above it is a *fragment*. It is encoded once, and run by each store
+//! that holds one of its images, so only what is left of the rows travels.
+
+use super::scan::{Reach, ScanExec};
+use crate::error::Error;
+use crate::tables::{Source, TABLES};
+use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err, internal_err};
+use datafusion::config::ConfigOptions;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion_proto::bytes::{
+    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+};
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use std::fmt;
+use std::sync::Arc;
+use tablestack_protocol::codec;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The last rule of the optimizer: it puts a [`RemoteExec`] above every fragment.
+#[derive(Debug)]
+pub struct PushDown;
+
+impl PhysicalOptimizerRule for PushDown {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let send = |plan: Plan| match scan_under(&plan) {
+            Some(_) => Ok(Transformed::new(RemoteExec::above(plan)?, true, TreeNodeRecursion::Jump)),
+            None => Ok(Transformed::no(plan)),
+        };
+        plan.transform_down(send).data()
+    }
+
+    fn name(&self) -> &str {
+        "push_down_to_partitions"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+/// The scan at the bottom of `plan`, if that is a fragment.
+fn scan_under(plan: &Plan) -> Option<&ScanExec> {
+    let keeps_to_each_output = plan.is::<FilterExec>()
+        || plan.is::<ProjectionExec>()
+        || plan.is::<LocalLimitExec>()
+        || plan.downcast_ref().is_some_and(|sort: &SortExec| sort.fetch().is_some())
+        || plan.downcast_ref().is_some_and(|aggregate: &AggregateExec| {
+            matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::Single)
+        });
+    if keeps_to_each_output { scan_under(plan.children().first()?) } else { plan.downcast_ref() }
+}
+
+#[derive(Debug)]
+struct RemoteExec {
+    fragment: Plan,
+    encoded: Bytes,
+    metrics: ExecutionPlanMetricsSet,
+}
+
+impl RemoteExec {
+    fn above(fragment: Plan) -> Result<Plan> {
+        let encoded = physical_plan_to_bytes_with_extension_codec(fragment.clone(), &ScanCodec(None))?;
+        Ok(Arc::new(RemoteExec { fragment, encoded, metrics: ExecutionPlanMetricsSet::new() }))
+    }
+
+    fn reach(&self) -> Option<&Reach> {
+        scan_under(&self.fragment).map(|scan| &scan.reach)
+    }
+}
+
+impl ExecutionPlan for RemoteExec {
+    fn name(&self) -> &str {
+        "RemoteExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.fragment.properties()
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.fragment]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        children.pop().map_or(Ok(self), RemoteExec::above)
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
+    }
+
+    fn execute(&self, output: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let Some(Reach::Planned(wanted, pieces)) = self.reach() else {
+            return internal_err!("a fragment has lost its scan");
+        };
+        let (piece, rows) = (&pieces[output], MetricBuilder::new(&self.metrics).output_rows(output));
+        let encoded = wanted.snapshot.clone().run(piece.partition, self.encoded.clone(), piece.given.clone());
+        let batches = encoded.try_flatten_stream().map(|encoded| decode_batch(&encoded?));
+        let batches = batches.inspect_ok(move |batch| rows.add(batch.num_rows()));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}
+
+impl DisplayAs for RemoteExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        let Some(Reach::Planned(_, pieces)) = self.reach() else { return Ok(()) };
+        let partitions: Vec<_> = pieces.iter().map(|piece| piece.partition.0).collect();
+        write!(f, "RemoteExec: partitions={partitions:?}")
+    }
+}
+
+/// Runs an encoded fragment on one image, and yields its batches encoded.
+pub fn run_fragment(
+    encoded: &[u8],
+    source: Source,
+    context: Arc<TaskContext>,
+) -> Result<impl Stream<Item = Result<Bytes, Error>> + use<>, Error> {
+    let fragment =
+        physical_plan_from_bytes_with_extension_codec(encoded, &context, &ScanCodec(Some(source)))?;
+    Ok(fragment.execute(0, context)?.map(|batch| Ok(encode_batch(&batch?)?)))
+}
+
+fn encode_batch(batch: &RecordBatch) -> Result<Bytes> {
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+    writer.write(batch)?;
+    Ok(writer.into_inner()?.into())
+}
+
+fn decode_batch(encoded: &[u8]) -> Result<RecordBatch> {
+    let batch = StreamReader::try_new(encoded, None)?.next();
+    Ok(batch.ok_or_else(|| internal_datafusion_err!("a store sent an empty batch"))??)
+}
+
+/// Encodes a scan without its pieces, and decodes it as a scan of this source.
+struct ScanCodec(Option<Source>);
+
+impl fmt::Debug for ScanCodec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ScanCodec")
+    }
+}
+
+impl PhysicalExtensionCodec for ScanCodec {
+    fn try_encode(
+        &self,
+        plan: Plan,
+        buffer: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let Some(scan) = plan.downcast_ref::<ScanExec>() else {
+            return internal_err!("{} cannot be sent to another store", plan.name());
+        };
+        codec::encode_into(&(scan.table.name, &scan.columns, scan.limit), buffer);
+        Ok(())
+    }
+
+    fn try_decode(
+        &self,
+        encoded: &[u8],
+        _: &[Plan],
+        _: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Plan> {
+        let (name, columns, limit): (&str, _, _) =
+            codec::decode(encoded).map_err(|error| DataFusionError::from(Error::execution(error)))?;
+        match (TABLES.iter().find(|table| table.name == name), self.0.clone()) {
+            (Some(table), Some(source)) => {
+                Ok(Arc::new(ScanExec::new(table, columns, limit, Reach::Here(source))))
+            }
+            _ => internal_err!("this store has no table {name}"),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The SQL service of one store: its threads, its port and its limits.
+
+use crate::client::Login;
+use crate::plan::Engine;
+use crate::snapshot::{Cluster, Holder};
+use crate::wire::Port;
+use futures::future::BoxFuture;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_kernel::Kernel;
+use tablestack_net::{Access, AccessError, Connection, Service};
+use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::{Epoch, PartitionId, Refusal};
+use tokio::runtime::{self, Runtime};
+
+/// Against a busy replica's thread, this gets about a quarter of a core.
+const NICENESS: i32 = 5;
+/// Plans are walked recursively. Only what is used of this is ever mapped.
+const STACK_BYTES: usize = 256 << 20;
+
+/// The frozen images of the partitions that this store leads.
+pub trait Images: Send + Sync {
+    fn image(&self, partition: PartitionId, epoch: Epoch) -> BoxFuture<'_, Result<Arc<Kernel>, Refusal>>;
+
+    /// Says that nobody will ask for an image of this epoch again.
+    fn release(&self, epoch: Epoch);
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// A store's credentials.
+    pub access: Access,
+    pub map: ClusterMap,
+    pub limits: Limits,
+    /// For the threads that run queries. A panic on one of them need not end the process.
+    pub thread_name: &'static str,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The longest that a statement runs, and that a transaction keeps its snapshot.
+    pub timeout: Duration,
+    /// For the joins, sorts and aggregates of all queries on this store together.
+    pub memory_bytes: usize,
+    pub threads: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Access(#[from] AccessError),
+    #[error("cannot start the SQL service: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// It serves until it is dropped.
+pub struct Server {
+    login: Login,
+    holder: Holder,
+    _threads: Runtime,
+}
+
+impl Server {
+    pub fn start(
+        Settings { access, map, limits, thread_name }: Settings,
+        listener: std::net::TcpListener,
+    ) -> Result<Server, StartError> {
+        let threads = start_threads(thread_name, limits.threads)?;
+        let _inside = threads.enter();
+        listener.set_nonblocking(true)?;
+        let login = Login { port: listener.local_addr()?.port(), password: access.sql_password() };
+        let engine = Arc::new(Engine::new(limits.memory_bytes).map_err(io::Error::other)?);
+        let cluster = Arc::new(Cluster::new(&access, map, limits)?);
+        let port = Port::new(&access, &login.password, engine.clone(), cluster)?;
+        threads.spawn(port.serve(tokio::net::TcpListener::from_std(listener)?));
+        let holder = Holder::new(&engine, threads.handle().clone(), limits);
+        Ok(Server { login, holder, _threads: threads })
+    }
+
+    /// Serves a connection to the store's own port: a client that wants to know how to log in, or a store
+    /// that coordinates queries, which may be this one.
+    pub async fn serve(&self, mut connection: Connection, images: &dyn Images) {
+        let served = match connection.service {
+            Service::Queries => self.holder.serve(connection, images).await,
+            _ => connection.writer.send(&self.login).await,
+        };
+        if let Err(error) = served {
+            tracing::debug!(%error, "a connection for queries has ended");
+        }
+    }
+}
+
+fn start_threads(name: &str, count: usize) -> io::Result<Runtime> {
+    runtime::Builder::new_multi_thread()
+        .worker_threads(count)
+        .max_blocking_threads(count)
+        .thread_name(name)
+        .thread_stack_size(STACK_BYTES)
+        .on_thread_start(lower_priority)
+        .enable_all()
+        .build()
+}
+
+/// Elsewhere than on Linux, a priority is the whole process's.
+fn lower_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::setpriority_process(None, NICENESS)
+    {
+        tracing::debug!(%error, "cannot lower the priority of queries");
+    }
+}

@@ -1,0 +1,172 @@
+//! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
+
+use super::psql;
+use crate::error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{self, Expr, Set, Value, Visit, Visitor, visit_expressions_mut};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use std::ops::ControlFlow;
+
+/// Planning is recursive, and cannot be interrupted. These keep it short, and within its stack.
+const MAX_TEXT_BYTES: usize = 128 << 10;
+const MAX_DEPTH: usize = 200;
+const MAX_SELECTS_AND_TABLES: usize = 200;
+
+#[derive(Clone)]
+pub enum Statement {
+    /// A query, or the `EXPLAIN` of one.
+    Query(Box<ast::Statement>),
+    Begin,
+    Commit,
+    Rollback,
+    Set {
+        name: String,
+        value: String,
+    },
+    Show(String),
+    Call(Box<ast::Function>),
+    /// Of one prepared statement, or of all.
+    Deallocate(Option<String>),
+}
+
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(Error::TooLarge(format!("a statement may have at most {MAX_TEXT_BYTES} bytes")));
+    }
+    let translated = psql::translate(text);
+    let statements = Parser::parse_sql(&PostgreSqlDialect {}, translated.as_deref().unwrap_or(text))?;
+    statements.into_iter().map(classify).collect()
+}
+
+fn classify(statement: ast::Statement) -> Result<Statement> {
+    use ast::Statement as Parsed;
+    if statement.visit(&mut Size::default()).is_break() {
+        return Err(Error::TooLarge("the statement is nested too deeply, or has too many parts".into()));
+    }
+    Ok(match statement {
+        Parsed::Query(_) => Statement::Query(Box::new(statement)),
+        Parsed::Explain { statement: ref explained, .. } if matches!(**explained, Parsed::Query(_)) => {
+            Statement::Query(Box::new(statement))
+        }
+        Parsed::StartTransaction { .. } => Statement::Begin,
+        Parsed::Commit { chain: false, .. } => Statement::Commit,
+        Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
+        Parsed::Set(Set::SingleAssignment { variable, values, .. }) => {
+            let value = values.first().map(|value| text_of(value).unwrap_or_else(|| value.to_string()));
+            Statement::Set { name: variable.to_string().to_lowercase(), value: value.unwrap_or_default() }
+        }
+        // Whichever level is asked for, it is met.
+        Parsed::Set(Set::SetTransaction { snapshot: None, .. }) => {
+            Statement::Set { name: "transaction_isolation".into(), value: String::new() }
+        }
+        Parsed::ShowVariable { variable } => {
+            let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
+            Statement::Show(words.join("."))
+        }
+        Parsed::Call(call) => Statement::Call(Box::new(call)),
+        Parsed::Deallocate { name, .. } => {
+            Statement::Deallocate(Some(name.value).filter(|name| !name.eq_ignore_ascii_case("all")))
+        }
+        _ => return Err(Error::ReadOnly),
+    })
+}
+
+impl Statement {
+    /// Puts an expression in the place of each of `$1`, `$2` and so on. So they are planned as constants,
+    /// and a lookup by a parameter is as narrow as one by a literal.
+    pub fn bind(&self, parameters: &[String]) -> Result<Statement> {
+        let parse = |text: &String| Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_expr();
+        let parameters = parameters.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let mut bound = self.clone();
+        bound.for_each_placeholder(|number, place| {
+            if let Some(parameter) = parameters.get(number - 1) {
+                *place = parameter.clone();
+            }
+        });
+        Ok(bound)
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        let mut highest = 0;
+        self.clone().for_each_placeholder(|number, _| highest = highest.max(number));
+        highest
+    }
+
+    fn for_each_placeholder(&mut self, mut act: impl FnMut(usize, &mut Expr)) {
+        let visit = |expression: &mut Expr| {
+            if let Expr::Value(value) = expression
+                && let Value::Placeholder(name) = &value.value
+                && let Some(number @ 1..) =
+                    name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok())
+            {
+                act(number.into(), expression);
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        let _ = match self {
+            Statement::Query(query) => visit_expressions_mut(query, visit),
+            Statement::Call(call) => visit_expressions_mut(call, visit),
+            _ => return,
+        };
+    }
+}
+
+/// The text of a string literal.
+pub fn text_of(expression: &Expr) -> Option<String> {
+    if let Expr::Value(value) = expression { value.value.clone().into_string() } else { None }
+}
+
+pub fn quote(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// A query with one row and one column.
+pub fn constant(column: &str, value: &str) -> Result<ast::Statement> {
+    let text = format!("SELECT {} AS \"{column}\"", quote(value));
+    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(&text)?.parse_statement()?)
+}
+
+impl From<ParserError> for Error {
+    fn from(error: ParserError) -> Error {
+        Error::Syntax(error.to_string())
+    }
+}
+
+#[derive(Default)]
+struct Size {
+    depth: usize,
+    parts: usize,
+}
+
+impl Size {
+    fn check(&self) -> ControlFlow<()> {
+        match self.depth > MAX_DEPTH || self.parts > MAX_SELECTS_AND_TABLES {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    }
+}
+
+impl Visitor for Size {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth += 1;
+        self.check()
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        self.check()
+    }
+
+    fn pre_visit_select(&mut self, _: &ast::Select) -> ControlFlow<()> {
+        self.parts += 1;
+        self.check()
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &ast::TableFactor) -> ControlFlow<()> {
+        self.parts += 1;
+        self.check()
+    }
+}

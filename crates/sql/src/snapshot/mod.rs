@@ -1,0 +1,151 @@
+//! One snapshot of everything, as a query's coordinator sees it.
+//!
+//! A [`Snapshot`] is an epoch, and *holds* on the frozen images that have been needed so far. Both are
+//! taken late, so a query depends on no partition that it does not read. A hold is an open connection
+//! to the store that has the image: it ends with the query, or with the coordinator.
+
+mod cluster;
+mod holder;
+mod peers;
+mod questions;
+
+pub use cluster::Cluster;
+pub use holder::Holder;
+pub use questions::Question;
+
+use crate::error::{Error, Result};
+use crate::tables::Given;
+use bytes::Bytes;
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
+use futures::{FutureExt, Stream, stream};
+use peers::{Broken, Line, Request};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::{NodeId, PartitionId, codec};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    /// All partitions are read at one epoch.
+    #[default]
+    Serializable,
+    /// Each is read at an epoch of its own. This is wrong on purpose: it shows that a check can fail.
+    Torn,
+}
+
+type Promised<T> = Shared<BoxFuture<'static, Result<Arc<T>>>>;
+
+pub struct Snapshot {
+    pub cluster: Arc<Cluster>,
+    isolation: Isolation,
+    cut: Promised<cluster::Cut>,
+    holds: Mutex<BTreeMap<PartitionId, Promised<Hold>>>,
+}
+
+/// A partition's image, kept on the store that led it when it was asked for.
+struct Hold {
+    cut: Arc<cluster::Cut>,
+    store: NodeId,
+}
+
+impl Snapshot {
+    /// It will have everything that has been acknowledged by now.
+    pub fn new(cluster: Arc<Cluster>, isolation: Isolation) -> Arc<Snapshot> {
+        let cut = cluster.clone().next_cut().boxed().shared();
+        Arc::new(Snapshot { cluster, isolation, cut, holds: Mutex::default() })
+    }
+
+    pub async fn map(&self) -> Result<Arc<ClusterMap>> {
+        Ok(self.cut.clone().await?.map.clone())
+    }
+
+    pub async fn work_partitions(&self) -> Result<Vec<PartitionId>> {
+        Ok(self.map().await?.of_kind(PartitionKind::Work).collect())
+    }
+
+    /// An image that nobody holds expires in seconds. Whoever may need one later than that holds them all
+    /// first. A partition that is down fails only the statements that read it.
+    pub fn hold_everything(self: &Arc<Self>) {
+        let snapshot = self.clone();
+        tokio::spawn(async move {
+            let partitions: Vec<_> =
+                snapshot.map().await.iter().flat_map(|map| map.partitions.keys().copied()).collect();
+            join_all(partitions.into_iter().map(|partition| snapshot.promise(partition))).await;
+        });
+    }
+
+    pub async fn hold(&self, partitions: impl IntoIterator<Item = PartitionId>) -> Result<()> {
+        try_join_all(partitions.into_iter().map(|partition| self.promise(partition))).await.map(drop)
+    }
+
+    /// Has the store that holds a partition's image answer a question from it.
+    pub async fn ask<Q: Question>(&self, partition: PartitionId, question: Q) -> Result<Q::Answer> {
+        let hold = self.promise(partition).await?;
+        let request = Request::Ask { epoch: hold.cut.epoch, partition, question: question.into() };
+        let answer = self.cluster.peers.exchange(hold.store, &request).await;
+        codec::decode(&answer.map_err(|broken| broken.losing(partition))?).map_err(Error::execution)
+    }
+
+    /// Asks each partition its question, all at once. The answers are in the same order.
+    pub async fn ask_each<Q: Question>(
+        &self,
+        questions: impl IntoIterator<Item = (PartitionId, Q)>,
+    ) -> Result<Vec<(PartitionId, Q::Answer)>> {
+        let ask =
+            |(partition, question)| async move { Ok((partition, self.ask(partition, question).await?)) };
+        let asked: Vec<_> = questions.into_iter().map(ask).collect();
+        try_join_all(asked).await
+    }
+
+    pub async fn ask_work_partitions<Q: Question + Clone>(
+        &self,
+        question: Q,
+    ) -> Result<Vec<(PartitionId, Q::Answer)>> {
+        let partitions = self.work_partitions().await?.into_iter();
+        let questions: Vec<_> = partitions.map(|partition| (partition, question.clone())).collect();
+        self.ask_each(questions).await
+    }
+
+    /// Has the store that holds a partition's image run an encoded plan on it. Dropping the stream of
+    /// encoded batches stops that.
+    pub async fn run(
+        self: Arc<Self>,
+        partition: PartitionId,
+        plan: Bytes,
+        given: Arc<Given>,
+    ) -> Result<impl Stream<Item = Result<Bytes>>> {
+        let hold = self.promise(partition).await?;
+        let request = Request::Run { epoch: hold.cut.epoch, partition, plan, given };
+        let lost = move |broken: Broken| broken.losing(partition);
+        let line = self.cluster.peers.send(hold.store, &request).await.map_err(lost)?;
+        Ok(stream::try_unfold((line, self), move |(mut line, snapshot): (Line, _)| async move {
+            match line.next().await.map_err(lost)? {
+                Some(batch) => Ok(Some((batch, (line, snapshot)))),
+                None => {
+                    line.park();
+                    Ok(None)
+                }
+            }
+        }))
+    }
+
+    fn promise(&self, partition: PartitionId) -> Promised<Hold> {
+        let mut holds = lock(&self.holds);
+        let promised = holds.entry(partition).or_insert_with(|| {
+            let cut = match self.isolation {
+                Isolation::Serializable => self.cut.clone(),
+                Isolation::Torn => self.cluster.clone().own_cut().boxed().shared(),
+            };
+            let hold = async move {
+                let cut = cut.await?;
+                Ok(Arc::new(Hold { store: cut.hold(partition).await?, cut }))
+            };
+            hold.boxed().shared()
+        });
+        promised.clone()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,105 @@
+//! Jobs. Their counts are taken from the work partitions, so they agree with `tasks`; the map
+//! partition's own lag a little.
+
+use super::{Given, Wanted};
+use crate::error::Result;
+use crate::snapshot::{Question, Snapshot};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tablestack_kernel::Kernel;
+use tablestack_protocol::jobs::{Job, JobState, Progress};
+use tablestack_protocol::{JobId, Name, PartitionId};
+
+table! {
+    /// One row for each job that has not been removed.
+    JOBS = "jobs", gathered(gather) |row: Row| {
+        /// Its name.
+        job: Text = &row.job.name,
+        /// `running`, `done`, `failed`, `invalid` or `cancelled`.
+        state: Text = row.job.state.to_string(),
+        /// The tasks that have been saved so far.
+        tasks: Integer = row.job.progress.tasks,
+        /// Tasks that have a lease.
+        running: Integer = row.running,
+        /// Tasks whose result is recorded.
+        done: Integer = row.job.progress.done,
+        /// Tasks whose last attempt failed.
+        failed: Integer = row.job.progress.failed,
+        /// Tasks that can never start, because another failed.
+        skipped: Integer = row.job.progress.skipped,
+        /// Messages that its tasks have sent.
+        messages: Integer = row.job.progress.messages,
+        /// Bytes that its tasks have written.
+        file_bytes: Integer = row.job.progress.file_bytes,
+        /// When its submission began.
+        submitted_at: Timestamp = row.job.submitted_at,
+        /// When it ended.
+        finished_at: Timestamp = row.job.finished_at?,
+        /// Its digest in hex, once it is done.
+        digest: Text = (row.job.state == JobState::Done).then(|| row.job.progress.digest.to_string())?,
+        /// What makes it invalid.
+        error: Text = row.job.flaw.as_ref()?,
+    }
+}
+
+struct Row {
+    job: Job,
+    running: u64,
+}
+
+async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
+    let jobs =
+        wanted.snapshot.ask(PartitionId::MAP, JobsNamed(wanted.keys.text("job").map(Name::new))).await?;
+    let mut rows: BTreeMap<_, _> = jobs.into_iter().map(|job| (job.id, Row { job, running: 0 })).collect();
+    if wanted.any_of(&["tasks", "running", "done", "failed", "skipped", "messages", "file_bytes", "digest"]) {
+        let answers = wanted.snapshot.ask_work_partitions(ProgressOf(rows.keys().copied().collect())).await?;
+        for (job, progress, leases) in answers.into_iter().flat_map(|(_, parts)| parts) {
+            if let Some(row) = rows.get_mut(&job) {
+                row.job.progress.add(&progress);
+                row.running += u64::from(leases);
+            }
+        }
+    }
+    Ok(rows.into_values().collect())
+}
+
+/// What a scan is given to name its rows' jobs, and to skip all but the one that `job` must be.
+pub async fn given(wanted: &Wanted) -> Result<Given> {
+    Ok(Given { jobs: names(&wanted.snapshot, wanted.keys.text("job")).await?, ..wanted.given() })
+}
+
+pub async fn names(snapshot: &Snapshot, only: Option<&str>) -> Result<Arc<BTreeMap<JobId, Name>>> {
+    let jobs = snapshot.ask(PartitionId::MAP, JobsNamed(only.map(Name::new))).await?;
+    Ok(Arc::new(jobs.into_iter().map(|job| (job.id, job.name)).collect()))
+}
+
+/// The job of this name, or all jobs, without their progress.
+#[derive(Serialize, Deserialize)]
+pub struct JobsNamed(Option<Name>);
+
+impl Question for JobsNamed {
+    type Answer = Vec<Job>;
+
+    fn answer(self, Kernel { jobs, .. }: &Kernel) -> Vec<Job> {
+        match self.0 {
+            Some(name) => {
+                Vec::from_iter(jobs.by_name.get(&name).and_then(|id| Some(jobs.rows.get(id)?.job.clone())))
+            }
+            None => jobs.rows.iter().map(|(_, row)| row.job.clone()).collect(),
+        }
+    }
+}
+
+/// The progress and the leases of these jobs' parts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ProgressOf(Vec<JobId>);
+
+impl Question for ProgressOf {
+    type Answer = Vec<(JobId, Progress, u32)>;
+
+    fn answer(self, image: &Kernel) -> Self::Answer {
+        let parts = self.0.into_iter().filter_map(|job| Some((job, image.scheduler.parts.get(&job)?)));
+        parts.map(|(job, part)| (job, part.progress.clone(), part.leases)).collect()
+    }
+}

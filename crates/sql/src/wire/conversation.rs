@@ -1,0 +1,188 @@
+//! One connection's messages, from its login to its end.
+
+use super::Socket;
+use super::messages::{Incoming, Outgoing};
+use super::portals::{Portal, Portals};
+use crate::error::{Error, Result};
+use crate::session::{Session, Statement, Transaction, parse};
+use futures::FutureExt;
+use pgwire::api::{ClientInfo, ConnectionHandle};
+use pgwire::error::ErrorInfo;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    BindComplete, CloseComplete, Describe, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::{DecodeContext, PgWireBackendMessage as Told, PgWireFrontendMessage as Asked};
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep_until, timeout};
+
+/// How long a client may take to read an error, or the end of an answer.
+const READS_WITHIN: Duration = Duration::from_secs(10);
+
+pub struct Conversation {
+    session: Session,
+    portals: Portals,
+    outgoing: Outgoing,
+}
+
+impl Conversation {
+    pub async fn hold(socket: Socket, session: Session) -> Option<()> {
+        let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
+        let mut context = DecodeContext::new(socket.protocol_version());
+        (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+        let parts = socket.into_parts();
+        // The connection can be found for cancelling as long as this lives.
+        let _registered = parts.codec;
+        let (reader, writer) = tokio::io::split(parts.io);
+        let incoming = Incoming { socket: reader, buffer: parts.read_buf, context };
+        let outgoing = Outgoing { socket: writer, buffer: parts.write_buf };
+        Conversation { session, portals: Portals::default(), outgoing }
+            .converse(incoming, &cancellation)
+            .await
+    }
+
+    async fn converse(mut self, mut incoming: Incoming, cancellation: &ConnectionHandle) -> Option<()> {
+        // After an error in an extended query, messages are skipped until its end.
+        let mut skipping = false;
+        loop {
+            let message = self.idle_until(&mut incoming).await?;
+            let ends_exchange = matches!(message, Asked::Query(_) | Asked::Sync(_));
+            let must_flush = ends_exchange || matches!(message, Asked::Flush(_));
+            if !skipping {
+                let ((deadline, too_late), cancelled) =
+                    (self.session.deadline(), cancellation.start_query().await);
+                let answer = AssertUnwindSafe(self.answer(message)).catch_unwind();
+                // The answer is polled last, since a busy one uses up the task's turn.
+                let outcome = tokio::select! {
+                    biased;
+                    _ = cancelled => Err(Error::Cancelled),
+                    () = sleep_until(deadline) => Err(too_late),
+                    () = incoming.closed() => return None,
+                    outcome = answer => outcome.unwrap_or_else(|_| Err(Error::panicked())),
+                };
+                skipping = outcome.is_err();
+                if let Err(error) = outcome {
+                    timeout(READS_WITHIN, self.report(&error)).await.ok()?.ok()?;
+                }
+            }
+            skipping &= !ends_exchange;
+            if must_flush {
+                timeout(READS_WITHIN, self.flush(ends_exchange)).await.ok()?.ok()?;
+            }
+        }
+    }
+
+    /// Waits for the next message. A client that says nothing keeps no snapshot beyond its time.
+    async fn idle_until(&mut self, incoming: &mut Incoming) -> Option<Asked> {
+        loop {
+            self.session.expire();
+            self.portals.expire();
+            let transaction = match self.session.transaction() {
+                Transaction::Reading { until, .. } => Some(*until),
+                _ => None,
+            };
+            let Some(expiry) = transaction.into_iter().chain(self.portals.next_expiry()).min() else {
+                return incoming.next().await;
+            };
+            if let Ok(message) = tokio::time::timeout_at(expiry, incoming.next()).await {
+                return message;
+            }
+        }
+    }
+
+    async fn answer(&mut self, message: Asked) -> Result<()> {
+        let reply = match message {
+            Asked::Query(query) => return self.simple_query(&query.query).await,
+            Asked::Parse(parse) => self
+                .portals
+                .prepare(parse, &self.session)
+                .await
+                .map(|()| Told::ParseComplete(ParseComplete::new()))?,
+            Asked::Bind(bind) => self
+                .portals
+                .bind(bind, &self.session)
+                .await
+                .map(|()| Told::BindComplete(BindComplete::new()))?,
+            Asked::Describe(describe) => self.describe(describe).await?,
+            Asked::Execute(execute) => {
+                let (name, limit) =
+                    (execute.name.unwrap_or_default(), usize::try_from(execute.max_rows).ok());
+                let mut portal = self.portals.take(&name)?;
+                self.execute(&mut portal, limit.filter(|&limit| limit > 0)).await?;
+                self.portals.put_back(name, portal);
+                return Ok(());
+            }
+            Asked::Close(close) => {
+                self.portals
+                    .close(close.target_type == TARGET_TYPE_BYTE_STATEMENT, &close.name.unwrap_or_default());
+                Told::CloseComplete(CloseComplete::new())
+            }
+            Asked::Sync(_) | Asked::Flush(_) => return Ok(()),
+            _ => return Err(Error::Protocol("this message is out of place".into())),
+        };
+        self.outgoing.send(reply).await
+    }
+
+    async fn simple_query(&mut self, text: &str) -> Result<()> {
+        let statements = parse(text)?;
+        if statements.is_empty() {
+            return self.outgoing.send(Told::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+        }
+        for statement in statements {
+            let mut portal = Portal::new(Some(self.session.plan(statement).await?), &[])?;
+            if let Some(description) = portal.description() {
+                self.outgoing.send(description).await?;
+            }
+            self.execute(&mut portal, None).await?;
+        }
+        Ok(())
+    }
+
+    async fn execute(&mut self, portal: &mut Portal, limit: Option<usize>) -> Result<()> {
+        let end = portal.execute(&mut self.session, limit, &mut self.outgoing).await?;
+        match portal.command() {
+            Some(Statement::Deallocate(name)) => self.portals.deallocate(name.as_deref()),
+            Some(Statement::Commit | Statement::Rollback) => self.portals.close_all(),
+            _ => {}
+        }
+        self.outgoing.send(end).await
+    }
+
+    async fn describe(&mut self, describe: Describe) -> Result<Told> {
+        let name = describe.name.unwrap_or_default();
+        let description = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            let (types, portal) = self.portals.rehearse(&name, &self.session).await?;
+            self.outgoing.send(Told::ParameterDescription(ParameterDescription::new(types))).await?;
+            portal.description()
+        } else {
+            self.portals.get(&name)?.description()
+        };
+        Ok(description.unwrap_or(Told::NoData(NoData::new())))
+    }
+
+    async fn report(&mut self, error: &Error) -> Result<()> {
+        self.session.fail();
+        self.portals.close_all();
+        let error = ErrorInfo::new("ERROR".into(), error.state().into(), error.summary());
+        self.outgoing.send(Told::ErrorResponse(error.into())).await?;
+        self.outgoing.flush().await
+    }
+
+    async fn flush(&mut self, ends_exchange: bool) -> Result<()> {
+        if ends_exchange {
+            let status = match self.session.transaction() {
+                Transaction::None => TransactionStatus::Idle,
+                Transaction::Failed => TransactionStatus::Error,
+                _ => TransactionStatus::Transaction,
+            };
+            if status == TransactionStatus::Idle {
+                self.portals.close_all();
+            }
+            self.outgoing.send(Told::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        }
+        self.outgoing.flush().await
+    }
+}
