@@ -6,21 +6,19 @@ use std::fmt;
 
 use crate::checks::seconds;
 use crate::faults::Fault;
-use crate::record::{Answer, Event, FileCall, JobOutcome, Micros, What};
+use crate::record::{Answer, Event, FileCall, JobOutcome, Micros, SECOND, What, longest_pulse};
+
+const STALL_TARGET: Micros = 3 * SECOND;
 
 #[derive(Default)]
 pub struct Figures {
+    pub faults: u64,
     counts: BTreeMap<String, u64>,
     lengths: BTreeMap<&'static str, Vec<Micros>>,
-    /// For each fault that was applied, the longest write to any partition from then until the recovery.
     stalls: BTreeMap<Fault, Vec<Micros>>,
 }
 
 impl Figures {
-    pub fn faults(&self) -> usize {
-        self.stalls.values().map(Vec::len).sum()
-    }
-
     pub fn add(&mut self, record: &[Event]) {
         for event in record {
             match &event.what {
@@ -55,15 +53,15 @@ impl Figures {
     }
 
     fn add_fault(&mut self, record: &[Event], event: &Event, fault: Fault) {
-        let recovery = record
-            .iter()
-            .find(|other| matches!(other.what, What::Recovery { .. }) && other.began >= event.ended);
-        let until = recovery.unwrap_or(event).ended;
-        let pulses = record.iter().filter(|other| {
-            matches!(other.what, What::Pulse { .. }) && other.ended > event.began && other.began < until
-        });
-        let stall = pulses.map(|pulse| pulse.ended - pulse.began).max();
-        self.stalls.entry(fault).or_default().push(stall.unwrap_or(0));
+        self.faults += 1;
+        if fault.is_lesser() {
+            return self.count(&format!("{fault:?}, on top of another fault"), 1);
+        }
+        let stall = longest_pulse(record, event).map_or(0, Event::length);
+        self.stalls.entry(fault).or_default().push(stall);
+        if fault.spares_majority() {
+            self.count("stalls over the 3 s target", u64::from(stall > STALL_TARGET));
+        }
         if matches!(fault, Fault::KillLeader | Fault::KillMajority | Fault::KillEverything) {
             let renames = record.iter().filter(|other| {
                 matches!(other.what, What::File { call: FileCall::Rename { .. }, .. })
@@ -88,7 +86,7 @@ impl Figures {
     }
 
     fn time(&mut self, what: &'static str, event: &Event) {
-        self.lengths.entry(what).or_default().push(event.ended - event.began);
+        self.lengths.entry(what).or_default().push(event.length());
     }
 }
 
@@ -99,9 +97,9 @@ fn during<'a>(record: &'a [Event], event: &'a Event) -> impl Iterator<Item = &'a
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (what, count) in &self.counts {
-            writeln!(out, "{what:<40}{count:>10}")?;
+            writeln!(out, "{what:<50}{count:>10}")?;
         }
-        writeln!(out, "\n{:<40}{:>10}{:>10}{:>10}", "seconds", "count", "median", "longest")?;
+        writeln!(out, "\n{:<50}{:>10}{:>10}{:>10}", "seconds", "count", "median", "longest")?;
         let stalls = self.stalls.iter().map(|(fault, lengths)| (format!("stall in {fault:?}"), lengths));
         for (what, lengths) in
             self.lengths.iter().map(|(what, lengths)| (what.to_string(), lengths)).chain(stalls)
@@ -109,7 +107,7 @@ impl fmt::Display for Figures {
             let mut sorted = lengths.clone();
             sorted.sort_unstable();
             let (median, longest) = (seconds(sorted[sorted.len() / 2]), seconds(sorted[sorted.len() - 1]));
-            writeln!(out, "{what:<40}{:>10}{median:>10.2}{longest:>10.2}", sorted.len())?;
+            writeln!(out, "{what:<50}{:>10}{median:>10.2}{longest:>10.2}", sorted.len())?;
         }
         Ok(())
     }

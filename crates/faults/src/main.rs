@@ -93,7 +93,7 @@ impl Run {
             }
         });
         let (figures, failed) = (self.figures.lock(), self.failed.load(Ordering::Relaxed));
-        println!("\n{figures}\n{} faults", figures.faults());
+        println!("\n{figures}\n{} faults", figures.faults);
         println!("trials: {} passed, {failed} failed", self.arguments.trials - failed);
         if failed == 0 {
             fs::remove_dir_all(&self.folder)?;

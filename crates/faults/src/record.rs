@@ -28,6 +28,12 @@ pub struct Event {
     pub what: What,
 }
 
+impl Event {
+    pub fn length(&self) -> Micros {
+        self.ended - self.began
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum What {
     /// Ties the record's clock to that of the nodes' logs.
@@ -251,6 +257,15 @@ impl Recorder {
     pub fn take(&self) -> Vec<Event> {
         std::mem::take(&mut self.events.lock())
     }
+}
+
+/// The longest write to any partition from the beginning of a fault until the recovery from it.
+pub fn longest_pulse<'a>(record: &'a [Event], fault: &Event) -> Option<&'a Event> {
+    let recovery =
+        record.iter().find(|event| matches!(event.what, What::Recovery { .. }) && event.began >= fault.ended);
+    let until = recovery.unwrap_or(fault).ended;
+    let pulses = record.iter().filter(|event| matches!(event.what, What::Pulse { .. }));
+    pulses.filter(|pulse| pulse.ended > fault.began && pulse.began < until).max_by_key(|pulse| pulse.length())
 }
 
 pub fn save(record: &[Event], path: &Path) -> Result<()> {

@@ -15,7 +15,7 @@ use crate::faults::{self, Fault};
 use crate::load;
 use crate::record::Recorder;
 
-/// One seed in so many only kills leaders and submitters, and then no task may run twice.
+/// One seed in so many only restarts one store at a time and kills submitters, and then no task may run twice.
 const GENTLE_ONE_IN: u64 = 6;
 /// How long the clients may take to finish and to look at all that they saved.
 const LAST_LOOK_LIMIT: Duration = Duration::from_secs(300);

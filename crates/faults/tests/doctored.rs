@@ -1,6 +1,7 @@
 //! The checks can fail: an honest record passes, and each lie that is put into it is named.
 
 use tablestack_faults::checks::{Promise, check};
+use tablestack_faults::faults::Fault;
 use tablestack_faults::record::{
     Answer, Event, FileCall, Inbox, JobOutcome, Node, Reason, SECOND, Seen, What,
 };
@@ -38,6 +39,8 @@ fn honest() -> Story {
         ("isolation", What::Isolated { store: 1 }),
         ("witness", What::Witness { store: 1, write: false, answered: true }),
         ("reassignment", What::Reassignment { with_leader: true, complete: true }),
+        ("fault", What::Fault(Fault::PauseLeader)),
+        ("pulse", What::Pulse { partition: 1, answered: true }),
         ("recovery", What::Recovery { healthy: true }),
     ];
     let timed = events.into_iter().zip((0..).step_by(2));
@@ -155,6 +158,7 @@ fn lies_about_jobs_and_the_cluster_are_caught() {
     honest().with("query", overfull).breaks(Promise::SerializableSnapshots);
     honest().lasting("isolation", 4).breaks(Promise::MinorityRefuses);
     honest().lasting("reassignment", 11).breaks(Promise::ReassignedInTime);
+    honest().lasting("pulse", 9).breaks(Promise::RecoversByItself);
     honest().with("recovery", What::Recovery { healthy: false }).breaks(Promise::RecoversByItself);
 }
 

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::{Findings, Promise, seconds};
-use crate::record::{Answer, Event, JobOutcome, Micros, SECOND, What};
+use crate::record::{Answer, Event, JobOutcome, Micros, SECOND, What, longest_pulse};
 
 const REASSIGNMENT_LIMIT: Micros = 10 * SECOND;
+/// No longer than the long faults last, so a partition that only waits for its fault to end is caught.
+const STALL_LIMIT: Micros = 8 * SECOND;
 
 pub fn check(record: &[Event], findings: &mut Findings) {
     for event in record {
-        let length = event.ended - event.began;
         match &event.what {
             What::Query { invariant, answer: Answer::Done(count @ 1..) } => {
                 findings.add(
@@ -19,9 +20,17 @@ pub fn check(record: &[Event], findings: &mut Findings) {
                 );
             }
             What::Isolated { store } => check_minority(record, event, *store, findings),
-            What::Reassignment { complete, .. } if !complete || length > REASSIGNMENT_LIMIT => {
+            What::Reassignment { complete, .. } if !complete || event.length() > REASSIGNMENT_LIMIT => {
                 let detail = format!("{:?} {}", event.what, timing(record, event));
                 findings.add(Promise::ReassignedInTime, event, detail);
+            }
+            What::Fault(fault) if fault.spares_majority() && !fault.is_lesser() => {
+                if let Some(pulse) =
+                    longest_pulse(record, event).filter(|pulse| pulse.length() >= STALL_LIMIT)
+                {
+                    let detail = format!("a stall in {fault:?}: {:?} {}", pulse.what, timing(record, pulse));
+                    findings.add(Promise::RecoversByItself, pulse, detail);
+                }
             }
             What::Recovery { healthy: false } => {
                 findings.add(
@@ -43,7 +52,7 @@ fn timing(record: &[Event], event: &Event) -> String {
     let hiccups = record.iter().filter(|other| matches!(other.what, What::Hiccup));
     let slow =
         hiccups.map(|other| other.ended.min(event.ended).saturating_sub(other.began.max(event.began))).sum();
-    let length = seconds(event.ended - event.began);
+    let length = seconds(event.length());
     format!("after {length:.1} s, during {:.1} s of which the machine itself was slow", seconds(slow))
 }
 

@@ -1,15 +1,19 @@
 //! One store or worker process, with the shim that makes its clock and disk misbehave.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
+
+const STOP_LIMIT: Duration = Duration::from_secs(60);
 
 /// A word in a file that the shim has mapped, so it takes effect at once. Zero is normal.
 #[derive(Clone, Copy)]
@@ -94,6 +98,15 @@ impl Node {
         }
     }
 
+    /// Asks it to end, and waits for that.
+    pub async fn stop(&self) -> Result<()> {
+        self.signal(Signal::TERM);
+        let Some(mut process) = self.process.lock().take() else { return Ok(()) };
+        let ended = tokio::time::timeout(STOP_LIMIT, process.wait()).await;
+        ended.with_context(|| format!("{} still ran {STOP_LIMIT:?} after SIGTERM", self.name))??;
+        Ok(())
+    }
+
     pub fn signal(&self, signal: Signal) {
         let id = self.process.lock().as_ref().and_then(Child::id);
         if let Some(pid) = id.and_then(|id| Pid::from_raw(id as i32)) {
@@ -117,7 +130,6 @@ impl Node {
 
     /// Puts what was done to the node among its own lines.
     pub fn note(&self, what: &str) {
-        use std::io::Write;
         let line = format!("{:.6} FAULTS {what}\n", jiff::Timestamp::now());
         let _ = (&self.log).write_all(line.as_bytes());
     }

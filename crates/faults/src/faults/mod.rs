@@ -33,6 +33,8 @@ pub enum Fault {
     KillEverything,
     /// Of everything, with the loss of all that was not synced.
     PowerCut,
+    /// Each store in turn is told to stop, and started again.
+    RollingRestart,
     PauseLeader,
     /// From the other stores, while clients and workers still reach it.
     IsolateLeader,
@@ -52,6 +54,8 @@ pub enum Fault {
     FailSync,
     CrashInCheckpoint,
     CrashInCatchUp,
+    /// With SIGTERM, so that it drains.
+    StopWorker,
     KillWorker,
     /// For longer than its leases.
     PauseWorker,
@@ -63,12 +67,22 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// Those that come on top of another.
-    const LESSER: [Fault; 3] = [Fault::KillSubmitters, Fault::WrongClock, Fault::ResetConnections];
-
     /// Whether it leaves workers and their connections alone, so that no task may run twice.
     pub fn forbids_reruns(self) -> bool {
-        matches!(self, Fault::KillLeader | Fault::KillSubmitters)
+        matches!(self, Fault::KillLeader | Fault::RollingRestart | Fault::KillSubmitters)
+    }
+
+    /// Whether it comes on top of another.
+    pub fn is_lesser(self) -> bool {
+        matches!(self, Fault::KillSubmitters | Fault::WrongClock | Fault::ResetConnections)
+    }
+
+    /// Whether every partition keeps a majority, and so must go on while the fault lasts.
+    pub fn spares_majority(self) -> bool {
+        !matches!(
+            self,
+            Fault::KillMajority | Fault::KillEverything | Fault::PowerCut | Fault::RollBackMajority
+        )
     }
 }
 
@@ -80,8 +94,7 @@ pub struct Episode {
 
 /// Draws episodes with `count` faults in all. Every main fault comes once before any comes again.
 pub fn plan(random: &mut SmallRng, allowed: &[Fault], count: usize) -> Vec<Episode> {
-    let (lesser, mut main): (Vec<Fault>, Vec<Fault>) =
-        allowed.iter().partition(|fault| Fault::LESSER.contains(fault));
+    let (lesser, mut main): (Vec<Fault>, Vec<Fault>) = allowed.iter().partition(|fault| fault.is_lesser());
     if main.is_empty() {
         main.clone_from(&lesser);
     }
@@ -168,6 +181,7 @@ impl<'a> Harm<'a> {
             Fault::KillMajority => self.kill_stores(2).await?,
             Fault::KillEverything => self.kill_everything().await?,
             Fault::PowerCut => self.power_cut().await?,
+            Fault::RollingRestart => self.rolling_restart().await?,
             Fault::PauseLeader => self.pause_leader().await,
             Fault::IsolateLeader => self.isolate(0, &[]).await,
             Fault::UnplugLeader => self.unplug_leader().await,
@@ -183,6 +197,7 @@ impl<'a> Harm<'a> {
             Fault::FailSync => self.break_disk(Dial::SyncFails).await?,
             Fault::CrashInCheckpoint => self.crash_in_checkpoint().await?,
             Fault::CrashInCatchUp => self.crash_in_catch_up().await?,
+            Fault::StopWorker => self.stop_worker().await?,
             Fault::KillWorker | Fault::PauseWorker | Fault::CutWorker | Fault::KillLeaderAndWorkers => {
                 self.lose_worker(fault).await?
             }

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use rand::Rng;
 use rustix::process::Signal;
@@ -25,6 +25,19 @@ impl Harm<'_> {
         self.cluster.kill_all().await;
         sleep_ms(self.random.random_range(0..1500)).await;
         self.cluster.nodes().try_for_each(Node::start)
+    }
+
+    pub(super) async fn rolling_restart(&mut self) -> Result<()> {
+        for store in &self.cluster.stores {
+            store.stop().await?;
+            store.start()?;
+            ensure!(
+                super::recover(self.trial).await?,
+                "the cluster did not recover from a restart of {}",
+                store.name
+            );
+        }
+        Ok(())
     }
 
     pub(super) async fn pause_leader(&mut self) {

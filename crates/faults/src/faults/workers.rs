@@ -22,6 +22,12 @@ const SENTINELS: usize = 8;
 const WATCH_LIMIT: Duration = Duration::from_secs(40);
 
 impl<'a> Harm<'a> {
+    pub(super) async fn stop_worker(&mut self) -> Result<()> {
+        let worker = &self.cluster.workers[self.random.random_range(0..self.cluster.workers.len())];
+        worker.stop().await?;
+        worker.start()
+    }
+
     pub(super) async fn lose_worker(&mut self, fault: Fault) -> Result<()> {
         let (client, record) = (self.cluster.client().await?, &self.trial.recorder);
         let job = self.start_sentinels(&client).await?;
