@@ -5,6 +5,7 @@ pub mod network;
 pub mod node;
 pub mod volume;
 
+use std::cell::Cell;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
@@ -32,7 +33,10 @@ pub const CLIENTS: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const ADVERTISED_PORT: u16 = 7100;
 const LISTENING_PORT: u16 = 7200;
 /// Checkpoints come every few seconds, so that crashes meet them and catching up needs them.
-const TUNING: &str = "--shards 2 --checkpoint-after 256K --cache 16M --disk-reserve 64M";
+/// The longer faults outlast `--dead-after`, so that replicas are rebuilt where a store is to spare.
+const TUNING: &str =
+    "--shards 2 --checkpoint-after 256K --cache 16M --disk-reserve 64M --scrub-rest 10 --dead-after 7";
+const UNAVAILABLE: Option<i32> = Some(3);
 
 pub struct Cluster {
     pub folder: PathBuf,
@@ -40,7 +44,8 @@ pub struct Cluster {
     pub disks: Vec<Disk>,
     pub workers: Vec<Node>,
     pub network: Network,
-    binary: PathBuf,
+    programs: Programs,
+    newcomers: Cell<u8>,
 }
 
 impl Cluster {
@@ -52,7 +57,8 @@ impl Cluster {
             disks: Vec::new(),
             workers: Vec::new(),
             network: Network::default(),
-            binary: programs.tablestack.clone(),
+            programs: programs.clone(),
+            newcomers: Cell::new(0),
         };
         // With addresses of its own, nobody takes a store's port while that store is dead.
         let mut random = SmallRng::from_os_rng();
@@ -79,6 +85,19 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// A store with a new address and an empty folder, which joins when it is started.
+    pub async fn newcomer(&self) -> Result<Node> {
+        let number = self.newcomers.replace(self.newcomers.get() + 1);
+        let [first, second, third, _] = self.stores[0].host.octets();
+        let (name, host) = (format!("newcomer-{number}"), Ipv4Addr::new(first, second, third, 110 + number));
+        self.network.proxy(host, ADVERTISED_PORT, LISTENING_PORT).await?;
+        let arguments = format!(
+            "store --config store.toml --cluster access.toml --data {name} {TUNING}
+             --join {host}:{ADVERTISED_PORT} --listen {host}:{LISTENING_PORT}"
+        );
+        Node::new(&self.programs, &self.folder, &name, host, &arguments)
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.stores.iter().chain(&self.workers)
     }
@@ -89,7 +108,7 @@ impl Cluster {
 
     /// `tablestack` with these words, in the cluster's folder.
     pub fn command(&self, words: &str) -> Command {
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(&self.programs.tablestack);
         command
             .args(words.split_whitespace())
             .current_dir(&self.folder)
@@ -100,6 +119,17 @@ impl Cluster {
 
     pub async fn run(&self, words: &str) -> Result<Output> {
         Ok(self.command(words).output().await?)
+    }
+
+    /// Repeats a command for as long as it finds the cluster unavailable.
+    pub async fn run_when_available(&self, words: &str) -> Result<Output> {
+        loop {
+            let output = self.run(words).await?;
+            if output.status.code() != UNAVAILABLE {
+                return Ok(output);
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
     }
 
     /// The standard output of a command that must succeed.
@@ -125,6 +155,12 @@ impl Cluster {
         let options = Options { timeout: Duration::from_secs(30), seed: SmallRng::from_os_rng().random() };
         Ok(Client::connect(network(Connector::new(&access)?), &addresses, options).await?)
     }
+}
+
+/// How a command ended, and what it said last.
+pub fn describe(output: &Output) -> String {
+    let (out, errors) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    format!("{}: {} {}", output.status, out.trim(), errors.lines().last().unwrap_or_default())
 }
 
 struct OneStore {

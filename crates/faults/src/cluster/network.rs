@@ -9,6 +9,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,15 +29,15 @@ struct Conditions {
 pub struct Network {
     conditions: watch::Sender<Conditions>,
     resets: watch::Sender<()>,
-    proxies: JoinSet<()>,
+    proxies: Mutex<JoinSet<()>>,
 }
 
 impl Network {
     /// Passes the connections to `advertised` on to where that store really listens.
-    pub async fn proxy(&mut self, host: Ipv4Addr, advertised: u16, listening: u16) -> io::Result<()> {
+    pub async fn proxy(&self, host: Ipv4Addr, advertised: u16, listening: u16) -> io::Result<()> {
         let listener = TcpListener::bind((host, advertised)).await?;
         let (conditions, resets) = (self.conditions.subscribe(), self.resets.clone());
-        self.proxies.spawn(async move {
+        self.proxies.lock().spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((caller, peer)) = listener.accept().await {
                 let IpAddr::V4(from) = peer.ip() else { continue };

@@ -27,6 +27,7 @@ pub enum Dial {
 }
 
 /// The binary under test, and the shim to preload into it.
+#[derive(Clone)]
 pub struct Programs {
     pub tablestack: PathBuf,
     shim: PathBuf,

@@ -63,9 +63,15 @@ impl<'a> Harm<'a> {
     /// Always the same store: damage may lie unnoticed, and must not add up on a majority.
     pub(super) async fn damage_disk(&mut self) -> Result<()> {
         let (store, disk) = (&self.cluster.stores[0], &self.cluster.disks[0]);
-        store.kill().await;
         let part = ["logs/", "checkpoint", "tapes/"][self.random.random_range(0..3)];
+        // Bytes at rest may also rot under a store that runs, for its scrub to find.
+        if part == "logs/" || self.random.random() {
+            store.kill().await;
+        }
+        store.signal(Signal::STOP);
+        sleep_ms(100).await;
         store.note(&disk.damage(part, &mut self.random)?);
+        store.signal(Signal::CONT);
         store.start()
     }
 

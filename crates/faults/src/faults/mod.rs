@@ -5,6 +5,7 @@
 //! the promises cover. The seed fixes the faults, victims and lengths, but not how real processes interleave.
 
 mod disks;
+mod membership;
 mod stores;
 mod workers;
 
@@ -54,6 +55,9 @@ pub enum Fault {
     FailSync,
     CrashInCheckpoint,
     CrashInCatchUp,
+    /// Stores join, drain and leave, and one crashes during each change.
+    ChangeMembers,
+    RebuildDeadStore,
     /// With SIGTERM, so that it drains.
     StopWorker,
     KillWorker,
@@ -197,6 +201,8 @@ impl<'a> Harm<'a> {
             Fault::FailSync => self.break_disk(Dial::SyncFails).await?,
             Fault::CrashInCheckpoint => self.crash_in_checkpoint().await?,
             Fault::CrashInCatchUp => self.crash_in_catch_up().await?,
+            Fault::ChangeMembers => self.change_members().await?,
+            Fault::RebuildDeadStore => self.rebuild_dead_store().await?,
             Fault::StopWorker => self.stop_worker().await?,
             Fault::KillWorker | Fault::PauseWorker | Fault::CutWorker | Fault::KillLeaderAndWorkers => {
                 self.lose_worker(fault).await?

@@ -12,8 +12,9 @@ use rand::seq::IndexedRandom;
 use serde_json::Value;
 use tokio::process::Command;
 
+use crate::cluster::describe;
 use crate::record::{JobOutcome, What};
-use crate::trial::{Trial, sleep_ms};
+use crate::trial::Trial;
 
 const LANES: u64 = 2;
 const SECONDS_OF_A_JOB: u64 = 12;
@@ -21,7 +22,6 @@ const SHAPES: [&str; 8] =
     ["night", "night", "night", "crossing", "shuffled", "renames", "hot-collector", "hot-directory"];
 /// How long a command may go on once the faults are over.
 const PATIENCE: Duration = Duration::from_secs(120);
-const UNAVAILABLE: Option<i32> = Some(3);
 
 pub async fn run(trial: &Trial) -> Result<()> {
     try_join_all((0..LANES).map(|lane| run_lane(trial, lane))).await?;
@@ -63,7 +63,7 @@ impl Job<'_> {
             Some(script) => {
                 let output =
                     Command::new("python3").arg(script).arg(cluster.folder.join(&file)).output().await?;
-                ensure!(output.status.success(), "the reference failed: {}", words(&output));
+                ensure!(output.status.success(), "the reference failed: {}", describe(&output));
                 String::from_utf8(output.stdout)?
             }
             None => cluster.expect(&format!("check --digest --json {file}")).await?,
@@ -119,18 +119,10 @@ impl Job<'_> {
     /// Repeats a command while the cluster is unavailable. Any other failure goes on record.
     async fn insist(&self, command: &str) -> Result<Option<Output>> {
         let began = self.trial.recorder.now();
-        let attempts = async {
-            loop {
-                let output = self.trial.cluster.run(command).await?;
-                if output.status.code() != UNAVAILABLE {
-                    return anyhow::Ok(output);
-                }
-                sleep_ms(200).await;
-            }
-        };
+        let attempts = self.trial.cluster.run_when_available(command);
         let output = match self.trial.within(PATIENCE, attempts).await.transpose()? {
             Some(output) if output.status.success() => return Ok(Some(output)),
-            Some(output) => words(&output),
+            Some(output) => describe(&output),
             None => format!("it had not ended {PATIENCE:?} after the last fault"),
         };
         self.note(began, JobOutcome::Failed { command: command.into(), output });
@@ -140,9 +132,4 @@ impl Job<'_> {
     fn note(&self, began: u64, outcome: JobOutcome) {
         self.trial.recorder.add(began, What::Job { name: self.name.clone(), outcome });
     }
-}
-
-pub fn words(output: &Output) -> String {
-    let (out, errors) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    format!("{}: {} {}", output.status, out.trim(), errors.lines().last().unwrap_or_default())
 }

@@ -11,6 +11,7 @@ use tablestack_client::Client;
 use tablestack_client::files::WriteOptions;
 use tablestack_protocol::path::Path;
 
+use crate::cluster::describe;
 use crate::record::{Answer, Reason, What};
 use crate::trial::{Trial, sleep_ms};
 
@@ -60,7 +61,7 @@ async fn ask(trial: &Trial, invariant: &str, query: &str) -> Result<()> {
     let answer = match (output.status.code(), count) {
         (Some(0), Some(count)) => Answer::Done(count),
         (Some(3), None) => Answer::Unavailable,
-        _ => Answer::Broken(super::jobs::words(&output)),
+        _ => Answer::Broken(describe(&output)),
     };
     trial.recorder.add(began, What::Query { invariant: invariant.into(), answer });
     sleep_ms(400).await;
