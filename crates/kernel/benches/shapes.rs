@@ -1,0 +1,142 @@
+//! What the kernel alone costs for each task of a generated job, on one replica.
+//!
+//!     cargo bench -p tablestack-kernel -- [SHAPE] [TASKS]
+//!
+//! All partitions run on this thread in made-up time, without Raft or I/O, and only the time inside
+//! them counts. It is for profiling: bytes are zeros and nothing is verified. `tablestack bench` is
+//! the measure of the system.
+
+#![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tablestack_jobfile::generate::Recipe;
+use tablestack_jobfile::plan::{Layout, Planned, plan};
+use tablestack_kernel::{Header, Kernel};
+use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::content::{Address, Extent, NewContent, Segment};
+use tablestack_protocol::exchange::{Assignment, Effects, Exchange, Opening, Outcome, Report, Worker};
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::mail::{Body, Outgoing, Receiver};
+use tablestack_protocol::procedures::{Call, Invocation};
+use tablestack_protocol::streams::{Deliver, Trim};
+use tablestack_protocol::tasks::Work;
+use tablestack_protocol::{GrantId, JobId, PartitionId, Stamp, Time, WorkerId, codec};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const PARTITIONS: u16 = 16;
+const WORKERS_EACH: u64 = 125;
+const SLOTS: u32 = 64;
+/// Each partition applies one entry a round.
+const ROUND_MS: u64 = 5;
+const TASKS_A_ROUND: u64 = 1500;
+const JOB: JobId = JobId(1);
+
+#[derive(Default)]
+struct Cluster {
+    round: u64,
+    /// The calls for each partition's next entry.
+    calls: BTreeMap<PartitionId, Vec<Call>>,
+    /// Reports, by the round in which their tasks end.
+    reports: BTreeMap<u64, BTreeMap<(PartitionId, GrantId), Vec<Report>>>,
+    inside: Duration,
+    logged_bytes: usize,
+}
+
+fn main() {
+    let mut arguments = std::env::args().skip(1).filter(|argument| argument != "--bench");
+    let shape = arguments.next().unwrap_or("night".into()).parse().expect("a shape");
+    let tasks = arguments.next().map_or(2_000_000, |tasks| tasks.parse().expect("a number of tasks"));
+    let file = Recipe::new(shape, tasks, 1).to_vec();
+    let partitions: Vec<_> = (1..=PARTITIONS).map(PartitionId).collect();
+    let map = ClusterMap::founding(Vec::new(), 0, PARTITIONS, 0);
+    let mut kernels: Vec<_> = partitions.iter().map(|&partition| Kernel::new(partition, map.clone())).collect();
+    let mut blocks = plan(&file[..], Layout { job: JOB, partitions, block_lines: 4096 }).collect::<Vec<_>>().into_iter();
+
+    let (mut cluster, mut submitted) = (Cluster::default(), 0);
+    let done = |kernel: &Kernel| kernel.scheduler.parts.get(&JOB).map_or(0, |part| part.progress.done);
+    while kernels.iter().map(done).sum::<u64>() < tasks {
+        while submitted <= cluster.round * TASKS_A_ROUND
+            && let Some(Planned::Block { tasks, chunks, .. }) = blocks.next()
+        {
+            submitted += u64::from(tasks);
+            chunks.into_iter().for_each(|chunk| cluster.call(chunk.partition, chunk.call));
+        }
+        cluster.exchange();
+        kernels.iter_mut().for_each(|kernel| cluster.apply(kernel));
+        cluster.round += 1;
+    }
+    let (micros, bytes) = (cluster.inside.as_secs_f64() * 1e6, cluster.logged_bytes as u64);
+    println!("{shape}: {:.2} µs and {} bytes of calls a task", micros / tasks as f64, bytes / tasks);
+}
+
+impl Cluster {
+    fn call(&mut self, partition: PartitionId, call: impl Into<Call>) {
+        self.calls.entry(partition).or_default().push(call.into());
+    }
+
+    /// Workers report what has ended, and otherwise renew their grants twice a second. None ever moves.
+    fn exchange(&mut self) {
+        let mut due = self.reports.remove(&self.round).unwrap_or_default();
+        for worker in (0..WORKERS_EACH * u64::from(PARTITIONS)).filter(|worker| self.round == 0 || worker % 100 == self.round % 100) {
+            let partition = PartitionId(1 + (worker / WORKERS_EACH) as u16);
+            due.entry((partition, GrantId { worker: WorkerId(worker), stay: 1 })).or_default();
+        }
+        for ((partition, grant), reports) in due {
+            let worker = || Worker { name: "worker".into(), node: "node".into(), slots: SLOTS };
+            let opening = (self.round == 0).then(|| Opening { worker: worker(), at: Time(1) });
+            let lent = SLOTS.into();
+            self.call(partition, Exchange { grant, opening, lent, leaving: false, resend_from: None, reports });
+        }
+    }
+
+    fn apply(&mut self, kernel: &mut Kernel) {
+        let partition = kernel.partition();
+        let calls = self.calls.remove(&partition).unwrap_or_default();
+        let calls: Vec<_> = calls.into_iter().map(|call| codec::encode(&Invocation { id: None, call })).collect();
+        self.logged_bytes += calls.iter().map(|call| call.len()).sum::<usize>();
+        let stamp = Stamp { time: Time(1 + self.round * ROUND_MS * 1000), ..Stamp::default() };
+        let segment = Segment { term: 1, number: self.round as u32 };
+
+        let started = Instant::now();
+        kernel.begin(Header { stamp, term: 1, tick: self.round % (100 / ROUND_MS) == 0, ..Header::default() });
+        for (position, call) in (0..).zip(&calls) {
+            let attachment = Extent { address: Address { segment, offset: position << 16 }, len: 1 << 16, checksum: 0 };
+            let _ = kernel.call(call, Some(attachment));
+        }
+        let notices = kernel.finish();
+        self.inside += started.elapsed();
+
+        for orders in notices.into_iter().flat_map(|(grant, from)| kernel.orders(grant, from)) {
+            orders.assignments.into_iter().for_each(|assignment| self.run(partition, orders.grant, assignment));
+        }
+        for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
+            let parcels = outbox.iter_from(0).cloned().collect();
+            self.call(to, Deliver { from: partition, first: outbox.first(), parcels });
+        }
+        self.call(partition, Trim { delivered: kernel.outboxes().map(|(to, outbox)| (to, outbox.end())).collect() });
+    }
+
+    fn run(&mut self, partition: PartitionId, grant: GrantId, assignment: Assignment) {
+        let (sleep_ms, outputs) = match assignment.work.decode().expect("the planner encoded it") {
+            Work::Sim { sleep_ms, outputs } => (sleep_ms, outputs),
+            Work::Collect { outputs } => (0, outputs),
+        };
+        let mut report = Report { ticket: assignment.ticket, part: 0, effects: Effects::default(), outcome: None };
+        if assignment.step.is_some_and(|step| !step.last) {
+            report.outcome = Some(Outcome::Stepped { state: vec![0; 32].into() });
+        } else {
+            let content = |size| NewContent::Attached { offset: 0, len: size as u32, checksum: u32::MAX };
+            let Effects { files, sends } = &mut report.effects;
+            files.extend(outputs.writes.into_iter().map(|(path, size)| FileOp::Write { path, content: content(size), replace: false }));
+            files.extend(outputs.renames.into_iter().map(|(from, to)| FileOp::Rename { from, to, replace: false }));
+            let send = |(to, size)| Outgoing { to: Receiver::Task(to), body: Body::Inline(vec![0; size as usize].into()) };
+            sends.extend(assignment.receivers.into_iter().zip(outputs.sends).map(send));
+            report.outcome = Some(Outcome::Done { result: [0; 32] });
+        }
+        let ends = self.reports.entry(self.round + 1 + sleep_ms / ROUND_MS).or_default();
+        ends.entry((partition, grant)).or_default().push(report);
+    }
+}
