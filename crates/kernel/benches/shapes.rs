@@ -52,8 +52,10 @@ fn main() {
     let file = Recipe::new(shape, tasks, 1).to_vec();
     let partitions: Vec<_> = (1..=PARTITIONS).map(PartitionId).collect();
     let map = ClusterMap::founding(Vec::new(), 0, PARTITIONS, 0);
-    let mut kernels: Vec<_> = partitions.iter().map(|&partition| Kernel::new(partition, map.clone())).collect();
-    let mut blocks = plan(&file[..], Layout { job: JOB, partitions, block_lines: 4096 }).collect::<Vec<_>>().into_iter();
+    let mut kernels: Vec<_> =
+        partitions.iter().map(|&partition| Kernel::new(partition, map.clone())).collect();
+    let mut blocks =
+        plan(&file[..], Layout { job: JOB, partitions, block_lines: 4096 }).collect::<Vec<_>>().into_iter();
 
     let (mut cluster, mut submitted) = (Cluster::default(), 0);
     let done = |kernel: &Kernel| kernel.scheduler.parts.get(&JOB).map_or(0, |part| part.progress.done);
@@ -80,7 +82,9 @@ impl Cluster {
     /// Workers report what has ended, and otherwise renew their grants twice a second. None ever moves.
     fn exchange(&mut self) {
         let mut due = self.reports.remove(&self.round).unwrap_or_default();
-        for worker in (0..WORKERS_EACH * u64::from(PARTITIONS)).filter(|worker| self.round == 0 || worker % 100 == self.round % 100) {
+        for worker in (0..WORKERS_EACH * u64::from(PARTITIONS))
+            .filter(|worker| self.round == 0 || worker % 100 == self.round % 100)
+        {
             let partition = PartitionId(1 + (worker / WORKERS_EACH) as u16);
             due.entry((partition, GrantId { worker: WorkerId(worker), stay: 1 })).or_default();
         }
@@ -88,35 +92,51 @@ impl Cluster {
             let worker = || Worker { name: "worker".into(), node: "node".into(), slots: SLOTS };
             let opening = (self.round == 0).then(|| Opening { worker: worker(), at: Time(1) });
             let lent = SLOTS.into();
-            self.call(partition, Exchange { grant, opening, lent, leaving: false, resend_from: None, reports });
+            self.call(
+                partition,
+                Exchange { grant, opening, lent, leaving: false, resend_from: None, reports },
+            );
         }
     }
 
     fn apply(&mut self, kernel: &mut Kernel) {
         let partition = kernel.partition();
         let calls = self.calls.remove(&partition).unwrap_or_default();
-        let calls: Vec<_> = calls.into_iter().map(|call| codec::encode(&Invocation { id: None, call })).collect();
+        let calls: Vec<_> =
+            calls.into_iter().map(|call| codec::encode(&Invocation { id: None, call })).collect();
         self.logged_bytes += calls.iter().map(|call| call.len()).sum::<usize>();
         let stamp = Stamp { time: Time(1 + self.round * ROUND_MS * 1000), ..Stamp::default() };
         let segment = Segment { term: 1, number: self.round as u32 };
 
         let started = Instant::now();
-        kernel.begin(Header { stamp, term: 1, tick: self.round % (100 / ROUND_MS) == 0, ..Header::default() });
+        kernel.begin(Header {
+            stamp,
+            term: 1,
+            tick: self.round % (100 / ROUND_MS) == 0,
+            ..Header::default()
+        });
         for (position, call) in (0..).zip(&calls) {
-            let attachment = Extent { address: Address { segment, offset: position << 16 }, len: 1 << 16, checksum: 0 };
+            let attachment =
+                Extent { address: Address { segment, offset: position << 16 }, len: 1 << 16, checksum: 0 };
             let _ = kernel.call(call, Some(attachment));
         }
         let notices = kernel.finish();
         self.inside += started.elapsed();
 
         for orders in notices.into_iter().flat_map(|(grant, from)| kernel.orders(grant, from)) {
-            orders.assignments.into_iter().for_each(|assignment| self.run(partition, orders.grant, assignment));
+            orders
+                .assignments
+                .into_iter()
+                .for_each(|assignment| self.run(partition, orders.grant, assignment));
         }
         for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
             let parcels = outbox.iter_from(0).cloned().collect();
             self.call(to, Deliver { from: partition, first: outbox.first(), parcels });
         }
-        self.call(partition, Trim { delivered: kernel.outboxes().map(|(to, outbox)| (to, outbox.end())).collect() });
+        self.call(
+            partition,
+            Trim { delivered: kernel.outboxes().map(|(to, outbox)| (to, outbox.end())).collect() },
+        );
     }
 
     fn run(&mut self, partition: PartitionId, grant: GrantId, assignment: Assignment) {
@@ -124,15 +144,27 @@ impl Cluster {
             Work::Sim { sleep_ms, outputs } => (sleep_ms, outputs),
             Work::Collect { outputs } => (0, outputs),
         };
-        let mut report = Report { ticket: assignment.ticket, part: 0, effects: Effects::default(), outcome: None };
+        let mut report =
+            Report { ticket: assignment.ticket, part: 0, effects: Effects::default(), outcome: None };
         if assignment.step.is_some_and(|step| !step.last) {
             report.outcome = Some(Outcome::Stepped { state: vec![0; 32].into() });
         } else {
             let content = |size| NewContent::Attached { offset: 0, len: size as u32, checksum: u32::MAX };
             let Effects { files, sends } = &mut report.effects;
-            files.extend(outputs.writes.into_iter().map(|(path, size)| FileOp::Write { path, content: content(size), replace: false }));
-            files.extend(outputs.renames.into_iter().map(|(from, to)| FileOp::Rename { from, to, replace: false }));
-            let send = |(to, size)| Outgoing { to: Receiver::Task(to), body: Body::Inline(vec![0; size as usize].into()) };
+            files.extend(outputs.writes.into_iter().map(|(path, size)| FileOp::Write {
+                path,
+                content: content(size),
+                replace: false,
+            }));
+            files.extend(outputs.renames.into_iter().map(|(from, to)| FileOp::Rename {
+                from,
+                to,
+                replace: false,
+            }));
+            let send = |(to, size)| Outgoing {
+                to: Receiver::Task(to),
+                body: Body::Inline(vec![0; size as usize].into()),
+            };
             sends.extend(assignment.receivers.into_iter().zip(outputs.sends).map(send));
             report.outcome = Some(Outcome::Done { result: [0; 32] });
         }

@@ -1,6 +1,7 @@
 //! What must hold on one partition between any two entries. The simulator checks it as it goes.
 
 use crate::Kernel;
+use crate::scheduler::Pending;
 use std::collections::BTreeMap;
 use tablestack_protocol::tasks::TaskState;
 
@@ -45,16 +46,16 @@ impl Kernel {
                     task.id,
                     task.state
                 );
-                let unconsumed = task.pending().map(|pending| (pending.arrived - pending.consumed) as usize);
-                ensure!(
-                    unconsumed.is_none_or(|count| count == part.mail_of(number, 0).count()),
-                    "task {} miscounts its mail",
-                    task.id
-                );
+                let counts_mail = |pending: &Pending| {
+                    part.mail_of(number, pending, pending.consumed).count()
+                        == (pending.arrived - pending.consumed) as usize
+                };
+                ensure!(task.pending().is_none_or(counts_mail), "task {} miscounts its mail", task.id);
                 done += u64::from(task.state == TaskState::Done);
                 running += u32::from(is_running);
             }
             ensure!((done, running) == (part.progress.done, part.leases), "job {job} miscounts its tasks");
+            ensure!(part.messages().count() as u64 == part.unconsumed, "job {job} miscounts its mail");
             for (place, ()) in part.ready.iter() {
                 let is_ready =
                     part.tasks.get(place.number).is_some_and(|task| task.state == TaskState::Ready);

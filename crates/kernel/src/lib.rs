@@ -49,6 +49,14 @@ pub struct Header {
     pub forced: u32,
 }
 
+/// Where and when a procedure runs.
+#[derive(Clone, Copy)]
+struct Moment {
+    here: PartitionId,
+    now: Time,
+    ticks: u64,
+}
+
 #[derive(Clone, Serialize)]
 pub struct Kernel {
     partition: PartitionId,
@@ -65,11 +73,14 @@ pub struct Kernel {
     pub mail: mail::Mail,
     pub scheduler: scheduler::Scheduler,
     pub jobs: jobs::Jobs,
+    #[serde(skip)]
+    shortcuts: files::Shortcuts,
 }
 
 tablestack_tables::persist!(Kernel {
     values: partition, map, header, ticks;
-    tables: answers, streams, events, content, files, mail, scheduler, jobs
+    tables: answers, streams, events, content, files, mail, scheduler, jobs;
+    scratch: shortcuts
 });
 
 impl Kernel {
@@ -87,6 +98,7 @@ impl Kernel {
             mail: Default::default(),
             scheduler: Default::default(),
             jobs: Default::default(),
+            shortcuts: Default::default(),
         }
     }
 
@@ -174,6 +186,10 @@ impl Kernel {
         let mut hasher = blake3::Hasher::new();
         postcard::to_io(self, std::io::BufWriter::new(&mut hasher)).expect("a hasher takes any write");
         hasher.finalize().into()
+    }
+
+    fn moment(&self) -> Moment {
+        Moment { here: self.partition, now: self.now(), ticks: self.ticks }
     }
 
     fn now(&self) -> Time {

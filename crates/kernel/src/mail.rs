@@ -15,7 +15,7 @@ use tablestack_protocol::{Name, PartitionId, Refusal};
 use tablestack_tables::Tree;
 
 /// A page of mail ends with the message that takes its bodies over this size.
-const PAGE_BYTES: u64 = 1 << 20;
+pub(crate) const PAGE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Default, Serialize)]
 pub struct Mail {
@@ -48,7 +48,7 @@ impl Mailbox {
 }
 
 /// As many of `messages` as fit in one answer or lease.
-pub(crate) fn page<'a>(messages: impl Iterator<Item = &'a Message>) -> impl Iterator<Item = &'a Message> {
+pub(crate) fn page(messages: impl Iterator<Item = Message>) -> impl Iterator<Item = Message> {
     let mut bytes = 0;
     messages.take(PAGE_ROWS).take_while(move |message| {
         let fits = bytes < PAGE_BYTES;
@@ -94,7 +94,7 @@ impl Query for Receive {
         }
         let rows = kernel.mail.messages.iter_from(&(self.mailbox.clone(), 0));
         let oldest = rows.map(|(_, message)| message).take(mailbox.waiting().min(self.limit.into()) as usize);
-        let messages = page(oldest).cloned().collect();
+        let messages = page(oldest.cloned()).collect();
         Ok(Inbox { version: mailbox.version, waiting: mailbox.waiting(), state: mailbox.state, messages })
     }
 }

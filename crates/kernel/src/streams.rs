@@ -104,12 +104,7 @@ impl Outbox {
 
 /// The records of a parcel. Only kernels make parcels, so every one decodes.
 pub fn records(parcel: &Parcel) -> impl Iterator<Item = Record> + '_ {
-    let mut rest = &parcel.records[..];
-    std::iter::from_fn(move || {
-        let record;
-        (record, rest) = postcard::take_from_bytes(rest).ok()?;
-        Some(record)
-    })
+    codec::decode_each(&parcel.records)
 }
 
 impl Posted {

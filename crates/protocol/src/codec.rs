@@ -22,6 +22,15 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     postcard::from_bytes(bytes)
 }
 
+/// The values that were encoded one after another into `bytes`, up to the first that is damaged.
+pub fn decode_each<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let value;
+        (value, bytes) = postcard::take_from_bytes(Some(bytes).filter(|rest| !rest.is_empty())?).ok()?;
+        Some(value)
+    })
+}
+
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc32fast::hash(bytes)
 }

@@ -99,6 +99,10 @@ impl Paths {
         self.0.split_terminator('\0')
     }
 
+    pub fn len(&self) -> usize {
+        self.0.bytes().filter(|&byte| byte == 0).count()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

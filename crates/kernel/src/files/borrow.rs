@@ -123,12 +123,20 @@ impl Kernel {
 
     pub(super) fn give_back(&mut self, key: &Key) {
         if let Some(Loan { lender, state: LoanState::Held(held) }) = self.files.loans.remove(key) {
+            if held.node.is_some() {
+                self.shortcuts.disturb(key);
+            }
             self.post(lender, Record::Return(key.clone(), held.node.filter(|_| held.exclusive)));
         }
     }
 }
 
 impl Held {
+    /// Uses are noted only now and then, so that most of them write nothing.
+    pub(super) fn fresh_until(&self) -> u64 {
+        self.used + self.idle_ticks() / 2
+    }
+
     fn idle_ticks(&self) -> u64 {
         let shared_directory = !self.exclusive && self.node.as_ref().is_some_and(Node::is_directory);
         if shared_directory { IDLE_DIRECTORY_TICKS } else { IDLE_TICKS }

@@ -90,6 +90,9 @@ impl Kernel {
         let node =
             if exclusive { self.files.entries.remove(key) } else { self.files.entries.get(key).cloned() };
         let is_new_name = exclusive && node.is_none();
+        if exclusive && node.is_some() {
+            self.shortcuts.disturb(key);
+        }
         self.post(borrower, Record::Lend { key: key.clone(), exclusive, node });
         if is_new_name {
             self.count_visit(key.directory);

@@ -18,6 +18,7 @@ mod parked;
 mod plan;
 mod purge;
 mod recount;
+mod shortcuts;
 mod spread;
 mod transact;
 
@@ -25,6 +26,7 @@ pub use borrow::{Held, Loan, LoanState};
 pub use lend::Lent;
 pub use parked::{Claim, Parked, Purpose};
 pub(crate) use plan::{Plan, Stop};
+pub(crate) use shortcuts::{Shortcuts, Witness};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -111,8 +113,8 @@ pub struct Demand {
 /// A row that is at hand.
 struct Row<'a> {
     node: Option<&'a Node>,
-    /// The tick of its loan's last known use, if it is borrowed.
-    used: Option<u64>,
+    /// From this tick on, a use of it must be noted in its loan.
+    fresh_until: u64,
 }
 
 impl Files {
@@ -131,12 +133,12 @@ impl Files {
                 return None;
             }
             (
-                Row { node: self.entries.get(key), used: None },
+                Row { node: self.entries.get(key), fresh_until: u64::MAX },
                 lent.is_none() || Bug::WriteSharedName.is_planted(),
             )
         } else {
             let held = self.loans.get(key)?.held()?;
-            (Row { node: held.node.as_ref(), used: Some(held.used) }, held.exclusive)
+            (Row { node: held.node.as_ref(), fresh_until: held.fresh_until() }, held.exclusive)
         };
         (writable || !need.is_exclusive(row.node.is_some())).then_some(row)
     }

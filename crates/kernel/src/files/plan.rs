@@ -1,15 +1,13 @@
 //! What a transaction means, worked out without changing anything.
 
-use super::{Files, Key, Need};
-use crate::Kernel;
+use super::{Files, Key, Need, Row, Shortcuts, Witness};
+use crate::{Kernel, Moment};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::{iter, mem};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Node};
-use tablestack_protocol::{Inode, JobId, Name, PartitionId, Path, TaskRef, Time, path};
-
-/// A loan's last use is noted no more precisely than this many ticks, so that most uses write nothing.
-const USE_PRECISION: u64 = 5;
+use tablestack_protocol::{Inode, JobId, Name, Path, TaskRef, path};
 
 /// Why a transaction cannot take effect now.
 pub(crate) enum Stop {
@@ -30,17 +28,25 @@ impl From<FileError> for Halt {
     }
 }
 
+/// A name's node, and for how long a [`Witness`] may rely on it. What this plan has made is not to be
+/// relied on at all, since it may never be applied.
+struct Found {
+    node: Node,
+    fresh_until: u64,
+}
+
 pub(crate) struct Plan<'a> {
     files: &'a Files,
-    here: PartitionId,
-    now: Time,
-    ticks: u64,
+    shortcuts: &'a mut Shortcuts,
+    moment: Moment,
     writer: Option<(JobId, TaskRef)>,
     changes: Changes,
     missing: Vec<(Key, Need)>,
     refusal: Option<FileError>,
     /// The directory that was resolved last. Neighbouring paths mostly share theirs.
     last_directory: (&'a str, Inode),
+    /// Whether it has removed a name, after which paths may not lead where the shortcuts say.
+    has_removed: bool,
 }
 
 /// A plan that can be applied, as long as nothing else has happened since it was made.
@@ -52,6 +58,7 @@ pub(crate) struct Changes {
     directories_made: SmallVec<[Inode; 2]>,
     loans_used: SmallVec<[Key; 2]>,
     answers: Vec<Option<Node>>,
+    witness: Witness,
 }
 
 pub(crate) struct Applied {
@@ -59,17 +66,28 @@ pub(crate) struct Applied {
     pub answers: Vec<Option<Node>>,
     /// Whether it changed a name whose home is elsewhere.
     pub remote: bool,
+    /// The names that its reads relied on.
+    pub witness: Witness,
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(kernel: &'a Kernel, writer: Option<(JobId, TaskRef)>) -> Plan<'a> {
+    pub fn new(
+        files: &'a Files,
+        shortcuts: &'a mut Shortcuts,
+        moment: Moment,
+        writer: Option<(JobId, TaskRef)>,
+    ) -> Plan<'a> {
         Plan {
-            files: &kernel.files,
-            here: kernel.partition,
-            now: kernel.now(),
-            ticks: kernel.ticks,
+            changes: Changes {
+                inodes_made: files.inodes_made,
+                witness: shortcuts.witness(),
+                ..Changes::default()
+            },
+            files,
+            shortcuts,
+            moment,
             writer,
-            changes: Changes { inodes_made: kernel.files.inodes_made, ..Changes::default() },
+            has_removed: false,
             missing: Vec::new(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -79,7 +97,9 @@ impl<'a> Plan<'a> {
     /// The file at `path`. With `None`, [`finish`](Plan::finish) says why not.
     pub fn read(&mut self, path: &'a str) -> Option<(Inode, Content)> {
         self.step(|plan| {
-            let node = plan.existing(path, Need::Read)?.1;
+            let (key, found) = plan.existing(path, Need::Read)?;
+            plan.changes.witness.rely_on(&key, found.fresh_until);
+            let node = found.node;
             Ok((node.inode, node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?))
         })
     }
@@ -135,7 +155,7 @@ impl<'a> Plan<'a> {
         }
         let key = self.locate(path.as_str(), Need::Create)?;
         match self.get(&key, Need::Create)? {
-            Some(node) if existing_ok && node.is_directory() => {}
+            Some(Found { node, .. }) if existing_ok && node.is_directory() => {}
             Some(_) => return Err(exists()),
             None => _ = self.new_directory(key),
         }
@@ -147,7 +167,7 @@ impl<'a> Plan<'a> {
         if let Err(Halt::Missing) = source {
             let _ = self.vacate(to, replace);
         }
-        let (source, node) = source?;
+        let (source, Found { node, .. }) = source?;
         if from == to && replace {
             return Ok(());
         }
@@ -161,7 +181,7 @@ impl<'a> Plan<'a> {
     }
 
     fn delete(&mut self, path: &'a Path, recursive: bool) -> Result<(), Halt> {
-        let (key, node) = self.existing(path.as_str(), Need::Write)?;
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         if node.is_directory() && !recursive {
             return Err(FileError::IsADirectory(path.to_string()).into());
         }
@@ -172,21 +192,21 @@ impl<'a> Plan<'a> {
 
     fn stat(&mut self, path: &'a Path) -> Result<(), Halt> {
         let node =
-            if path.as_str() == "/" { Node::ROOT } else { self.existing(path.as_str(), Need::Read)?.1 };
+            if path.as_str() == "/" { Node::ROOT } else { self.existing(path.as_str(), Need::Read)?.1.node };
         self.changes.answers.push(Some(node));
         Ok(())
     }
 
     fn peek(&mut self, key: Key) -> Result<(), Halt> {
-        let node = self.get(&key, Need::Read)?;
-        self.changes.answers.push(node);
+        let found = self.get(&key, Need::Read)?;
+        self.changes.answers.push(found.map(|found| found.node));
         Ok(())
     }
 
     /// Frees `path` for a new node, and makes its parents.
     fn vacate(&mut self, path: &'a Path, replace: bool) -> Result<Key, Halt> {
         let key = self.locate(path.as_str(), Need::Create)?;
-        match self.get(&key, if replace { Need::Write } else { Need::Create })? {
+        match self.get(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
             None => {}
             Some(_) if !replace => return Err(FileError::Exists(path.to_string()).into()),
             Some(node) if node.is_directory() => return Err(FileError::IsADirectory(path.to_string()).into()),
@@ -195,7 +215,7 @@ impl<'a> Plan<'a> {
         Ok(key)
     }
 
-    fn existing(&mut self, path: &'a str, need: Need) -> Result<(Key, Node), Halt> {
+    fn existing(&mut self, path: &'a str, need: Need) -> Result<(Key, Found), Halt> {
         let key = self.locate(path, Need::Read)?;
         let node = self.get(&key, need)?.ok_or_else(|| FileError::NotFound(path.into()))?;
         Ok((key, node))
@@ -205,45 +225,63 @@ impl<'a> Plan<'a> {
     fn locate(&mut self, path: &'a str, parents: Need) -> Result<Key, Halt> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
         if self.last_directory.0 != parent {
-            let (mut directory, mut end) = (Inode::ROOT, 0);
-            for part in parent.split('/').skip(1) {
-                end += 1 + part.len();
-                let key = Key { directory, name: Name::new(part) };
-                directory = match self.get(&key, parents)? {
-                    Some(node) if node.is_directory() => node.inode,
-                    Some(_) => {
-                        return Err(
-                            FileError::NotADirectory(parent.get(..end).unwrap_or(parent).into()).into()
-                        );
-                    }
-                    None if parents == Need::Create => self.new_directory(key),
-                    None => return Err(FileError::NotFound(path.into()).into()),
-                };
-            }
-            self.last_directory = (parent, directory);
+            let (inode, witness) = self.resolve(parent, path, parents)?;
+            self.changes.witness.include(&witness);
+            self.last_directory = (parent, inode);
         }
         Ok(Key { directory: self.last_directory.1, name: Name::new(name) })
     }
 
-    fn get(&mut self, key: &Key, need: Need) -> Result<Option<Node>, Halt> {
-        if let Some(changed) = self.changes.rows.get(key) {
-            return Ok(changed.clone());
+    /// The `directory` on the way to `path`, looked up from its nearest ancestor that has a shortcut.
+    fn resolve(&mut self, directory: &str, path: &str, parents: Need) -> Result<(Inode, Witness), Halt> {
+        let (mut inode, mut witness, mut end) = (Inode::ROOT, self.shortcuts.witness(), 0);
+        let ancestors = iter::successors(Some(directory), |ancestor| Some(path::split(ancestor)?.0));
+        for ancestor in ancestors.take_while(|ancestor| !ancestor.is_empty() && !self.has_removed) {
+            if let Some((known, relied_on)) = self.shortcuts.directory(ancestor, self.moment.ticks) {
+                witness.include(relied_on);
+                (inode, end) = (known, ancestor.len());
+                break;
+            }
         }
-        let Some(row) = self.files.at_hand(self.here, key, need) else {
+        if end == directory.len() {
+            return Ok((inode, witness));
+        }
+        for part in directory[end..].split('/').skip(1) {
+            end += 1 + part.len();
+            let key = Key { directory: inode, name: Name::new(part) };
+            let so_far = directory.get(..end).unwrap_or(directory);
+            let found = self.get(&key, parents)?;
+            witness.rely_on(&key, found.as_ref().map_or(0, |found| found.fresh_until));
+            inode = match found {
+                Some(Found { node, .. }) if node.is_directory() => node.inode,
+                Some(_) => return Err(FileError::NotADirectory(so_far.into()).into()),
+                None if parents == Need::Create => self.new_directory(key),
+                None => return Err(FileError::NotFound(path.into()).into()),
+            };
+            self.shortcuts.remember(so_far, inode, &witness, self.moment.ticks);
+        }
+        Ok((inode, witness))
+    }
+
+    fn get(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
+        if let Some(changed) = self.changes.rows.get(key) {
+            return Ok(changed.clone().map(|node| Found { node, fresh_until: 0 }));
+        }
+        let Some(Row { node, fresh_until }) = self.files.at_hand(self.moment.here, key, need) else {
             if self.missing.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
                 self.missing.push((key.clone(), need));
             }
             return Err(Halt::Missing);
         };
-        if row.used.is_some_and(|used| self.ticks - used >= USE_PRECISION) {
+        if self.moment.ticks >= fresh_until {
             self.changes.loans_used.push(key.clone());
         }
-        Ok(row.node.cloned())
+        Ok(node.map(|node| Found { node: node.clone(), fresh_until }))
     }
 
     fn remove(&mut self, key: Key) {
         self.changes.rows.insert(key, None);
-        self.last_directory = ("", Inode::ROOT);
+        (self.last_directory, self.has_removed) = (("", Inode::ROOT), true);
     }
 
     fn new_directory(&mut self, key: Key) -> Inode {
@@ -257,9 +295,9 @@ impl<'a> Plan<'a> {
     fn new_node(&mut self, content: Option<Content>) -> Node {
         self.changes.inodes_made += 1;
         Node {
-            inode: Inode::new(self.here, self.changes.inodes_made),
+            inode: Inode::new(self.moment.here, self.changes.inodes_made),
             content,
-            created_at: self.now,
+            created_at: self.moment.now,
             writer: self.writer,
         }
     }
@@ -274,11 +312,15 @@ impl Kernel {
             files.visits.insert(directory, 0);
         }
         for (key, node) in changes.rows {
-            if files.home(&key) == self.partition {
-                files.set_entry(key, node);
-            } else if let Some(held) = files.held_mut(&key) {
-                held.node = node;
-                remote = true;
+            let at_home = files.home(&key) == self.partition;
+            remote |= !at_home;
+            let before = match node {
+                _ if !at_home => files.held_mut(&key).and_then(|held| mem::replace(&mut held.node, node)),
+                Some(node) => files.entries.insert(key.clone(), node),
+                None => files.entries.remove(&key),
+            };
+            if before.is_some() {
+                self.shortcuts.disturb(&key);
             }
         }
         for key in &changes.loans_used {
@@ -287,15 +329,6 @@ impl Kernel {
             }
         }
         changes.deleted.into_iter().for_each(|node| self.destroy(node));
-        Applied { answers: changes.answers, remote }
-    }
-}
-
-impl Files {
-    pub(super) fn set_entry(&mut self, key: Key, node: Option<Node>) {
-        match node {
-            Some(node) => self.entries.insert(key, node),
-            None => self.entries.remove(&key),
-        };
+        Applied { answers: changes.answers, remote, witness: changes.witness }
     }
 }

@@ -45,7 +45,8 @@ impl Kernel {
         id: CallId,
         ops: Vec<FileOp<Content>>,
     ) -> Result<Vec<Option<Node>>, Refusal> {
-        let mut plan = Plan::new(self, None);
+        let moment = self.moment();
+        let mut plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
         ops.iter().for_each(|op| plan.add(op));
         let outcome = match plan.finish() {
             Ok(changes) => Ok(self.apply(changes).answers),

@@ -5,7 +5,7 @@
 
 use super::Until;
 use super::grants::{Finished, Lease};
-use super::task::Fate;
+use super::task::{Fate, Task};
 use crate::Kernel;
 use crate::events::EventKind;
 use crate::files::{Plan, Purpose, Stop};
@@ -123,18 +123,23 @@ impl Kernel {
     }
 
     fn change_files(&mut self, grant: GrantId, ticket: Ticket, ops: &[FileOp<Content>]) -> Verdict {
-        let lease =
-            self.scheduler.grants.get(&grant).and_then(|grant| grant.leases.get(grant.position(ticket)?));
-        let Some((lease, pending)) =
-            lease.and_then(|lease| Some((lease, self.scheduler.task(lease.job, lease.task)?.pending()?)))
-        else {
-            return Verdict::InputsChanged;
-        };
-        let mut plan =
-            Plan::new(self, Some((lease.job, TaskRef { partition: self.partition, number: lease.task })));
-        for (path, (given, _)) in pending.spec.reads.iter().zip(&lease.inputs) {
-            if plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked() {
-                return Verdict::InputsChanged;
+        let moment = self.moment();
+        let Kernel { scheduler, files, shortcuts, .. } = self;
+        let lease = scheduler.grants.get(&grant).and_then(|grant| grant.leases.get(grant.position(ticket)?));
+        let Some(lease) = lease else { return Verdict::InputsChanged };
+        let inputs_stand = shortcuts.holds(&lease.witness, moment.ticks);
+        let mut plan = Plan::new(
+            files,
+            shortcuts,
+            moment,
+            Some((lease.job, TaskRef { partition: moment.here, number: lease.task })),
+        );
+        if !inputs_stand && let Some(pending) = scheduler.task(lease.job, lease.task).and_then(Task::pending)
+        {
+            for (path, (given, _)) in pending.spec.reads.iter().zip(&lease.inputs) {
+                if plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked() {
+                    return Verdict::InputsChanged;
+                }
             }
         }
         ops.iter().for_each(|op| plan.add(op));
@@ -170,20 +175,8 @@ impl Kernel {
     fn publish(&mut self, lease: &Lease, effects: Effects<Content>) -> bool {
         let (here, job, number) = (self.partition, lease.job, lease.task);
         let Some(part) = self.scheduler.part(job) else { return false };
-        let task = part.tasks.edit(number);
-        let sender = task.id.clone();
-        let mut stored = Vec::new();
-        if lease.messages > 0
-            && let Some(pending) = task.pending_mut()
-        {
-            pending.consumed += lease.messages;
-            let end = (number, pending.consumed);
-            part.mail.drain_from(
-                &(number, 0),
-                |&key| key < end,
-                |_, message| stored.extend(message.body.into_stored()),
-            );
-        }
+        let sender = part.tasks.edit(number).id.clone();
+        let stored = part.consume_mail(number, lease.messages);
         let is_remote = |to: &Receiver| match to {
             Receiver::Task(task) => task.partition != here,
             Receiver::Mailbox(name) => self.map.mailbox_home(name) != here,

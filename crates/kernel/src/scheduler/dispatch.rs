@@ -8,8 +8,8 @@
 use super::grants::Lease;
 use super::parts::Part;
 use super::{Scheduler, Until};
-use crate::files::{Age, Plan, Purpose, Stop};
-use crate::{Kernel, mail};
+use crate::Kernel;
+use crate::files::{Age, Plan, Purpose, Stop, Witness};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use tablestack_protocol::content::Content;
@@ -65,6 +65,9 @@ pub(crate) struct Shortage {
     /// The grants that are kept for wide tasks.
     pub(super) kept: Vec<GrantId>,
 }
+
+/// The files that a task's reads name.
+type Inputs = (Box<[(Inode, Content)]>, Witness);
 
 /// A grant with free slots. A pool of these is sorted with the emptiest first.
 struct Offer {
@@ -145,20 +148,17 @@ impl Kernel {
     }
 
     /// The files that the task reads. Without them it has been parked, or has failed an attempt.
-    fn find_inputs(
-        &mut self,
-        age: Option<Age>,
-        job: JobId,
-        number: TaskNumber,
-    ) -> Option<Box<[(Inode, Content)]>> {
-        let mut plan = Plan::new(self, None);
+    fn find_inputs(&mut self, age: Option<Age>, job: JobId, number: TaskNumber) -> Option<Inputs> {
+        let moment = self.moment();
+        let mut plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
         let reads = &self.scheduler.task(job, number)?.pending()?.spec.reads;
-        let inputs = reads.iter().filter_map(|path| plan.read(path)).collect();
+        let mut files = Vec::with_capacity(reads.len());
+        files.extend(reads.iter().filter_map(|path| plan.read(path)));
         match plan.finish() {
             Ok(changes) => {
-                self.apply(changes);
+                let witness = self.apply(changes).witness;
                 self.files.unpark(age);
-                return Some(inputs);
+                return Some((files.into(), witness));
             }
             Err(Stop::Missing(missing)) => {
                 self.park(age, Purpose::Start { job, task: number }, missing);
@@ -178,15 +178,13 @@ impl Kernel {
         job: JobId,
         number: TaskNumber,
         id: GrantId,
-        inputs: Box<[(Inode, Content)]>,
+        (inputs, witness): Inputs,
     ) -> Option<()> {
         let now = self.now();
         let Scheduler { parts, grants, visitors, notices, leases_granted, .. } = &mut self.scheduler;
         let (part, grant) = (parts.get_mut(&job)?, grants.get_mut(&id)?);
+        let messages = part.set_aside_mail(number)?;
         let pending = part.tasks.get(number)?.pending()?;
-        let unread = || part.mail_of(number, pending.consumed).take(pending.unread() as usize);
-        let messages =
-            if pending.spec.in_steps { mail::page(unread()).count() as u32 } else { pending.unread() };
         let is_last_step = pending.consumed + messages == pending.spec.messages;
         if !part.workers.contains(&id.worker) {
             part.workers.insert(id.worker, visitors.get(&id.worker)?.worker.clone());
@@ -209,6 +207,7 @@ impl Kernel {
             task: number,
             slots,
             inputs,
+            witness,
             messages,
             cancelled: false,
             finished: None,

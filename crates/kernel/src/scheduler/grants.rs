@@ -6,7 +6,7 @@
 use super::Scheduler;
 use crate::Kernel;
 use crate::events::EventKind;
-use crate::files::Age;
+use crate::files::{Age, Witness};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -50,6 +50,9 @@ pub struct Lease {
     pub slots: u32,
     /// The files that its reads named when it was granted. These are copies, not references.
     pub inputs: Box<[(Inode, Content)]>,
+    /// While this holds, its reads still name those files.
+    #[serde(skip)]
+    pub(super) witness: Witness,
     /// How many messages it consumes.
     pub messages: u32,
     pub cancelled: bool,

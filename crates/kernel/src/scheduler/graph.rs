@@ -9,7 +9,6 @@ use super::task::Task;
 use crate::Kernel;
 use crate::record::Record;
 use smol_str::format_smolstr;
-use tablestack_protocol::mail::Message;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, Name, TaskNumber, Time};
 
@@ -19,20 +18,6 @@ impl Kernel {
         let task = part.tasks.edit(number);
         let Some(pending) = task.pending_mut() else { return };
         pending.satisfied = pending.satisfied.saturating_add(1);
-        task.ready_at = task.ready_at.max(at);
-        self.reconsider(job, number);
-    }
-
-    pub(crate) fn deliver_to_task(&mut self, job: JobId, number: TaskNumber, message: Message, at: Time) {
-        let Some(part) = self.scheduler.part(job).filter(|part| !part.removed) else {
-            return self.free_body(message.body);
-        };
-        let task = part.tasks.edit(number);
-        let Some(pending) = task.pending_mut().filter(|pending| pending.arrived < u32::MAX) else {
-            return self.free_body(message.body);
-        };
-        part.mail.insert((number, pending.arrived), message);
-        pending.arrived += 1;
         task.ready_at = task.ready_at.max(at);
         self.reconsider(job, number);
     }

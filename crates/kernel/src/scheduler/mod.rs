@@ -3,7 +3,7 @@
 //! Follow a task through the modules:
 //!
 //! 1. [`submit`] saves its row in its job's [`Part`].
-//! 2. [`graph`] counts its prerequisites and mail, until it is ready.
+//! 2. [`graph`] counts its prerequisites, and [`mailbags`] gathers its mail, until it is ready.
 //! 3. [`dispatch`] finds its inputs and gives it a lease, which [`orders`] sends to the worker.
 //! 4. [`exchange`] hears what the attempt did, and [`commit`] makes that one transaction.
 //! 5. [`parts`] reports to the map partition, which ends the job.
@@ -18,6 +18,7 @@ mod exchange;
 mod grants;
 mod graph;
 mod inspect;
+mod mailbags;
 mod market;
 mod orders;
 mod parts;

@@ -2,13 +2,10 @@
 //! them again.
 
 use super::grants::Lease;
-use super::parts::Part;
-use crate::procedure::Query;
 use crate::{Kernel, mail};
 use tablestack_protocol::exchange::{Assignment, Input, Orders, StepInput};
 use tablestack_protocol::limits::{CALL_BYTES, SUSPECT_LOSSES};
-use tablestack_protocol::mail::{Message, ReadMail};
-use tablestack_protocol::{GrantId, Refusal, TaskNumber, Ticket};
+use tablestack_protocol::{GrantId, Ticket};
 
 /// About what a message or an input adds to a frame, apart from its bytes.
 const ROW_BYTES: usize = 64;
@@ -55,11 +52,7 @@ impl Kernel {
         let part = self.scheduler.parts.get(&lease.job)?;
         let task = part.tasks.get(lease.task)?;
         let pending = task.pending()?;
-        let mail = || {
-            mail::page(part.mail_of(lease.task, pending.consumed).take(lease.messages as usize))
-                .cloned()
-                .collect()
-        };
+        let mail = part.mail_of(lease.task, pending, pending.consumed).take(lease.messages as usize);
         Some(Assignment {
             ticket: lease.ticket,
             job: lease.job,
@@ -75,7 +68,7 @@ impl Kernel {
                 .iter()
                 .map(|(_, content)| Input { content: content.clone(), bytes: None })
                 .collect(),
-            mail: if lease.messages == 0 { Vec::new() } else { mail() },
+            mail: mail::page(mail).collect(),
             messages: lease.messages,
             step: pending.spec.in_steps.then(|| StepInput {
                 state: task.history().map(|history| history.state.clone()).unwrap_or_default(),
@@ -90,26 +83,4 @@ fn size_of_assignment(assignment: &Assignment) -> usize {
     let bodies: u64 = assignment.mail.iter().map(|message| message.body.size()).sum();
     let state = assignment.step.as_ref().map_or(0, |step| step.state.len());
     assignment.work.bytes().len() + rows * ROW_BYTES + bodies as usize + state
-}
-
-impl Part {
-    /// A task's unconsumed messages, from the one that arrived `from`th.
-    pub fn mail_of(&self, task: TaskNumber, from: u32) -> impl Iterator<Item = &Message> {
-        self.mail
-            .iter_from(&(task, from))
-            .map_while(move |((to, _), message)| (*to == task).then_some(message))
-    }
-}
-
-impl Query for ReadMail {
-    fn answer(&self, kernel: &Kernel) -> Result<Vec<Message>, Refusal> {
-        let part = kernel.scheduler.parts.get(&self.job).ok_or(Refusal::NoSuchJob)?;
-        let expected = part
-            .tasks
-            .get(self.task)
-            .and_then(|task| task.pending())
-            .map_or(0, |pending| pending.spec.messages);
-        let rest = part.mail_of(self.task, self.from).take(expected.saturating_sub(self.from) as usize);
-        Ok(mail::page(rest).cloned().collect())
-    }
 }

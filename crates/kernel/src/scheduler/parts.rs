@@ -2,6 +2,7 @@
 
 use super::Scheduler;
 use super::dispatch::Place;
+use super::mailbags::Bag;
 use super::task::Task;
 use crate::Kernel;
 use crate::jobs::PartReport;
@@ -9,19 +10,21 @@ use crate::record::Record;
 use serde::Serialize;
 use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::jobs::{JobState, Progress};
-use tablestack_protocol::mail::Message;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, PartitionId, TaskNumber, WorkerId};
 use tablestack_tables::{Array, Tree};
 
 const ROWS_A_STEP: usize = 4096;
+const BAGS_A_STEP: usize = 256;
 const REPORT_EVERY_TICKS: u64 = 2;
 
 #[derive(Clone, Default, Serialize)]
 pub struct Part {
     pub tasks: Array<Task>,
-    /// Unconsumed messages, by receiver and order of arrival.
-    pub mail: Tree<(TaskNumber, u32), Message>,
+    /// Full bags of mail, by receiver and first message. [`Part::messages`] has all the mail.
+    pub(super) bags: Tree<(TaskNumber, u32), Bag>,
+    /// How many messages there are.
+    pub unconsumed: u64,
     /// The workers that its tasks name.
     pub workers: Tree<WorkerId, Worker>,
     /// Finds a task by its id: see [`Part::find`].
@@ -43,8 +46,8 @@ pub struct Part {
 }
 
 tablestack_tables::persist!(Part {
-    values: progress, busy_slots, leases, stopped, removed, round, last_lease, unreported;
-    tables: tasks, mail, workers, ids, ready, chunks
+    values: unconsumed, progress, busy_slots, leases, stopped, removed, round, last_lease, unreported;
+    tables: tasks, bags, workers, ids, ready, chunks
 });
 
 impl Part {
@@ -146,20 +149,23 @@ impl Kernel {
 
     pub(crate) fn continue_removal(&mut self, job: JobId) {
         let Some(part) = self.scheduler.parts.get_mut(&job) else { return };
-        let (mut seen, mut bodies) = (0, Vec::new());
+        let (mut seen, mut contents) = (0, Vec::new());
         let in_this_step = |_: &_| {
             seen += 1;
-            seen <= ROWS_A_STEP
+            seen <= BAGS_A_STEP
         };
-        part.mail.drain_from(&(0, 0), in_this_step, |_, message| bodies.push(message.body));
+        part.bags.drain_from(&(0, 0), in_this_step, |_, bag| contents.extend(bag.contents()));
+        let end = part.tasks.end().saturating_sub(ROWS_A_STEP as u32);
+        let last = part.tasks.iter_from(end).filter_map(|(_, task)| task.pending());
+        contents.extend(last.flat_map(|pending| pending.bag.contents()));
         part.tasks.drop_last(ROWS_A_STEP);
-        if part.mail.is_empty() && part.tasks.end() == 0 {
+        if part.bags.is_empty() && part.tasks.end() == 0 {
             self.scheduler.parts.remove(&job);
         } else {
             self.post(self.partition, Record::ContinueRemoval(job));
         }
         self.streams.spend(ROWS_A_STEP);
-        bodies.into_iter().for_each(|body| self.free_body(body));
+        contents.into_iter().for_each(|content| self.free(content));
     }
 
     /// Reports now and then, and at once when the job may have ended.

@@ -1,5 +1,6 @@
 //! A task's row.
 
+use super::mailbags::Bag;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -40,6 +41,8 @@ pub struct Pending {
     pub satisfied: u32,
     pub arrived: u32,
     pub consumed: u32,
+    /// The mail that arrived last.
+    pub(super) bag: Bag,
     /// What few tasks need.
     pub history: Option<Box<History>>,
 }
@@ -117,7 +120,7 @@ impl Pending {
 
     /// The messages that it has, and is meant to have. Only an invalid job sends more.
     pub(super) fn unread(&self) -> u32 {
-        self.arrived.min(self.spec.messages) - self.consumed
+        self.arrived.min(self.spec.messages).saturating_sub(self.consumed)
     }
 
     /// Everything that waits for it.

@@ -73,15 +73,13 @@ fn check_mail(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
     let mut for_tasks = Vec::new();
     for image in images {
         for (&job, part) in &image.scheduler.parts {
-            for_tasks.extend(
-                part.mail.iter().map(|((task, _), message)| (job, image.partition(), *task, message)),
-            );
+            for_tasks.extend(part.messages().map(|(task, message)| (job, image.partition(), task, message)));
         }
     }
     let mut forwarded = 0;
     for InFlight { to, record, .. } in in_flight {
         match record {
-            Record::TaskMail { job, task, message } => for_tasks.push((*job, *to, *task, message)),
+            Record::TaskMail { job, task, message } => for_tasks.push((*job, *to, *task, message.clone())),
             Record::MailboxMail { .. } => forwarded += 1,
             _ => {}
         }
