@@ -35,11 +35,16 @@ impl Path {
         if text.len() > MAX_PATH_BYTES {
             return Err(BadPath::TooLong);
         }
+        // Nearly every path is short and has none of these pairs, which one vectorized pass can tell.
+        let pairs = text.bytes().zip(rest.bytes());
+        let is_odd =
+            |(before, byte): (u8, u8)| (byte == 0) | ((before == b'/') & ((byte == b'/') | (byte == b'.')));
+        let is_plain = !pairs.fold(false, |odd, pair| odd | is_odd(pair)) && !rest.ends_with('/');
+        if is_plain && rest.len() <= MAX_PART_BYTES {
+            return Ok(());
+        }
         if text.as_bytes().contains(&0) {
             return Err(BadPath::Nul);
-        }
-        if rest.is_empty() {
-            return Ok(());
         }
         rest.as_bytes().split(|&byte| byte == b'/').try_for_each(|part| match part {
             b"." | b".." => Err(BadPath::Dots),
@@ -64,8 +69,11 @@ impl Path {
 }
 
 /// The parent (empty for a child of the root) and last part of a path. The root has neither.
+#[inline]
 pub fn split(path: &str) -> Option<(&str, &str)> {
-    path.rsplit_once('/').filter(|(_, name)| !name.is_empty())
+    // On strings this short, a plain loop is several times faster than `rsplit_once`.
+    let slash = path.bytes().rposition(|byte| byte == b'/')?;
+    Some((&path[..slash], &path[slash + 1..])).filter(|(_, name)| !name.is_empty())
 }
 
 impl TryFrom<String> for Path {
@@ -97,10 +105,6 @@ pub struct Paths(Box<str>);
 impl Paths {
     pub fn iter(&self) -> impl Iterator<Item = &str> {
         self.0.split_terminator('\0')
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.bytes().filter(|&byte| byte == 0).count()
     }
 
     pub fn is_empty(&self) -> bool {

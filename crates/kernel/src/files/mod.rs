@@ -30,6 +30,7 @@ pub(crate) use shortcuts::{Shortcuts, Witness};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::cmp::Ordering;
 use std::sync::Arc;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::planted::Bug;
@@ -67,10 +68,25 @@ tablestack_tables::persist!(Files {
     scratch: touched
 });
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key {
     pub directory: Inode,
     pub name: Name,
+}
+
+/// By directory, then bytewise. Names are short, so a loop beats a call of `memcmp`.
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        self.directory.cmp(&other.directory).then_with(|| self.name.bytes().cmp(other.name.bytes()))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Key {

@@ -52,13 +52,44 @@ pub(crate) struct Plan<'a> {
 /// A plan that can be applied, as long as nothing else has happened since it was made.
 #[derive(Default)]
 pub(crate) struct Changes {
-    rows: BTreeMap<Key, Option<Node>>,
+    rows: Rows,
     deleted: Vec<Node>,
     inodes_made: u64,
     directories_made: SmallVec<[Inode; 2]>,
     loans_used: SmallVec<[Key; 2]>,
     answers: Vec<Option<Node>>,
     witness: Witness,
+}
+
+/// Changed rows, in the order of their first change. There are mostly a few, and then they need no index.
+#[derive(Default)]
+struct Rows {
+    list: SmallVec<[(Key, Option<Node>); 4]>,
+    index: BTreeMap<Key, usize>,
+}
+
+impl Rows {
+    const UNINDEXED: usize = 16;
+
+    fn position(&self, key: &Key) -> Option<usize> {
+        let unindexed = self.list.iter().take(Self::UNINDEXED).position(|(other, _)| other == key);
+        unindexed.or_else(|| self.index.get(key).copied())
+    }
+
+    fn get(&self, key: &Key) -> Option<&Option<Node>> {
+        self.position(key).map(|position| &self.list[position].1)
+    }
+
+    fn insert(&mut self, key: Key, node: Option<Node>) {
+        if let Some(position) = self.position(&key) {
+            self.list[position].1 = node;
+            return;
+        }
+        if self.list.len() >= Self::UNINDEXED {
+            self.index.insert(key.clone(), self.list.len());
+        }
+        self.list.push((key, node));
+    }
 }
 
 pub(crate) struct Applied {
@@ -311,7 +342,7 @@ impl Kernel {
         for directory in changes.directories_made {
             files.visits.insert(directory, 0);
         }
-        for (key, node) in changes.rows {
+        for (key, node) in changes.rows.list {
             let at_home = files.home(&key) == self.partition;
             remote |= !at_home;
             let before = match node {

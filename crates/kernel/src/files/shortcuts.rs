@@ -40,12 +40,12 @@ pub(crate) struct Witness {
     disturbances: u64,
     /// From this tick on, a lookup would note that it has used a loan.
     until: u64,
-    marks: SmallVec<[u16; 12]>,
+    marks: SmallVec<[u16; 16]>,
 }
 
 #[derive(Clone, Default)]
 struct Directory {
-    path: SmallVec<[u8; 56]>,
+    path: SmallVec<[u8; 48]>,
     inode: Inode,
     witness: Witness,
 }
@@ -97,19 +97,12 @@ impl Shortcuts {
 impl Witness {
     pub(super) fn rely_on(&mut self, key: &Key, until: u64) {
         self.until = self.until.min(until);
-        self.add(mark(key));
+        self.marks.push(mark(key));
     }
 
     /// `other` must hold now.
     pub(super) fn include(&mut self, other: &Witness) {
         self.until = self.until.min(other.until);
-        other.marks.iter().for_each(|&mark| self.add(mark));
-    }
-
-    /// Paths share their first parts, which were added lately.
-    fn add(&mut self, mark: u16) {
-        if !self.marks.iter().rev().take(16).any(|&other| other == mark) {
-            self.marks.push(mark);
-        }
+        self.marks.extend_from_slice(&other.marks);
     }
 }

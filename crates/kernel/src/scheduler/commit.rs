@@ -152,9 +152,7 @@ impl Kernel {
     /// Removes a lease and frees its slots, with whatever it had staged.
     fn end_lease(&mut self, id: GrantId, ticket: Ticket) -> Option<Lease> {
         let grant = self.scheduler.grants.get_mut(&id)?;
-        let mut lease = grant.leases.remove(grant.position(ticket)?);
-        grant.busy -= lease.slots;
-        grant.release_free_slots();
+        let mut lease = grant.take_lease(ticket)?;
         if grant.draining {
             self.scheduler.notices.push((id, grant.next_ticket));
         }

@@ -11,6 +11,7 @@ use super::{Scheduler, Until};
 use crate::Kernel;
 use crate::files::{Age, Plan, Purpose, Stop, Witness};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::tasks::TaskState;
@@ -152,13 +153,12 @@ impl Kernel {
         let moment = self.moment();
         let mut plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
         let reads = &self.scheduler.task(job, number)?.pending()?.spec.reads;
-        let mut files = Vec::with_capacity(reads.len());
-        files.extend(reads.iter().filter_map(|path| plan.read(path)));
+        let files: SmallVec<[_; 8]> = reads.iter().filter_map(|path| plan.read(path)).collect();
         match plan.finish() {
             Ok(changes) => {
                 let witness = self.apply(changes).witness;
                 self.files.unpark(age);
-                return Some((files.into(), witness));
+                return Some((files.into_iter().collect(), witness));
             }
             Err(Stop::Missing(missing)) => {
                 self.park(age, Purpose::Start { job, task: number }, missing);
@@ -201,6 +201,7 @@ impl Kernel {
         (part.leases, part.busy_slots, part.last_lease) =
             (part.leases + 1, part.busy_slots + u64::from(slots), *leases_granted);
         (grant.next_ticket, grant.busy, grant.last_start) = (ticket + 1, grant.busy + slots, now);
+        grant.tickets.push(ticket);
         grant.leases.push(Lease {
             ticket,
             job,
@@ -209,7 +210,6 @@ impl Kernel {
             inputs,
             witness,
             messages,
-            cancelled: false,
             finished: None,
         });
         notices.push((id, ticket));

@@ -62,11 +62,13 @@ impl Kernel {
 
     /// A report without a live lease is a repeat, or comes from an attempt that has been fenced off.
     fn hear_report(&mut self, grant: GrantId, Report { ticket, part, effects, outcome }: Report) {
+        let is_cancelled =
+            self.scheduler.grants.get(&grant).is_some_and(|grant| grant.cancelled.contains(&ticket));
         let Some(lease) = self.scheduler.lease_mut(grant, ticket).filter(|lease| !lease.is_committing())
         else {
             return;
         };
-        if matches!(outcome, Some(Outcome::Abandoned)) || (lease.cancelled && outcome.is_some()) {
+        if matches!(outcome, Some(Outcome::Abandoned)) || (is_cancelled && outcome.is_some()) {
             return self.abandon(grant, ticket);
         }
         if part != lease.finished.as_ref().map_or(0, |finished| finished.parts) {
@@ -84,19 +86,19 @@ impl Kernel {
                 finished.effects.sends.extend(effects.sends);
                 outcome
             }
-            // Ending the lease now could free slots that the attempt still uses.
-            Err(_) if outcome.is_none() => return self.spoil(grant, ticket, finished),
+            // Its effects are incomplete, but the attempt still runs, and so needs its slots.
+            Err(_) if outcome.is_none() => {
+                self.scheduler
+                    .grants
+                    .get_mut(&grant)
+                    .into_iter()
+                    .for_each(|grant| grant.cancelled.push(ticket));
+                None
+            }
             Err(Refusal::UploadExpired) => Some(Outcome::Abandoned),
             Err(refusal) => Some(Outcome::Failed { error: refusal.to_string() }),
         };
         self.commit(grant, ticket, finished);
-    }
-
-    /// Makes sure that an attempt whose effects are incomplete can only be abandoned.
-    fn spoil(&mut self, grant: GrantId, ticket: u64, finished: Finished) {
-        if let Some(lease) = self.scheduler.lease_mut(grant, ticket) {
-            (lease.cancelled, lease.finished) = (true, Some(Box::new(finished)));
-        }
     }
 
     fn adopt_effects(

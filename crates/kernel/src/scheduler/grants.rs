@@ -26,8 +26,12 @@ pub struct Grant {
     pub lent: u64,
     pub released: u64,
     pub busy: u32,
-    /// In order of ticket.
+    /// In no order.
     pub leases: Vec<Lease>,
+    /// The ticket of each, apart, so that a search reads a few cache lines.
+    pub(super) tickets: Vec<Ticket>,
+    /// The leases that the worker must stop.
+    pub cancelled: Vec<Ticket>,
     pub next_ticket: Ticket,
     /// Whether it takes no more tasks, and releases each slot that comes free.
     pub draining: bool,
@@ -55,7 +59,6 @@ pub struct Lease {
     pub(super) witness: Witness,
     /// How many messages it consumes.
     pub messages: u32,
-    pub cancelled: bool,
     pub finished: Option<Box<Finished>>,
 }
 
@@ -100,10 +103,32 @@ impl Grant {
     }
 
     pub(super) fn position(&self, ticket: Ticket) -> Option<usize> {
-        match self.leases.binary_search_by_key(&ticket, |lease| lease.ticket) {
-            Err(next) if Bug::AcceptStaleAttempt.is_planted() && next < self.leases.len() => Some(next),
-            found => found.ok(),
-        }
+        let stale =
+            || self.tickets.iter().position(|&other| other > ticket && Bug::AcceptStaleAttempt.is_planted());
+        self.tickets.iter().position(|&other| other == ticket).or_else(stale)
+    }
+
+    pub(super) fn take_lease(&mut self, ticket: Ticket) -> Option<Lease> {
+        let position = self.position(ticket)?;
+        self.tickets.swap_remove(position);
+        let lease = self.leases.swap_remove(position);
+        self.cancelled.retain(|&other| other != ticket);
+        self.busy -= lease.slots;
+        self.release_free_slots();
+        Some(lease)
+    }
+
+    /// The leases from ticket `from` on, in order.
+    pub(super) fn leases_from(&self, from: Ticket) -> SmallVec<[&Lease; 16]> {
+        let mut leases: SmallVec<_> = self
+            .tickets
+            .iter()
+            .zip(&self.leases)
+            .filter(|&(&ticket, _)| ticket >= from)
+            .map(|(_, lease)| lease)
+            .collect();
+        leases.sort_unstable_by_key(|lease: &&Lease| lease.ticket);
+        leases
     }
 
     pub(super) fn renew(&mut self, ticks: u64) {
@@ -188,9 +213,9 @@ impl Kernel {
     pub(crate) fn expire_grants(&mut self) {
         let late = if Bug::ExpireLate.is_planted() { LEASE_TICKS + GRACE_TICKS } else { 0 };
         for id in self.scheduler.grants_where(|grant| grant.deadline + late <= self.ticks) {
-            let leases = self.scheduler.grants.get(&id).into_iter().flat_map(|grant| &grant.leases);
-            let tickets: Vec<Ticket> = leases.map(|lease| lease.ticket).collect();
-            tickets.iter().rev().for_each(|&ticket| self.lose(id, ticket));
+            let tickets =
+                self.scheduler.grants.get(&id).map(|grant| grant.tickets.clone()).unwrap_or_default();
+            tickets.iter().for_each(|&ticket| self.lose(id, ticket));
             self.scheduler.close(id, self.header.stamp.time);
             if let Some(visitor) = self.scheduler.visitors.get_mut(&id.worker) {
                 if visitor.stay == id.stay {
@@ -207,8 +232,8 @@ impl Kernel {
         for id in self.scheduler.grants_where(|grant| grant.leases.iter().any(|lease| lease.job == job)) {
             let Some(grant) = self.scheduler.grants.get_mut(&id) else { continue };
             let mut committing = Vec::new();
-            for lease in grant.leases.iter_mut().filter(|lease| lease.job == job) {
-                lease.cancelled = true;
+            for lease in grant.leases.iter().filter(|lease| lease.job == job) {
+                grant.cancelled.push(lease.ticket);
                 committing.extend(lease.is_committing().then_some(lease.ticket));
             }
             self.scheduler.notices.push((id, grant.next_ticket));

@@ -22,15 +22,10 @@ impl Kernel {
             released: grant.released,
             move_to: grant.move_to,
             dismissed: grant.dismissed,
-            cancelled: grant
-                .leases
-                .iter()
-                .filter(|lease| lease.cancelled)
-                .map(|lease| lease.ticket)
-                .collect(),
+            cancelled: grant.cancelled.clone(),
         };
         let (mut all, mut orders, mut bytes) = (Vec::new(), orders_from(from), 0);
-        let unheard = &grant.leases[grant.leases.partition_point(|lease| lease.ticket < from)..];
+        let unheard = grant.leases_from(from);
         for assignment in
             unheard.iter().filter(|lease| !lease.is_committing()).filter_map(|lease| self.assignment(lease))
         {
