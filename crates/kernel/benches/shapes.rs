@@ -131,7 +131,7 @@ impl Cluster {
         }
         for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
             let parcels = outbox.iter_from(0).cloned().collect();
-            self.call(to, Deliver { from: partition, first: outbox.first(), parcels });
+            self.call(to, Deliver { from: partition, after: outbox.first(), first: outbox.first(), parcels });
         }
         self.call(
             partition,

@@ -29,8 +29,8 @@ pub(crate) use plan::{Plan, Stop};
 pub(crate) use shortcuts::{Shortcuts, Witness};
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::planted::Bug;

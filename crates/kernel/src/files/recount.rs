@@ -57,6 +57,7 @@ impl Kernel {
         let is_later = files.recounting.contains(&borrower) || !files.entries.contains(&key);
         if let Some(node) = node.filter(|_| is_free && is_later) {
             files.entries.insert(key.clone(), node);
+            self.shortcuts.disturb(&key);
             files.touched.push(key);
         }
     }
