@@ -60,6 +60,8 @@ impl Client {
     fn leader_first(&self, partition: PartitionId) -> Vec<NodeId> {
         let directory = self.directory();
         let (mut replicas, leader) = (directory.replicas(partition).to_vec(), directory.leader(partition));
+        // It may have joined the partition since this map was new.
+        replicas.extend(leader.filter(|leader| !replicas.contains(leader)));
         replicas.sort_by_key(|&node| Some(node) != leader);
         replicas
     }

@@ -185,6 +185,10 @@ impl ClusterMap {
         self.partitions.get(&partition).is_some_and(|partition| partition.is_on(node))
     }
 
+    pub fn is_voter(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.partitions.get(&partition).is_some_and(|partition| partition.replicas.contains(&node))
+    }
+
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = PartitionId> + '_ {
         self.partitions.iter().filter(move |(_, partition)| partition.is_on(node)).map(|(&id, _)| id)
     }

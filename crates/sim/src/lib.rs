@@ -7,6 +7,7 @@
 
 mod checks;
 mod faults;
+mod forcing;
 mod operator;
 mod record;
 mod scenario;
@@ -52,7 +53,10 @@ pub struct Outcome {
 /// Runs a scenario on this thread. With `narrate`, it prints what happens.
 pub fn run(scenario: &Scenario, narrate: bool) -> Outcome {
     record::begin(scenario.seed, narrate);
-    simulate(scenario, storm_and_recovery);
+    match scenario.forcing {
+        true => simulate(scenario, forcing::story),
+        false => simulate(scenario, storm_and_recovery),
+    }
     record::end()
 }
 

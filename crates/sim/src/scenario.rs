@@ -56,6 +56,8 @@ pub struct Scenario {
     pub heavy: bool,
     /// Whether stores join and leave.
     pub moves: bool,
+    /// Whether a majority is lost for good, in place of all other faults.
+    pub forcing: bool,
 }
 
 impl Scenario {
@@ -70,6 +72,7 @@ impl Scenario {
             seed,
             heavy: false,
             moves: false,
+            forcing: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -124,7 +127,8 @@ impl Scenario {
     pub fn replay_command(&self) -> String {
         let heavy = if self.heavy { " --heavy" } else { "" };
         let moves = if self.moves { " --moves" } else { "" };
-        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{heavy}{moves}", self.seed)
+        let forcing = if self.forcing { " --forcing" } else { "" };
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{heavy}{moves}{forcing}", self.seed)
     }
 
     pub(crate) fn map(&self) -> ClusterMap {

@@ -177,6 +177,12 @@ impl Cluster {
         eventually("the killed processes have gone", || !pids.iter().any(|&pid| is_running(pid)));
     }
 
+    /// SIGTERM. It returns when the process has gone.
+    pub fn terminate(&self, name: &str) {
+        let pid = self.signal(name, Signal::TERM);
+        eventually("the process has gone", || !is_running(pid));
+    }
+
     pub fn kill_all(&self) {
         self.kill(&self.nodes().iter().map(|node| node.name.as_str()).collect::<Vec<_>>());
     }

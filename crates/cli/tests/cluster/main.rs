@@ -6,6 +6,7 @@ mod files;
 mod harness;
 mod jobs;
 mod mailboxes;
+mod membership;
 mod nodes;
 mod recovery;
 mod room;

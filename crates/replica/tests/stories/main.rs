@@ -7,8 +7,10 @@ mod cluster;
 mod disk;
 mod elections;
 mod mayhem;
+mod moving;
 mod orders;
 mod rejoining;
+mod slowness;
 mod streams;
 
 use tablestack_protocol::{NodeId, PartitionId};

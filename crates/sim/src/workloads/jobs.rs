@@ -60,6 +60,13 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
     }
 }
 
+pub async fn run_one_job(sim: &Arc<Sim>) {
+    let place = sim.new_process();
+    let mut user = User { sim, place, client: sim.connect(place, PATIENT).await, random: sim.random() };
+    let script = scripts::generated(&sim.scenario, &mut user.random);
+    user.verify("afterwards", &script).await;
+}
+
 impl User<'_> {
     async fn verify(&mut self, name: &str, script: &Script) {
         let job = self.submit(name, script).await;

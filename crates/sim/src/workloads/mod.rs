@@ -11,6 +11,8 @@ mod tree;
 
 pub use mail::MAILBOXES;
 
+pub use jobs::run_one_job;
+
 use crate::checks::check_cut;
 use crate::record::{count, ensure, violate};
 use crate::scenario::a_while;

@@ -208,20 +208,14 @@ impl Store {
         let now = life.clock(network.now);
         let answer = match &request.ask {
             Ask::Call { partition, .. } | Ask::Read { partition, .. } => {
-                life.majority.asked(
-                    network,
-                    self.node,
-                    &life.shard.map().partitions[partition].replicas,
-                    from,
-                    request.id,
-                );
+                life.majority.asked(network, self.node, life.shard.map(), *partition, from, request.id);
                 if let Some((_, kernel)) = life.shard.kernel(*partition) {
                     try_mutants(kernel, &request);
                 }
                 return life.shard.request(now, from, request);
             }
             Ask::Impose(_) => return life.shard.request(now, from, request),
-            Ask::Fetch { partition, .. } if !life.shard.map().holds(self.node, *partition) => {
+            Ask::Fetch { partition, .. } if !life.shard.map().is_voter(self.node, *partition) => {
                 Err(Refusal::NotLeader { leader: None })
             }
             Ask::Fetch { partition, extents } => {
@@ -273,6 +267,7 @@ impl Store {
             Chore::Send(partition, to) => life.shard.checkpoint_sent(partition, to),
             Chore::KeepMap(map) if map.version > life.shard.map().version => {
                 self.disk.map = Some(map.clone());
+                life.majority.voters_changed(network, self.node, &map);
                 life.shard.adopt(life.clock(network.now), map);
             }
             Chore::KeepMap(_) => {}

@@ -59,7 +59,7 @@ impl Fetcher {
         }
         let permit = self.reading.clone().acquire_many_owned(cost.clamp(1, READING_BYTES) as u32).await;
         let (node, outbox, for_store) = (self.node.clone(), self.outbox.clone(), self.for_store);
-        if node.files(partition).is_none() || !node.maps.kept().holds(node.settings.node, partition) {
+        if node.files(partition).is_none() || !node.maps.kept().is_voter(node.settings.node, partition) {
             tokio::spawn(async move {
                 let answer = match cost <= ON_THE_SPOT_BYTES && !for_store {
                     true => node.peers.fetch(&node, partition, &extents).await,

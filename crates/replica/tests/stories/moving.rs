@@ -1,0 +1,92 @@
+use crate::cluster::{Cluster, Store, seconds};
+use crate::{A, B, C, D, E, HOME};
+use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
+use tablestack_protocol::membership::{AddStore, SetStoreState};
+use tablestack_protocol::procedures::Call;
+use tablestack_protocol::{NodeId, PartitionId};
+
+impl Cluster {
+    fn administer(&mut self, call: impl Into<Call> + Clone) {
+        loop {
+            self.run_until(|cluster| cluster.leader_of(PartitionId::MAP).is_some());
+            let id =
+                self.call(self.leader_of(PartitionId::MAP).unwrap(), PartitionId::MAP, call.clone(), &[]);
+            if self.answer(id).is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Has `new` join, and `old` begin to drain.
+    fn replace(&mut self, old: NodeId, new: NodeId) {
+        self.stores.insert(new, Store::default());
+        self.administer(AddStore(cluster::Store::new(new, &format!("host:1{new}"), "")));
+        self.administer(SetStoreState { store: old, state: StoreState::Draining });
+        self.restart(new);
+    }
+
+    fn newest_map(&self) -> &ClusterMap {
+        let maps = self.stores.values().filter_map(|store| store.map.as_deref());
+        maps.max_by_key(|map| map.version).unwrap_or(&self.map)
+    }
+
+    #[track_caller]
+    fn await_drained(&mut self, node: NodeId) {
+        self.run_until(|cluster| {
+            cluster.newest_map().is_at_rest() && cluster.newest_map().held_by(node).count() == 0
+        });
+    }
+}
+
+#[test]
+fn a_move_ends_whichever_stores_crash_at_whichever_moment() {
+    for (moment, victims) in
+        (0..30).flat_map(|moment| [&[A][..], &[B], &[D], &[A, B, C, D]].map(|it| (moment, it)))
+    {
+        let mut cluster = Cluster::of(3);
+        cluster.save(A, "kept");
+        cluster.replace(A, D);
+        cluster.run(seconds(0.07 * f64::from(moment)));
+        victims.iter().for_each(|&victim| cluster.restart(victim));
+        cluster.await_drained(A);
+        cluster.run_until(|cluster| cluster.stores[&A].disks.values().all(|disk| disk.state.is_none()));
+        cluster.run_until(|cluster| [C, D].iter().all(|&node| cluster.role(node) != ReplicaRole::Rejoining));
+        cluster.kill(B);
+        assert_eq!(cluster.words(), ["kept"]);
+    }
+}
+
+/// B and C are a majority of the founding voters, and B's disk says that they still are.
+#[test]
+fn a_disk_from_before_a_move_does_not_revive_the_old_voters() {
+    let mut cluster = Cluster::of(3);
+    let old = cluster.copy_disks(B);
+    cluster.isolate(C);
+    cluster.cut(C, D);
+    cluster.cut(C, E);
+    cluster.replace(C, D);
+    cluster.await_drained(C);
+    cluster.replace(A, E);
+    cluster.await_drained(A);
+    let leader = cluster.await_leader();
+    cluster.save(leader, "after the moves");
+
+    cluster.heal();
+    [A, D, E].into_iter().for_each(|node| cluster.isolate(node));
+    cluster.cuts.retain(|&(from, to)| [from, to].iter().any(|node| [B, C].contains(node)));
+    cluster.restart_from(B, old);
+    cluster.run(seconds(10.0));
+    assert_eq!(cluster.role(B), ReplicaRole::Rejoining);
+    assert_ne!(cluster.role(C), ReplicaRole::Leader);
+
+    // A has no replica any more, and can only name its successors.
+    cluster.cuts.retain(|&(from, to)| ![from, to].contains(&A));
+    cluster.run_until(|cluster| {
+        cluster.stores[&B].map.as_deref() == Some(cluster.newest_map())
+            && !cluster.statuses(HOME).contains_key(&C)
+    });
+    assert_eq!(cluster.role(B), ReplicaRole::Rejoining);
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.role(B) != ReplicaRole::Rejoining);
+    assert_eq!(cluster.words(), ["after the moves"]);
+}

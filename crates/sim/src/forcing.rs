@@ -1,0 +1,105 @@
+//! A majority of some partition is lost for good under load, and the operator forces it back.
+//!
+//! Saved data is lost here on purpose, so the usual promises are not checked across the loss. What is
+//! left is checked: nothing panics or hangs, the kernels' invariants hold, no loan is left over, all
+//! that is there can be deleted, and new jobs give right results.
+
+use crate::record::{count, ensure, violate};
+use crate::scenario::a_while;
+use crate::workers::Workers;
+use crate::world::{Place, Sim};
+use crate::{Climate, Promise, RECOVERY, Scenario, workloads};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::membership::Abandon;
+use tablestack_protocol::{NodeId, PartitionId};
+use tokio::time::{sleep, timeout};
+
+/// Longer than a lease, as any operator is.
+const DELIBERATION: Duration = Duration::from_secs(7);
+/// Longer than an idle loan lasts.
+const LOANS_END: Duration = Duration::from_secs(45);
+
+impl Scenario {
+    pub fn with_forcing(self) -> Scenario {
+        let replicas = self.replicas.max(3);
+        let (stores, climate) = (replicas as u32 + (self.seed % 4) as u32, Climate::Storm);
+        Scenario { forcing: true, replicas, stores, climate, lanes: Vec::new(), ..self }
+    }
+}
+
+pub async fn story(sim: &Arc<Sim>) {
+    let _workers = Workers::start(sim);
+    let lost = tokio::select! {
+        biased;
+        lost = lose_majority(sim) => lost,
+        () = workloads::run(sim) => return,
+    };
+    sleep(DELIBERATION).await;
+    let recovery = async {
+        force(sim, lost).await;
+        sleep(DELIBERATION).await;
+        workloads::delete_everything(sim).await;
+        workloads::run_one_job(sim).await;
+    };
+    if timeout(RECOVERY, recovery).await.is_err() {
+        return violate(Promise::Progress, crate::checks::describe_stall(&sim.world()));
+    }
+    sleep(LOANS_END).await;
+    let world = sim.world();
+    for kernel in world.map.partitions.keys().filter_map(|&partition| world.newest(partition)) {
+        let (files, partition) = (&kernel.files, kernel.partition());
+        let left = [files.lent.len(), files.loans.len(), files.parked.len()];
+        ensure!(Progress, left == [0; 3], "partition {partition} has {left:?} lent, loans and parked");
+    }
+}
+
+/// The survivors are cut off first, so that they lack the last entries.
+async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
+    let random = &mut sim.random();
+    sleep(Duration::from_secs(1) + a_while(random, Duration::from_secs(25))).await;
+    let map = sim.world().learn_map();
+    let partition = PartitionId(random.random_range(0..map.partitions.len() as u16));
+    let mut lost = map.partitions[&partition].replicas.clone();
+    lost.shuffle(random);
+    let survivors = lost.split_off(lost.len() / 2 + 1);
+    let pairs = survivors.iter().flat_map(|&survivor| lost.iter().map(move |&other| (survivor, other)));
+    let cut: Vec<_> = pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect();
+    let cut: Vec<_> = cut.into_iter().map(|(from, to)| (Place::Store(from), Place::Store(to))).collect();
+    sim.world().network.cut(&cut);
+    sleep(a_while(random, Duration::from_secs(8))).await;
+    tracing::info!(target: "fault", ?lost, "a majority was lost");
+    lost.iter().for_each(|&node| sim.world().crash(node, true));
+    lost
+}
+
+async fn force(sim: &Arc<Sim>, stores: Vec<NodeId>) {
+    let client = sim.connect(sim.new_process(), RECOVERY).await;
+    let living = {
+        let world = sim.world();
+        world
+            .stores
+            .values()
+            .filter_map(|store| Some(store.shard()?.map().clone()))
+            .max_by_key(|it| it.version)
+    };
+    let Some(map) = living else { return };
+    let stuck = map.partitions.iter().filter(|(_, partition)| {
+        partition.replicas.iter().filter(|node| !stores.contains(node)).count()
+            <= partition.replicas.len() / 2
+    });
+    let abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
+    // Their histories begin again from here.
+    sim.world().replicas = Default::default();
+    if abandon.partitions.contains(&PartitionId::MAP) {
+        count("forced: the map partition too");
+        let forced = abandon.applied_to(&map).expect("every partition has a survivor");
+        let (_, store) = forced.members().next().expect("there is a survivor");
+        client.impose(&store.address, forced.clone()).await.expect("the survivors are well");
+    } else {
+        count("forced: other partitions only");
+        client.call(PartitionId::MAP, abandon).await.expect("the map partition is well");
+    }
+}
