@@ -86,7 +86,7 @@ fn check_mail(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
     }
     let mut seen = BTreeSet::new();
     for (job, partition, task, message) in for_tasks {
-        let is_new = seen.insert((job, partition, task, &message.sender, message.seq));
+        let is_new = seen.insert((job, partition, task, message.sender.clone(), message.seq));
         ensure!(Snapshot, is_new, "message {} of task {} exists twice", message.seq, message.sender);
     }
 

@@ -55,7 +55,7 @@ struct Row<'a> {
     partition: PartitionId,
     job: Option<&'a Name>,
     receiver: Option<&'a Name>,
-    message: &'a Message,
+    message: Message,
     in_flight: bool,
 }
 
@@ -88,13 +88,13 @@ fn messages(source: &Source) -> impl Iterator<Item = Row<'_>> {
     };
 
     let with_tasks = given.parts(image).flat_map(move |(job, _, part)| {
-        part.mail.iter().filter_map(move |((number, _), message)| to_task(job, *number, message, false))
+        part.messages().filter_map(move |(number, message)| to_task(job, number, message, false))
     });
     let in_mailboxes =
-        image.mail.messages.iter().map(move |((name, _), message)| to_mailbox(name, message, false));
+        image.mail.messages.iter().map(move |((name, _), message)| to_mailbox(name, message.clone(), false));
     let in_transit = given.inbound.iter().filter_map(move |record| match record {
-        Record::TaskMail { job, task, message } => to_task(*job, *task, message, true),
-        Record::MailboxMail { mailbox, message } => Some(to_mailbox(mailbox, message, true)),
+        Record::TaskMail { job, task, message } => to_task(*job, *task, message.clone(), true),
+        Record::MailboxMail { mailbox, message } => Some(to_mailbox(mailbox, message.clone(), true)),
         _ => None,
     });
     with_tasks.chain(in_mailboxes).chain(in_transit)

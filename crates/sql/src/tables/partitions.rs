@@ -24,7 +24,7 @@ table! {
         /// The workers that take tasks from it.
         workers: Integer = image.scheduler.grants.iter().filter(|(_, grant)| !grant.draining).count(),
         /// The messages that wait there.
-        messages: Integer = over_parts(image, |part| part.mail.len() as u64) + image.mail.messages.len() as u64,
+        messages: Integer = over_parts(image, |part| part.unconsumed) + image.mail.messages.len() as u64,
         /// The names of files and directories that it has at home.
         names: Integer = image.files.entries.len(),
         /// Transactions that wait for names from other partitions.
