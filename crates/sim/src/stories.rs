@@ -1,16 +1,26 @@
-//! Bugs of the client and the worker that seeds have found, told as stories that need no luck.
+//! Bugs that need a whole cluster, and that seeds have found, told as stories that need no luck.
 
+use crate::workers::Workers;
 use crate::world::{Place, Sim};
 use crate::{Scenario, record, simulate};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::files::WriteOptions;
+use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error};
+use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_replica::Config;
 use tokio::time::sleep;
 
 fn tell(story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
-    let scenario = Scenario { stores: 3, replicas: 3, config: Config::default(), ..Scenario::draw(0) };
+    let scenario = Scenario {
+        work_partitions: 1,
+        workers: vec![(1, 16); 3],
+        stores: 3,
+        replicas: 3,
+        config: Config::default(),
+        ..Scenario::draw(0)
+    };
     record::begin(scenario.seed, false);
     simulate(&scenario, async |sim| {
         story(sim, sim.connect(sim.new_process(), Duration::from_secs(5)).await).await
@@ -32,5 +42,26 @@ fn a_read_that_cannot_tell_why_its_bytes_are_gone_blames_the_outage() {
         sim.world().network.cut(&pairs.collect::<Vec<_>>());
         let error = file.read(0..5).await.unwrap_err();
         assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    });
+}
+
+#[test]
+fn suspects_do_not_all_queue_for_one_process() {
+    tell(async |sim, client| {
+        let workers = Workers::start(sim);
+        let task = |number| format!("{{\"id\":\"{number}\",\"sim\":{{\"sleep_ms\":10000}}}}\n");
+        let file: String = (0..12).map(task).collect();
+        let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
+        for _ in 0..SUSPECT_LOSSES {
+            sleep(Duration::from_secs(8)).await;
+            for process in 0..workers.count() {
+                workers.kill(process);
+                workers.restart(process);
+            }
+        }
+        let began = sim.now();
+        client.jobs().wait(&job, |_| {}).await.unwrap();
+        // One process would need 120 s, and three 40.
+        assert!(sim.now() - began < Duration::from_secs(80), "it took {:?}", sim.now() - began);
     });
 }

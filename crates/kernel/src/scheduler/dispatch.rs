@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use tablestack_protocol::content::Content;
+use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber};
 
@@ -101,8 +102,9 @@ impl Kernel {
             let Some(turn) = (0..queues.len()).min_by_key(|&position| rank(&queues[position])) else { break };
             let Queue { job, head, .. } = queues[turn];
             let holds_slots = if let Some(fullest) = pool.iter().rposition(|offer| offer.free >= head.slots) {
-                let started = self.start(job, head, pool[fullest].grant, &congested);
-                take_slots(&mut pool, fullest, if started { head.slots } else { 0 });
+                let chosen = self.scheduler.choose_offer(job, head.number, fullest);
+                let started = self.start(job, head, pool[chosen].grant, &congested);
+                take_slots(&mut pool, chosen, if started { head.slots } else { 0 });
                 started
             } else if let Some(emptiest) = pool.iter().position(|offer| offer.capacity >= head.slots) {
                 shortage.kept.push(pool.remove(emptiest).grant);
@@ -245,6 +247,16 @@ fn take_slots(pool: &mut Vec<Offer>, position: usize, slots: u32) {
 }
 
 impl Scheduler {
+    /// A process runs one suspect at a time, so suspects take turns with all the offers that fit them.
+    fn choose_offer(&self, job: JobId, number: TaskNumber, fullest: usize) -> usize {
+        match self.task(job, number) {
+            Some(task) if task.history().is_some_and(|history| history.losses >= SUSPECT_LOSSES) => {
+                (u64::from(number) + u64::from(task.attempts)) as usize % (fullest + 1)
+            }
+            _ => fullest,
+        }
+    }
+
     fn requeue(&mut self, job: JobId, number: TaskNumber) {
         if let Some(part) = self.part(job).filter(|part| part.is_open()) {
             part.enqueue(number);
