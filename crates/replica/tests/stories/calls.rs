@@ -111,7 +111,7 @@ fn ticks_keep_real_time_and_a_pause_is_not_made_up() {
 }
 
 #[test]
-fn an_image_holds_what_came_before_its_epoch_until_it_expires() {
+fn an_image_holds_what_came_before_its_epoch_until_it_is_released_or_expires() {
     let mut cluster = Cluster::of(3);
     let image = |cluster: &mut Cluster, node, partition, epoch| {
         let now = cluster.now;
@@ -129,6 +129,11 @@ fn an_image_holds_what_came_before_its_epoch_until_it_expires() {
     assert_eq!(words(&frozen.read(&read.into()).unwrap()), ["before"]);
     assert!(image(&mut cluster, C, PartitionId::MAP, epoch).is_ok());
     assert!(matches!(image(&mut cluster, B, HOME, epoch), Err(Refusal::NotLeader { leader: Some(A) })));
+
+    cluster.shard(C).release_images(epoch);
+    cluster.run(seconds(0.1));
+    assert!(matches!(image(&mut cluster, C, PartitionId::MAP, epoch), Err(Refusal::NoSnapshot)));
+    assert!(image(&mut cluster, A, HOME, epoch).is_ok());
 
     cluster.run(seconds(4.0));
     assert!(matches!(image(&mut cluster, A, HOME, epoch), Err(Refusal::NoSnapshot)));

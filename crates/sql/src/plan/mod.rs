@@ -12,7 +12,6 @@ pub use remote::run_fragment;
 use crate::error::Result;
 use crate::snapshot::Snapshot;
 use crate::tables::TABLES;
-use datafusion::execution::context::SQLOptions;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -55,11 +54,7 @@ impl Engine {
 
     /// Resolves names and types. This reads no partition.
     pub async fn plan(&self, query: ast::Statement) -> Result<LogicalPlan> {
-        let plan = self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?;
-        let only_queries =
-            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        only_queries.verify_plan(&plan).map_err(|_| crate::error::Error::ReadOnly)?;
-        Ok(plan)
+        Ok(self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?)
     }
 
     pub async fn run(

@@ -3,17 +3,21 @@
 //! Outside a transaction each query has a snapshot of its own, and starts again by itself if that is lost
 //! before it has a row to show. A transaction keeps the snapshot of its first query, so it cannot.
 
+mod headings;
 mod procedures;
 mod psql;
 mod settings;
+mod size;
 mod statement;
 
+pub use headings::heading;
 pub use statement::{Statement, parse, quote};
 
 use crate::error::{Error, Result};
 use crate::plan::Engine;
 use crate::snapshot::{Cluster, Snapshot};
 use datafusion::arrow::array::RecordBatch;
+use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -100,7 +104,11 @@ impl Session {
             Statement::Show(name) => statement::constant(&name, &self.settings.show(&name)?)?,
             command => return Ok(Planned::Command(Box::new(command))),
         };
-        Ok(Planned::Query(Box::new(self.engine.plan(query).await?)))
+        let plan = self.engine.plan(query).await?;
+        let only_queries =
+            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        only_queries.verify_plan(&plan).map_err(|_| Error::ReadOnly)?;
+        Ok(Planned::Query(Box::new(plan)))
     }
 
     pub async fn run(&mut self, planned: &Planned) -> Result<Outcome> {

@@ -1,16 +1,11 @@
 //! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
 
-use super::psql;
+use super::{headings, psql, size};
 use crate::error::{Error, Result};
-use datafusion::sql::sqlparser::ast::{self, Expr, Set, Value, Visit, Visitor, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{self, Expr, Set, Value, visit_expressions_mut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use std::ops::ControlFlow;
-
-/// Planning is recursive, and cannot be interrupted. These keep it short, and within its stack.
-const MAX_TEXT_BYTES: usize = 128 << 10;
-const MAX_DEPTH: usize = 200;
-const MAX_SELECTS_AND_TABLES: usize = 200;
 
 #[derive(Clone)]
 pub enum Statement {
@@ -30,21 +25,21 @@ pub enum Statement {
 }
 
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    if text.len() > MAX_TEXT_BYTES {
-        return Err(Error::TooLarge(format!("a statement may have at most {MAX_TEXT_BYTES} bytes")));
-    }
     let translated = psql::translate(text);
-    let statements = Parser::parse_sql(&PostgreSqlDialect {}, translated.as_deref().unwrap_or(text))?;
+    let text = translated.as_deref().unwrap_or(text);
+    size::check_text(text)?;
+    let statements = Parser::parse_sql(&PostgreSqlDialect {}, text)?;
     statements.into_iter().map(classify).collect()
 }
 
 fn classify(statement: ast::Statement) -> Result<Statement> {
     use ast::Statement as Parsed;
-    if statement.visit(&mut Size::default()).is_break() {
-        return Err(Error::TooLarge("the statement is nested too deeply, or has too many parts".into()));
-    }
+    size::check_statement(&statement)?;
     Ok(match statement {
-        Parsed::Query(_) => Statement::Query(Box::new(statement)),
+        Parsed::Query(mut query) => {
+            headings::name_columns(&mut query.body);
+            Statement::Query(Box::new(Parsed::Query(query)))
+        }
         Parsed::Explain { statement: ref explained, .. } if matches!(**explained, Parsed::Query(_)) => {
             Statement::Query(Box::new(statement))
         }
@@ -129,44 +124,5 @@ pub fn constant(column: &str, value: &str) -> Result<ast::Statement> {
 impl From<ParserError> for Error {
     fn from(error: ParserError) -> Error {
         Error::Syntax(error.to_string())
-    }
-}
-
-#[derive(Default)]
-struct Size {
-    depth: usize,
-    parts: usize,
-}
-
-impl Size {
-    fn check(&self) -> ControlFlow<()> {
-        match self.depth > MAX_DEPTH || self.parts > MAX_SELECTS_AND_TABLES {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
-        }
-    }
-}
-
-impl Visitor for Size {
-    type Break = ();
-
-    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-        self.depth += 1;
-        self.check()
-    }
-
-    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-        self.depth -= 1;
-        self.check()
-    }
-
-    fn pre_visit_select(&mut self, _: &ast::Select) -> ControlFlow<()> {
-        self.parts += 1;
-        self.check()
-    }
-
-    fn pre_visit_table_factor(&mut self, _: &ast::TableFactor) -> ControlFlow<()> {
-        self.parts += 1;
-        self.check()
     }
 }

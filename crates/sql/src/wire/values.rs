@@ -1,7 +1,7 @@
 //! Values in PostgreSQL's two formats: results on their way out, and parameters on their way in.
 
 use crate::error::{Error, Result};
-use crate::session::quote;
+use crate::session::{heading, quote};
 use arrow_pg::datatypes::{encode_recordbatch, into_pg_type};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
@@ -30,7 +30,13 @@ impl Encoder {
         let schema = Arc::new(Schema::new(columns.collect::<Vec<_>>()));
         let fields = schema.fields().iter().enumerate().map(|(position, field)| {
             let format = if is_binary(formats, position) { FieldFormat::Binary } else { FieldFormat::Text };
-            Ok(FieldInfo::new(field.name().clone(), None, None, into_pg_type(field.data_type())?, format))
+            Ok(FieldInfo::new(
+                heading(field.name()).into(),
+                None,
+                None,
+                into_pg_type(field.data_type())?,
+                format,
+            ))
         });
         Ok(Encoder { fields: Arc::new(fields.collect::<Result<_>>()?), schema })
     }

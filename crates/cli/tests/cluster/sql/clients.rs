@@ -66,6 +66,12 @@ fn the_command_prints_three_formats_and_reads_scripts() {
     assert_eq!(json("select job from jobs"), json!([]));
     assert_eq!(json("select * from generate_series(1, 50000)").as_array().unwrap().len(), 50_000);
 
+    let unnamed = "select job, job, count(*), count(*), 1, 1 from jobs group by job order by count, 1";
+    assert_eq!(
+        cluster.run(&["sql", unnamed, "--format=csv"]).ok().text(),
+        "job,job,count,count,?column?,?column?\n"
+    );
+
     let script = b"begin; -- it's one snapshot;\nselect ';\n' = '' as a;\ncommit;\nselect 2 as b";
     assert_eq!(cluster.run_with_input(&["sql", "--format=csv"], script).ok().text(), "a\nf\nb\n2\n");
     assert_eq!(cluster.run(&["sql", "select nothing from tasks"]).fails(2, "nothing").text(), "");

@@ -35,6 +35,11 @@ fn sql_writes_nothing_and_survives_what_it_is_sent() {
     session.fails(&format!("select 1{}", "+1".repeat(60_000)), "54000");
     session.fails(&format!("select 1{}", " union select 1".repeat(8000)), "54000");
     session.fails(&format!("select {}1{}", "(".repeat(30_000), ")".repeat(30_000)), "42601");
+    session.fails(&format!("select {}slots{} from tasks", "abs(".repeat(40), ")".repeat(40)), "54000");
+    let doubling =
+        (1..40).map(|n| format!(", t{n} as (select * from t{0} union all select * from t{0})", n - 1));
+    session
+        .fails(&format!("with t0 as (select 1){} select * from t39", doubling.collect::<String>()), "54000");
     session.fails("select nothing; select 1", "42000");
     session.query("set statement_timeout = 100");
     session.fails(ENDLESS, "57014");
