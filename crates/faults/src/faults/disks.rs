@@ -11,7 +11,7 @@ use crate::cluster::volume::Volume;
 use crate::trial::sleep_ms;
 
 impl<'a> Harm<'a> {
-    fn disk(&self, place: usize) -> &'a Disk {
+    pub(super) fn disk(&self, place: usize) -> &'a Disk {
         &self.cluster.disks[self.index(place)]
     }
 
@@ -32,7 +32,7 @@ impl<'a> Harm<'a> {
         self.store(0).start()
     }
 
-    async fn back_up(&self, place: usize) -> Result<()> {
+    pub(super) async fn back_up(&self, place: usize) -> Result<()> {
         self.store(place).signal(Signal::STOP);
         // A call into the kernel that was under way gets time to end.
         sleep_ms(100).await;

@@ -5,6 +5,7 @@
 //! the promises cover. The seed fixes the faults, victims and lengths, but not how real processes interleave.
 
 mod disks;
+mod flurry;
 mod membership;
 mod stores;
 mod workers;
@@ -58,6 +59,8 @@ pub enum Fault {
     /// Stores join, drain and leave, and one crashes during each change.
     ChangeMembers,
     RebuildDeadStore,
+    /// A dozen kills, pauses and cuts that overlap, and an old or empty disk among them.
+    Flurry,
     /// With SIGTERM, so that it drains.
     StopWorker,
     KillWorker,
@@ -85,7 +88,11 @@ impl Fault {
     pub fn spares_majority(self) -> bool {
         !matches!(
             self,
-            Fault::KillMajority | Fault::KillEverything | Fault::PowerCut | Fault::RollBackMajority
+            Fault::KillMajority
+                | Fault::KillEverything
+                | Fault::PowerCut
+                | Fault::RollBackMajority
+                | Fault::Flurry
         )
     }
 }
@@ -203,6 +210,7 @@ impl<'a> Harm<'a> {
             Fault::CrashInCatchUp => self.crash_in_catch_up().await?,
             Fault::ChangeMembers => self.change_members().await?,
             Fault::RebuildDeadStore => self.rebuild_dead_store().await?,
+            Fault::Flurry => self.flurry().await?,
             Fault::StopWorker => self.stop_worker().await?,
             Fault::KillWorker | Fault::PauseWorker | Fault::CutWorker | Fault::KillLeaderAndWorkers => {
                 self.lose_worker(fault).await?
