@@ -40,6 +40,9 @@ pub struct Settings {
     /// Plant a bug that power cuts must show: the stores' fsync does nothing
     #[arg(long, requires = "volumes")]
     pub skip_syncs: bool,
+    /// Plant a bug that queries must show: they read each partition at a different moment
+    #[arg(long)]
+    pub tear_snapshots: bool,
     /// Take digests from this Python script, such as reference/expected.py, instead of `tablestack check`
     #[arg(long, value_name = "SCRIPT")]
     pub reference: Option<PathBuf>,

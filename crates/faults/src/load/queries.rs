@@ -15,7 +15,7 @@ use crate::cluster::describe;
 use crate::record::{Answer, Reason, What};
 use crate::trial::{Trial, sleep_ms};
 
-const INVARIANTS: [(&str, &str); 4] = [
+const INVARIANTS: [(&str, &str); 6] = [
     (
         "capacity matches leases",
         "select count(*) from workers w
@@ -26,15 +26,23 @@ const INVARIANTS: [(&str, &str); 4] = [
     (
         "a message appears once",
         "select count(*) from
-         (select 1 from messages where job is not null group by job, sender, receiver, seq having count(*) > 1)",
+         (select 1 from messages where receiver is not null group by job, sender, receiver, seq having count(*) > 1)",
+    ),
+    (
+        "what steps have sent is consumed, or still there",
+        "select abs(
+           (select coalesce(sum(sent), 0) from mailboxes) -
+           (select coalesce(sum(consumed), 0) from mailboxes where mailbox = 'forwarded') -
+           (select count(*) from messages where job is null and receiver = 'forwarded'))",
+    ),
+    (
+        "a file's writer is done",
+        "select count(*) from files f join tasks t on t.job = f.job and t.id = f.writer where t.state <> 'done'",
     ),
     ("a directory has one name", "select count(*) - count(distinct inode) from directories"),
 ];
 
 pub async fn run(trial: &Trial) -> Result<()> {
-    if !trial.cluster.run("sql --help").await?.status.success() {
-        return Ok(());
-    }
     let (client, moves) = (trial.cluster.client().await?, Cell::new(0));
     let file = format!("{}/wanderer/file", parent(0)).parse()?;
     client.files().write(&file, &b"here"[..], WriteOptions::default()).await?;
@@ -56,8 +64,14 @@ pub async fn run(trial: &Trial) -> Result<()> {
 
 async fn ask(trial: &Trial, invariant: &str, query: &str) -> Result<()> {
     let began = trial.recorder.now();
-    let output = trial.cluster.command("sql --format csv --timeout 5").arg(query).output().await?;
-    let count = String::from_utf8_lossy(&output.stdout).lines().nth(1).and_then(|line| line.parse().ok());
+    let setting = if trial.settings.tear_snapshots { "set tablestack.snapshot = 'torn'; " } else { "" };
+    let output = trial
+        .cluster
+        .command("sql --format csv --timeout 5")
+        .arg(format!("{setting}{query}"))
+        .output()
+        .await?;
+    let count = String::from_utf8_lossy(&output.stdout).lines().last().and_then(|line| line.parse().ok());
     let answer = match (output.status.code(), count) {
         (Some(0), Some(count)) => Answer::Done(count),
         (Some(3), None) => Answer::Unavailable,
