@@ -39,6 +39,31 @@ cancellation only until the first row. So we take pgwire's messages and SCRAM, a
 aborts on any panic except on the threads that run queries, which only read. What unwinding costs the night
 was not measured.
 
+**Measured** on 32 cores that other work kept busy (load average 42 to 53), with three stores, 16 partitions
+and 2,000 workers, after a job of 10 million tasks that only sleep. Each figure is of 11 queries in one run.
+
+| query | median | worst | target |
+| --- | --- | --- | --- |
+| one task, by job and id | 13 ms | 20.5 ms | 20 ms |
+| capacity against leases, at rest | 20 ms | 30 ms | 100 ms |
+| the same, each second of the run, at 303,000 tasks a second (33 queries) | 294 ms | 615 ms | 100 ms |
+| count by state | 140 ms | 171 ms | 1 s |
+
+At a load average near 200 the medians were 67, 94, 1,056 and 563 ms. So the target is missed while the cores
+are saturated. A query has low priority and waits for two commits in a row; which of these costs more is not known.
+
+What a query each second costs a night could not be told from the noise. At load averages over 100, nights of
+2 million tasks took 96 and 107 µs of store CPU a task with it, and 97 and 103 without, while their rates
+ranged from 38,000 to 103,000 a second. `bench` prints all these figures, under `sql`:
+
+```sh
+tablestack bench --tasks 10000000 --workers 2000 --worker-processes 4   # and again with --no-operator-query
+```
+
 **What failed.** A query that never waited could be neither timed out nor stopped by its client's death.
 It was polled first, used up its task's turn in tokio, and so the timer and the socket always said "not yet".
 Cancelling worked all along, through a channel that is outside that budget, which hid it. Two tests caught it.
+
+A limit on the depth of the parsed statement was meant to keep planning short. But the parser itself reads a
+call's arguments twice, so 40 nested calls never came back from it. The limit is now taken on the tokens too,
+and counts a `WITH` query each time that it is used. There may be other such shapes.
