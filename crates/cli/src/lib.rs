@@ -9,6 +9,7 @@ pub mod founding;
 pub mod global;
 pub mod job_file;
 mod joining;
+mod leftovers;
 pub mod local;
 pub mod operator;
 pub mod output;

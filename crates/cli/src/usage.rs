@@ -1,6 +1,8 @@
 //! What processes have used, as Linux counts it. A figure that cannot be read is `None`, never 0.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 /// The unit of CPU time in `/proc`, which is the same on all the architectures that matter.
 const MICROS_A_TICK: u64 = 10_000;
@@ -44,4 +46,14 @@ fn cpu_micros(pid: u32) -> Option<u64> {
 fn field(pid: u32, file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+}
+
+pub fn resident_memory(pid: u32) -> Option<u64> {
+    Some(field(pid, "status", "VmRSS:")? << 10)
+}
+
+/// The disk under a folder, holes aside. Files that vanish meanwhile count for nothing.
+pub fn disk_used(path: &Path) -> u64 {
+    let below = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| disk_used(&entry.path()));
+    path.metadata().map_or(0, |found| found.blocks() * 512) + below.sum::<u64>()
 }

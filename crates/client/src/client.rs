@@ -26,6 +26,8 @@ use tokio::time::{Instant, sleep, timeout};
 const PUSH_QUEUE: usize = 1024;
 /// A connection that has been unused for this long is closed when another is opened.
 const IDLE_LINK: Duration = Duration::from_secs(20);
+/// The most connections that a worker keeps open for calls, and the most for large transfers.
+const WORKER_LINKS: usize = 8;
 /// How long one store is given to tell its status before it is asked again.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 /// How long a leader holds a read that waits. A leader that stalls meanwhile is noticed this much later.
@@ -277,16 +279,39 @@ impl Client {
         if let Some(link) = links.get(route).filter(|link| !link.is_broken()) {
             return link.clone();
         }
-        // So that a worker which roams over a large cluster does not end up connected to all of it.
         let idle = |link: &Link| link.heard_at().is_some_and(|at| at.elapsed() > IDLE_LINK);
         links.retain(|_, link| !link.is_broken() && !idle(link));
+        if self.shared.ears.pushes.get().is_some() {
+            make_room(&mut links, route.bulk);
+        }
         let link = Arc::new(Link::open(&*self.shared.network, &route.address, self.shared.ears.clone()));
         links.insert(route.clone(), link.clone());
         link
+    }
+
+    /// The ordinary connection that was heard from last, unless `route` is open itself.
+    pub(crate) fn link_instead_of(&self, route: &Route) -> Option<Arc<Link>> {
+        let links = lock(&self.shared.links);
+        if links.get(route).is_some_and(|link| !link.is_broken()) {
+            return None;
+        }
+        let open = links.iter().filter(|(route, link)| !route.bulk && !link.is_broken());
+        open.map(|(_, link)| link).max_by_key(|link| link.heard_at()).cloned()
     }
 
     /// Has later requests use a new connection. This one closes when nobody waits on it any more.
     pub(crate) fn retire(&self, link: &Arc<Link>) {
         lock(&self.shared.links).retain(|_, other| !Arc::ptr_eq(link, other));
     }
+}
+
+/// Closes a worker's stalest connections of one kind, so that it does not end up connected to all of a
+/// large cluster. Those that a request is waiting on stay.
+fn make_room(links: &mut BTreeMap<Route, Arc<Link>>, bulk: bool) {
+    let of_kind = || links.iter().filter(|(route, _)| route.bulk == bulk);
+    let excess = (of_kind().count() + 1).saturating_sub(WORKER_LINKS);
+    let unused = of_kind().filter(|(_, link)| Arc::strong_count(link) == 1);
+    let mut stalest: Vec<_> = unused.map(|(route, link)| (link.heard_at(), route.clone())).collect();
+    stalest.sort_unstable();
+    stalest.iter().take(excess).for_each(|(_, route)| drop(links.remove(route)));
 }

@@ -2,6 +2,9 @@
 //!
 //! Extents are immutable and checksummed, so any replica may serve them, and no leader is needed. The
 //! client asks one, and brings in the next as soon as that one refuses or is slow.
+//!
+//! A few bytes are not worth a new connection. They are first asked of a store that is connected
+//! anyway, which passes the fetch on if the partition is elsewhere.
 
 use crate::retry::{Backoff, transfer_time};
 use crate::{Client, Error, Result};
@@ -43,6 +46,9 @@ impl Client {
         let (started, mut backoff, mut doubtful) = (Instant::now(), Backoff::default(), 0);
         loop {
             let replicas = self.leader_first(partition);
+            if let Some(bytes) = self.ask_nearby(partition, &replicas, extents).await {
+                return Ok(bytes);
+            }
             let misses = match self.ask_in_turn(partition, &replicas, extents).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
@@ -64,6 +70,19 @@ impl Client {
         replicas.extend(leader.filter(|leader| !replicas.contains(leader)));
         replicas.sort_by_key(|&node| Some(node) != leader);
         replicas
+    }
+
+    /// Only a shortcut: whatever goes wrong, the replicas are then asked themselves.
+    async fn ask_nearby(
+        &self,
+        partition: PartitionId,
+        replicas: &[NodeId],
+        extents: &[Extent],
+    ) -> Option<Vec<Bytes>> {
+        let first = self.directory().route(*replicas.first()?, false)?;
+        let link = (size(extents) <= ATTACHED_BYTES).then(|| self.link_instead_of(&first))??;
+        let asked = link.ask(Ask::Fetch { partition, extents: extents.to_vec() });
+        verified(&timeout(HEAD_START, asked).await.ok()?.ok()?.ok()?, extents)
     }
 
     async fn ask_in_turn(

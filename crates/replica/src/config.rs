@@ -57,6 +57,8 @@ pub struct Config {
     pub segment_bytes: u32,
     /// Recent attachments that a leader keeps, to send with the leases that read them.
     pub recent_bytes: usize,
+    /// How long it keeps them.
+    pub recent_life: Duration,
 
     /// A checkpoint is due after about this much log.
     pub checkpoint_bytes: u64,
@@ -100,6 +102,7 @@ impl Default for Config {
             resend: Duration::from_millis(400),
             segment_bytes: 64 << 20,
             recent_bytes: 32 << 20,
+            recent_life: Duration::from_secs(10),
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_idle: Duration::from_secs(5),

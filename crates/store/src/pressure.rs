@@ -16,8 +16,11 @@ const SEVERE_MEMORY: f64 = 0.125;
 const SEVERE_DISK: f64 = 0.5;
 /// A shortage lasts until there is this much more room than when it began, so that it does not flap.
 const MARGIN: f64 = 1.0 / 32.0;
+/// The least that the allocator gives back. Its own choice is a huge page, few of which ever fall empty.
+const PURGE_KIB: i64 = 64;
 
 pub async fn watch(node: Arc<Node>) {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PURGE_KIB);
     let mut before = None;
     loop {
         let now = shortage(&node.settings, before);

@@ -2,6 +2,7 @@
 
 use super::generate::{self, Measures};
 use super::verify::{Allowances, Verification};
+use crate::leftovers::Leftovers;
 use crate::local::{self, LocalCluster, Role};
 use crate::operator::{Operator, Timings};
 use crate::report::JobReport;
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 use std::{env, process, thread};
 use tablestack_client::Client;
 use tablestack_client::submit::Pace;
-use tablestack_jobfile::generate::Shape;
+use tablestack_jobfile::generate::{Recipe, Shape};
 use tablestack_net::Access;
 use tablestack_protocol::Inode;
 use tempfile::TempDir;
@@ -34,6 +35,9 @@ pub struct Args {
     /// Run this job file instead
     #[arg(long, value_name = "FILE", conflicts_with_all = ["shape", "tasks", "seed"])]
     job: Option<PathBuf>,
+    /// Run this many jobs in a row, each with the next seed, and report what is left once each is removed
+    #[arg(long, value_name = "COUNT", conflicts_with = "job")]
+    nights: Option<NonZeroU32>,
     /// Submit no faster than this
     #[arg(long, value_name = "TASKS_PER_S")]
     rate: Option<NonZeroU32>,
@@ -75,49 +79,67 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let scratch = TempDir::with_prefix_in("tablestack-bench-", &parent).map(Scratch);
     let scratch = scratch.with_context(|| format!("cannot make a folder in {}", parent.display()))?;
     let folder = scratch.0.path();
-    let (figures, verification) = block_on(async {
+    block_on(async {
         // These are heard from now on, and acted on once the cluster is up, and so can be stopped.
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let cluster =
             tokio::task::block_in_place(|| LocalCluster::up(folder, &args.cluster, global.timeout))?;
         tokio::select! {
-            outcome = bench(&args, &cluster, folder, global.timeout) => outcome,
+            outcome = bench_all(&args, &cluster, folder, global.timeout) => outcome,
             _ = interrupt.recv() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
         }
-    })?;
-    drop(scratch);
-    output::json(&figures)?;
-    verification.outcome()
+    })
 }
 
-async fn bench(
+async fn bench_all(
     args: &Args,
     cluster: &LocalCluster,
     folder: &Path,
     timeout: Duration,
+) -> anyhow::Result<()> {
+    let access = Access::load(&cluster.access_file())?;
+    let client = global::connect(&access, timeout).await?;
+    let first = args.measures.recipe(args.shape);
+    for night in 0..args.nights.map_or(1, NonZeroU32::get) {
+        let recipe = Recipe { seed: first.seed.wrapping_add(night.into()), ..first };
+        let operator = Operator::connect(access.clone(), timeout).await?;
+        let (mut figures, verification) = bench(args, recipe, cluster, folder, &client, operator).await?;
+        if args.nights.is_some() {
+            figures["left"] = json!(Leftovers::after_removing(&client, cluster, JOB, &recipe.root()).await?);
+        }
+        output::json(&figures)?;
+        verification.outcome()?;
+    }
+    Ok(())
+}
+
+async fn bench(
+    args: &Args,
+    recipe: Recipe,
+    cluster: &LocalCluster,
+    folder: &Path,
+    client: &Client,
+    mut operator: Operator,
 ) -> anyhow::Result<(Value, Verification)> {
     let file = args.job.clone().unwrap_or_else(|| folder.join("job.jsonl"));
     if args.job.is_none() {
         eprintln!("generating the job");
-        job_file::generate(args.measures.recipe(args.shape), &file).await?;
+        job_file::generate(recipe, &file).await?;
     }
     eprintln!("running it on {}", cluster.shape());
-    let access = Access::load(&cluster.access_file())?;
-    let client = global::connect(&access, timeout).await?;
-    let mut operator = Operator::connect(access, timeout).await?;
     let run = tokio::select! {
-        run = measure(&client, cluster, &file, Pace { rate: args.rate, ..Pace::default() }) => run?,
+        run = measure(client, cluster, &file, Pace { rate: args.rate, ..Pace::default() }) => run?,
         error = operator.watch(), if !args.no_operator_query => return Err(error),
     };
     eprintln!("{}", run.report);
     run.report.outcome()?;
     let queries = operator.timings(JOB).await?;
-    let verification = Verification::of(&client, JOB, job_file::open(&file)?, args.allowances.into()).await?;
+    let verification = Verification::of(client, JOB, job_file::open(&file)?, args.allowances.into()).await?;
     eprintln!("{verification}");
     let replicas = client.map().partitions.get(&Inode::ROOT.maker()).map_or(1, |first| first.replicas.len());
-    Ok((figures(args, &run, replicas, &verification, &queries), verification))
+    Ok((figures(args, recipe, &run, replicas, &verification, &queries), verification))
 }
 
 async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pace) -> anyhow::Result<Run> {
@@ -147,8 +169,15 @@ async fn keep_count(client: &Client, done_each_second: &mut Vec<u64>) -> std::co
     }
 }
 
-fn figures(args: &Args, run: &Run, replicas: usize, verification: &Verification, queries: &Timings) -> Value {
-    let (report, recipe) = (&run.report, args.measures.recipe(args.shape));
+fn figures(
+    args: &Args,
+    recipe: Recipe,
+    run: &Run,
+    replicas: usize,
+    verification: &Verification,
+    queries: &Timings,
+) -> Value {
+    let report = &run.report;
     let round = |figure: f64| (figure * 1e3).round() / 1e3;
     let a_second = |total: u64| (total as f64 / run.seconds).round();
     let a_task = |total: Option<u64>| Some(round(total? as f64 / report.tasks.max(1) as f64));

@@ -93,9 +93,14 @@ impl Recipe {
         Recipe { shape, tasks, seed, crossing_percent: Self::CROSSING_PERCENT, depth: Self::DEPTH }
     }
 
+    /// The directory that holds all of the job's files.
+    pub fn root(&self) -> String {
+        format!("/{}-{}", self.shape, self.seed)
+    }
+
     pub fn write(&self, output: &mut dyn Write) -> io::Result<()> {
         let mut script = Script::new(output, self.seed, self.shape == Shape::Shuffled);
-        let (root, tasks) = (&format!("/{}-{}", self.shape, self.seed), self.tasks);
+        let (root, tasks) = (&self.root(), self.tasks);
         match self.shape {
             _ if tasks == 0 => Ok(()),
             Shape::Night | Shape::Bytes | Shape::Shuffled | Shape::Crossing | Shape::GiantGroup => {

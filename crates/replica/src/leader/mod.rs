@@ -152,6 +152,7 @@ impl Leader {
         self.reads.poll(cx, raft, kernel);
         self.images.poll(cx, kernel);
         self.routes.poll(cx);
+        self.tape.forget_old(cx);
         if self.handover.is_under_way() {
             return;
         }

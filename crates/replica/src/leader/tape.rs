@@ -3,6 +3,7 @@
 use crate::context::Context;
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::time::Duration;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::content::{Address, Content, Segment};
 
@@ -10,8 +11,20 @@ pub(super) struct Tape {
     partition: PartitionId,
     next: Address,
     /// The attachments of the last entries, in the order of their addresses.
-    recent: VecDeque<(Address, Bytes)>,
+    recent: VecDeque<Recent>,
     recent_bytes: usize,
+}
+
+struct Recent {
+    address: Address,
+    bytes: Bytes,
+    at: Duration,
+}
+
+impl Recent {
+    fn size(&self) -> usize {
+        size_of::<Recent>() + self.bytes.len()
+    }
 }
 
 impl Tape {
@@ -35,18 +48,23 @@ impl Tape {
     }
 
     pub fn remember(&mut self, cx: &Context, address: Address, attachments: Bytes) {
-        let size = |bytes: &Bytes| size_of::<(Address, Bytes)>() + bytes.len();
-        self.recent_bytes += size(&attachments);
-        self.recent.push_back((address, attachments));
-        while let Some((_, old)) = self.recent.pop_front_if(|_| self.recent_bytes > cx.config.recent_bytes) {
-            self.recent_bytes -= size(&old);
+        let recent = Recent { address, bytes: attachments, at: cx.now };
+        self.recent_bytes += recent.size();
+        self.recent.push_back(recent);
+    }
+
+    pub fn forget_old(&mut self, cx: &Context) {
+        while let Some(old) = self.recent.pop_front_if(|oldest| {
+            self.recent_bytes > cx.config.recent_bytes || cx.since(oldest.at) > cx.config.recent_life
+        }) {
+            self.recent_bytes -= old.size();
         }
     }
 
     pub fn recall(&self, content: &Content) -> Option<Bytes> {
         let Content::Small { partition, extent } = content else { return None };
-        let after = self.recent.partition_point(|(address, _)| *address <= extent.address);
-        let (address, bytes) = self.recent.get(after.checked_sub(1)?)?;
+        let after = self.recent.partition_point(|recent| recent.address <= extent.address);
+        let Recent { address, bytes, .. } = self.recent.get(after.checked_sub(1)?)?;
         if *partition != self.partition || address.segment != extent.address.segment {
             return None;
         }

@@ -22,10 +22,10 @@ use tablestack_replica::{Entry, LogState, Write};
 
 /// What one batch has for one tape is large from this size on.
 pub const LARGE_ATTACHMENTS_BYTES: usize = 32 << 10;
-const FILE_BYTES: u64 = 32 << 20;
-/// Beyond this size, the log's oldest files are reused. Writing over old files needs no change to
-/// their metadata, which makes syncs cheaper.
-const PURGE_BYTES: u64 = 512 << 20;
+const FILE_BYTES: u64 = 16 << 20;
+/// Old files are freed beyond this size, and about twice as much is kept to be written over, which
+/// needs no change to metadata and so makes syncs cheaper.
+const PURGE_BYTES: u64 = 64 << 20;
 /// The most entries in one read.
 const READ_ENTRIES: u64 = 4096;
 
@@ -151,6 +151,10 @@ impl Log {
             Err(EntryCompacted | EntryNotFound) => Ok(Vec::new()),
             Err(error) => Err(translate(error, &self.folder)),
         }
+    }
+
+    pub fn size(&self) -> usize {
+        self.engine.get_used_size()
     }
 
     /// Frees old files, and names the partitions whose entries keep it from freeing more.

@@ -30,6 +30,10 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The engine copies the entries that outlast ten purges, so ten must take longer than a checkpoint, and
 /// than a log is kept for a replica that is down.
 const SWEEPS_PER_PURGE: usize = 16;
+/// A purge hastens checkpoints, so a log that grows faster than this between two is left to reach
+/// [`BUSY_LOG_BYTES`] first.
+const BUSY_GROWTH_BYTES: usize = 1 << 20;
+const BUSY_LOG_BYTES: usize = 512 << 20;
 
 pub enum DiskWork {
     Write(Write),
@@ -168,6 +172,7 @@ fn is_applied(node: &Node, read: &LogRead) -> bool {
 
 fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {
     loop {
+        let before = disk.log.size();
         for _ in 0..SWEEPS_PER_PURGE {
             thread::sleep(SWEEP_INTERVAL);
             let tapes = disk.partitions.values().map(|files| &files.tape);
@@ -175,6 +180,12 @@ fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {
                 .filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES)
                 .try_for_each(|tape| tape.sync())?;
         }
-        disk.log.purge()?.into_iter().for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
+        let size = disk.log.size();
+        if size > BUSY_LOG_BYTES || size < before + BUSY_GROWTH_BYTES {
+            disk.log
+                .purge()?
+                .into_iter()
+                .for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
+        }
     }
 }
