@@ -23,7 +23,7 @@ use tablestack_replica::{Entry, LogState, Write};
 /// What one batch has for one tape is large from this size on.
 pub const LARGE_ATTACHMENTS_BYTES: usize = 32 << 10;
 const FILE_BYTES: u64 = 16 << 20;
-/// Old files are freed beyond this size, and about twice as much is kept to be written over, which
+/// Old files are freed beyond this size, and somewhat more is kept to be written over, which
 /// needs no change to metadata and so makes syncs cheaper.
 const PURGE_BYTES: u64 = 64 << 20;
 /// The most entries in one read.

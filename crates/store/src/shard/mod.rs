@@ -22,6 +22,9 @@ use tablestack_replica::{ConnectionId, Effect, Shard};
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// The allocator gives memory back only as a thread allocates, which an idle one hardly does. A store
+/// that was at its limit would stay there, whatever was deleted.
+const TIDY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a shard last said of itself. With it, a store gives its status without troubling any shard.
 #[derive(Default)]
@@ -72,7 +75,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     };
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
-    let mut reported = Duration::ZERO;
+    let (mut reported, mut tidied) = (Duration::ZERO, Duration::ZERO);
     loop {
         let now = origin.elapsed();
         inputs.drain(..).for_each(|input| host.give(now, input));
@@ -85,6 +88,10 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
             let shard = &host.shard;
             *port.report.lock() =
                 Report { stamp: shard.stamp(now), replicas: shard.status(), has_left: shard.has_left() };
+        }
+        if now >= tidied + TIDY_INTERVAL {
+            tidied = now;
+            mimalloc::collect(false);
         }
         port.inbox.take(&mut inputs, origin + host.shard.next_poll().min(now + LONGEST_SLEEP));
     }
