@@ -19,11 +19,11 @@ fn change(table: &mut Table, keys: impl Iterator<Item = u32>, version: u64) {
     keys.for_each(|key| drop(table.insert(key, format!("{version:100}"))));
 }
 
-fn open(folder: &Path) -> Result<(Checkpoints, Option<(Mark, Table)>)> {
+pub fn open(folder: &Path) -> Result<(Checkpoints, Option<(Mark, Table)>)> {
     Checkpoints::open(folder.into())
 }
 
-fn first_checkpoint(folder: &Path) -> (Checkpoints, Table) {
+pub fn first_checkpoint(folder: &Path) -> (Checkpoints, Table) {
     let (mut checkpoints, mut table) = (open(folder).unwrap().0, Table::default());
     change(&mut table, 0..ROWS, 0);
     checkpoints.write(&mark(0), &table).unwrap();

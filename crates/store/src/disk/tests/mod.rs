@@ -1,5 +1,6 @@
 mod checkpoints;
 mod folder;
+mod fuzz;
 mod recovery;
 mod tape;
 

@@ -16,14 +16,14 @@ use tablestack_protocol::{Inode, NodeId, PartitionId, Stamp};
 use tablestack_replica::{Config, ConnectionId, Effect, Entry, LogRead, Shard, Start};
 use tempfile::TempDir;
 
-const BULK: PartitionId = PartitionId(2);
-const SMALL: usize = 1_000;
-const LARGE: usize = LARGE_ATTACHMENTS_BYTES;
+pub const BULK: PartitionId = PartitionId(2);
+pub const SMALL: usize = 1_000;
+pub const LARGE: usize = LARGE_ATTACHMENTS_BYTES;
 
-struct Disk {
-    folder: Folder,
+pub struct Disk {
+    pub folder: Folder,
     /// All that the replica has written.
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     _path: TempDir,
 }
 
@@ -36,7 +36,7 @@ impl Disk {
     }
 
     /// Logs a block of each size, in an entry of its own.
-    fn with_blocks(sizes: &[usize]) -> Disk {
+    pub fn with_blocks(sizes: &[usize]) -> Disk {
         let mut this = Disk::founded();
         let (disk, start) = this.recover(1).unwrap();
         let (mut shard, mut now) = (Shard::new(Config::default(), NodeId(1), 1, map(1, 1)), Duration::ZERO);
@@ -67,7 +67,7 @@ impl Disk {
         }
     }
 
-    fn recover(&self, replicas: usize) -> Result<(ShardDisk, Start)> {
+    pub fn recover(&self, replicas: usize) -> Result<(ShardDisk, Start)> {
         let (disk, mut starts) = ShardDisk::recover(&self.folder, 0, &[BULK], &map(replicas, 1), 1 << 20)?;
         Ok((disk, starts.remove(0).1))
     }
