@@ -190,10 +190,7 @@ fn end_on_panic() {
         if thread::current().name() == Some(QUERY_THREADS) {
             return;
         }
-        // A panic is the log engine's only way to say that a sync has failed.
-        if panic.location().is_some_and(|location| location.file().contains("raft-engine")) {
-            tracing::error!("the log cannot be written; check the disk, then start the store again");
-        }
+        crate::disk::explain_panic(panic);
         process::abort();
     }));
 }

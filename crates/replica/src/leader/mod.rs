@@ -156,7 +156,8 @@ impl Leader {
         if self.handover.is_under_way() {
             return;
         }
-        let limit = cx.config.entries_in_flight;
+        // Blocks take long on the wire, so twice as many are needed to keep the disks busy too.
+        let limit = cx.config.entries_in_flight * if self.bulk { 2 } else { 1 };
         if cx.tick && cx.since(self.elected_at) >= limits::TICK && self.in_flight() < limit + TICKS_IN_FLIGHT
         {
             self.propose(cx, raft, kernel, true);

@@ -5,7 +5,7 @@
 //! worth a second sync: they ride in the record, and reach the tape unsynced. Batches grow
 //! when the disk is behind, so bytes are written twice only while it has time to spare.
 
-use super::{Span, Tape};
+use super::{Span, Tape, engine_flaws};
 use crate::error::{At, Result, StoreError};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::thread;
+use std::{io, thread};
 use tablestack_net::private;
+use tablestack_protocol::content::Address;
 use tablestack_protocol::{FORMAT_VERSION, PartitionId, codec};
 use tablestack_replica::{Entry, LogState, Write};
 
@@ -75,6 +76,7 @@ impl Log {
     /// Cuts off a torn tail. Damage elsewhere is an error, now or when it is read.
     pub fn open(folder: PathBuf) -> Result<Log> {
         private::create_folder(&folder).at(&folder)?;
+        engine_flaws::check(&folder)?;
         let config = raft_engine::Config {
             dir: folder.to_string_lossy().into(),
             batch_compression_threshold: ReadableSize(0),
@@ -82,7 +84,13 @@ impl Log {
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Default::default()
         };
-        let engine = Engine::open(config).map_err(|error| translate(error, &folder))?;
+        let engine = engine_flaws::watch(&folder, || Engine::open(config)).map_err(|error| match error {
+            // It has tried to cut damage off a file that is not the last, and so is open only for reading.
+            raft_engine::Error::Io(cause) if cause.kind() == io::ErrorKind::InvalidInput => {
+                StoreError::damaged(&folder, "one of its older files ends in damage")
+            }
+            error => translate(error, &folder),
+        })?;
         let log = Log { folder, engine, rewriting: Mutex::default(), writing: Mutex::default() };
         if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
             return Err(StoreError::OtherFormat { path: log.folder, found });
@@ -102,17 +110,21 @@ impl Log {
 
     /// Makes the writes durable, all or none.
     pub fn append<'a>(&self, writes: &[Write], tape_of: impl Fn(PartitionId) -> &'a Tape) -> Result<()> {
-        let mut attached = BTreeMap::<PartitionId, usize>::new();
+        let mut attached = BTreeMap::<PartitionId, Vec<(Address, &[u8])>>::new();
         for write in writes {
             for entry in &write.entries {
-                if let Some((address, len)) = entry.placement() {
-                    tape_of(write.partition).write(address, &entry.attachments)?;
-                    *attached.entry(write.partition).or_default() += len as usize;
+                if let Some((address, _)) = entry.placement() {
+                    attached.entry(write.partition).or_default().push((address, &entry.attachments));
                 }
             }
         }
-        attached.retain(|_, bytes| *bytes >= LARGE_ATTACHMENTS_BYTES);
-        sync_together(attached.keys().copied().map(tape_of))?;
+        let is_small = |pieces: &Pieces| {
+            pieces.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < LARGE_ATTACHMENTS_BYTES
+        };
+        for (partition, pieces) in attached.extract_if(.., |_, pieces| is_small(pieces)) {
+            pieces.iter().try_for_each(|&(address, bytes)| tape_of(partition).write(address, bytes))?;
+        }
+        save_together(attached.iter().map(|(&partition, pieces)| (tape_of(partition), &pieces[..])))?;
         self.commit(|batch| {
             writes
                 .iter()
@@ -153,6 +165,11 @@ impl Log {
         }
     }
 
+    #[cfg(test)]
+    pub fn begin_new_file(&self) {
+        self.engine.purge_manager().must_purge_all_stale();
+    }
+
     pub fn size(&self) -> usize {
         self.engine.get_used_size()
     }
@@ -189,7 +206,7 @@ impl Log {
     fn commit(&self, fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>) -> Result<()> {
         let (mut batch, _alone) = (LogBatch::default(), self.writing.lock());
         let written = fill(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
-        written.map(drop).map_err(std::io::Error::other).at(&self.folder)
+        written.map(drop).map_err(io::Error::other).at(&self.folder)
     }
 
     fn get<T: serde::de::DeserializeOwned>(&self, group: u64, key: &[u8]) -> Result<Option<T>> {
@@ -211,12 +228,18 @@ impl Log {
     }
 }
 
-/// Syncs tapes side by side, so that a batch waits for the slowest and not for their sum.
-fn sync_together<'a>(mut tapes: impl Iterator<Item = &'a Tape>) -> Result<()> {
+type Pieces<'a> = [(Address, &'a [u8])];
+
+/// Writes and syncs tapes side by side, so that a batch waits for the slowest and not for their sum.
+fn save_together<'a>(mut tapes: impl Iterator<Item = (&'a Tape, &'a Pieces<'a>)>) -> Result<()> {
+    let save = |(tape, pieces): (&Tape, &Pieces)| {
+        pieces.iter().try_for_each(|&(address, bytes)| tape.write(address, bytes))?;
+        tape.sync()
+    };
     let Some(first) = tapes.next() else { return Ok(()) };
     thread::scope(|scope| {
-        let others: Vec<_> = tapes.map(|tape| scope.spawn(|| tape.sync())).collect();
-        first.sync()?;
+        let others: Vec<_> = tapes.map(|work| scope.spawn(move || save(work))).collect();
+        save(first)?;
         others.into_iter().try_for_each(|other| other.join().expect("a panic ends the process"))
     })
 }
@@ -238,7 +261,7 @@ fn translate(error: raft_engine::Error, folder: &Path) -> StoreError {
     match error {
         raft_engine::Error::Io(cause) => StoreError::Disk { path: folder.into(), cause },
         error @ (raft_engine::Error::TryAgain(_) | raft_engine::Error::Other(_)) => {
-            StoreError::Disk { path: folder.into(), cause: std::io::Error::other(error) }
+            StoreError::Disk { path: folder.into(), cause: io::Error::other(error) }
         }
         error => StoreError::damaged(folder, error),
     }

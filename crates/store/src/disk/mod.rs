@@ -10,6 +10,8 @@
 //! ```
 
 mod checkpoints;
+mod direct;
+mod engine_flaws;
 mod folder;
 mod log;
 mod packs;
@@ -21,6 +23,7 @@ mod tape;
 mod tests;
 
 pub use checkpoints::Checkpoints;
+pub use engine_flaws::explain_panic;
 pub use folder::{Folder, Layout};
 pub use log::Log;
 pub use recovery::{Partition, ShardDisk};

@@ -3,6 +3,7 @@
 //! The tape knows nothing of what it holds. Rows have the checksums, and the kernel says what is live.
 //! Any thread may use it; none holds a lock that a reader needs while it waits for the disk.
 
+use super::direct::DirectWriter;
 use crate::error::{At, Result};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
@@ -16,6 +17,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tablestack_net::private;
 use tablestack_protocol::content::{Address, Extent, Segment};
 
@@ -27,6 +29,9 @@ const DISK_BLOCK_BYTES: u64 = 4 << 10;
 const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
 /// The page cache drops only whole pages, and its largest are this big.
 const CACHE_PAGE_BYTES: u64 = 2 << 20;
+/// A write of this size to a bulk tape goes around the cache, unless the tape is being read.
+const DIRECT_BYTES: usize = 256 << 10;
+const BEING_READ: Duration = Duration::from_secs(5);
 
 /// A range of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +60,7 @@ pub struct Tape {
     state: Mutex<State>,
     /// Held through a sync, so that a second one cannot return before the first has finished.
     syncing: Mutex<()>,
+    direct: Mutex<DirectWriter>,
 }
 
 #[derive(Default)]
@@ -67,12 +73,19 @@ struct State {
     /// What has passed through the page cache, oldest first.
     cached: VecDeque<Span>,
     cached_bytes: u64,
+    read_at: Option<Instant>,
 }
 
 impl Tape {
     pub fn open(folder: PathBuf, cache_bytes: Option<u64>) -> Result<Tape> {
         private::create_folder(&folder).at(&folder)?;
-        Ok(Tape { folder, cache_bytes, state: Mutex::default(), syncing: Mutex::default() })
+        Ok(Tape {
+            folder,
+            cache_bytes,
+            state: Mutex::default(),
+            syncing: Mutex::default(),
+            direct: Mutex::default(),
+        })
     }
 
     pub fn folder(&self) -> &Path {
@@ -82,12 +95,21 @@ impl Tape {
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
-        file.write_all_at(bytes, address.offset.into()).at(&self.folder)?;
+        let direct = self.cache_bytes.is_some() && bytes.len() >= DIRECT_BYTES;
+        let written = match direct {
+            true => {
+                self.direct.lock().write(&self.path(address.segment), &file, address.offset.into(), bytes)
+            }
+            false => file.write_all_at(bytes, address.offset.into()),
+        };
+        written.at(&self.folder)?;
         let mut state = self.state.lock();
         state.unsynced.insert(address.segment, file);
         state.unsynced_bytes += bytes.len() as u64;
         drop(state);
-        self.note_cached(Span { address, len: bytes.len() as u32 });
+        if !direct {
+            self.note_cached(Span { address, len: bytes.len() as u32 });
+        }
         Ok(())
     }
 
@@ -130,6 +152,7 @@ impl Tape {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
             read => read.at(&self.folder)?,
         }
+        self.state.lock().read_at = Some(Instant::now());
         self.note_cached(span);
         Ok(bytes)
     }
@@ -177,11 +200,15 @@ impl Tape {
         Ok(())
     }
 
+    fn path(&self, segment: Segment) -> PathBuf {
+        self.folder.join(format!("{}-{}.segment", segment.term, segment.number))
+    }
+
     fn file(&self, segment: Segment, create: bool) -> io::Result<Arc<File>> {
         if let Some(file) = self.state.lock().open.get(&segment) {
             return Ok(file.clone());
         }
-        let path = self.folder.join(format!("{}-{}.segment", segment.term, segment.number));
+        let path = self.path(segment);
         let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
         if self.cache_bytes.is_some() {
             // Reading ahead would fill the cache with bytes that nobody counts.

@@ -4,10 +4,13 @@
 use super::checkpoints::{first_checkpoint, open};
 use super::files;
 use super::recovery::{BULK, Disk, LARGE, SMALL};
+use crate::disk::{ShardDisk, explain_panic};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use std::fs;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
+use std::sync::Once;
 use tablestack_protocol::NodeId;
 use tablestack_replica::{LogRead, Start};
 
@@ -47,6 +50,27 @@ fn apply(paths: &[PathBuf], (file, at, in_header, harm): (Index, Index, bool, Ha
     fs::write(path, bytes).unwrap();
 }
 
+fn recover_even_if_it_takes_two_starts(disk: &Disk) -> (ShardDisk, Start) {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            explain_panic(panic);
+        }));
+    });
+    panic::catch_unwind(AssertUnwindSafe(|| disk.recover(3))).unwrap_or_else(|_| disk.recover(3)).unwrap()
+}
+
+#[test]
+fn a_log_with_a_hole_is_set_aside() {
+    let disk = Disk::in_files(&[SMALL, SMALL, SMALL], 3);
+    let middle = fs::File::options().write(true).open(&files(&disk.folder.log(0), ".raftlog")[1]).unwrap();
+    let header_bytes = 69;
+    middle.set_len(header_bytes).unwrap();
+    assert!(matches!(recover_even_if_it_takes_two_starts(&disk).1, Start::Restart { log: None, .. }));
+}
+
 fn briefly() -> ProptestConfig {
     let usual = ProptestConfig::default();
     ProptestConfig { cases: usual.cases / 8, failure_persistence: None, max_shrink_iters: 20, ..usual }
@@ -56,11 +80,11 @@ proptest! {
     #![proptest_config(briefly())]
 
     #[test]
-    fn a_log_comes_back_as_it_was_or_shorter(harms in harms()) {
-        let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
+    fn a_log_comes_back_as_it_was_or_shorter(log_files in 1..=3usize, harms in harms()) {
+        let disk = Disk::in_files(&[SMALL, LARGE, SMALL], log_files);
         let paths = [files(&disk.folder.log(0), ".raftlog"), files(&disk.folder.tape(BULK), ".segment")].concat();
         harms.into_iter().for_each(|harm| apply(&paths, harm));
-        let (recovered, start) = disk.recover(3).unwrap();
+        let (recovered, start) = recover_even_if_it_takes_two_starts(&disk);
         let Start::Restart { log, .. } = start else { panic!("it founds again") };
         let range = log.unwrap_or_default().range();
         if !range.is_empty() {

@@ -36,7 +36,12 @@ impl Disk {
     }
 
     /// Logs a block of each size, in an entry of its own.
-    pub fn with_blocks(sizes: &[usize]) -> Disk {
+    fn with_blocks(sizes: &[usize]) -> Disk {
+        Disk::in_files(sizes, 1)
+    }
+
+    /// Begins a new file of the log after each of the first blocks.
+    pub fn in_files(sizes: &[usize], files: usize) -> Disk {
         let mut this = Disk::founded();
         let (disk, start) = this.recover(1).unwrap();
         let (mut shard, mut now) = (Shard::new(Config::default(), NodeId(1), 1, map(1, 1)), Duration::ZERO);
@@ -44,6 +49,9 @@ impl Disk {
         for request in [None; 5].into_iter().chain(sizes.iter().enumerate().map(Some)) {
             if let Some((block, &size)) = request {
                 shard.request(now, ConnectionId(0), put_block(block, size));
+                if (1..files).contains(&block) {
+                    disk.log.begin_new_file();
+                }
             }
             for _ in 0..5 {
                 now += Duration::from_millis(100);
@@ -155,6 +163,17 @@ fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
         let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
         harm(&disk);
         assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+        assert_eq!(disk.recovered_entries(), None);
+    }
+}
+
+#[test]
+fn damage_that_the_engine_would_stumble_over_is_set_aside() {
+    let alignment = |_| 62;
+    let last_entries = |len: usize| len - 100;
+    for position in [alignment, last_entries] {
+        let disk = Disk::in_files(&[SMALL, SMALL], 2);
+        flip_byte(&disk.log_file(), position(fs::read(disk.log_file()).unwrap().len()));
         assert_eq!(disk.recovered_entries(), None);
     }
 }

@@ -57,3 +57,17 @@ fn neither_the_bound_on_the_cache_nor_that_on_open_files_loses_bytes() {
     write(&tape, (0..100).map(|term| span(term, 0)));
     (0..100).for_each(|term| assert_eq!(tape.read(span(term, 0)).unwrap(), bytes(span(term, 0))));
 }
+
+#[test]
+fn large_writes_to_a_bulk_tape_come_back_whatever_their_alignment() {
+    let folder = tempfile::tempdir().unwrap();
+    let tape = Tape::open(folder.path().into(), Some(1 << 20)).unwrap();
+    let (mut address, mut written) = (Address::default(), Vec::new());
+    for len in [1 << 20, 300_001, 5, (5 << 20) + 7, 262_144] {
+        let bytes: Vec<_> = (0..len).map(|position| (position % 251) as u8).collect();
+        tape.write(address, &bytes).unwrap();
+        address.offset += len;
+        written.extend(bytes);
+    }
+    assert!(tape.read(Span { address: Address::default(), len: address.offset }).unwrap() == written);
+}

@@ -1,0 +1,57 @@
+//! Damage that the log's engine does not survive. Left alone, it would end a store at every start.
+
+use crate::error::{Result, StoreError};
+use parking_lot::Mutex;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::panic::PanicHookInfo;
+use std::path::{Path, PathBuf};
+
+/// Where a file's header has its alignment, which is always 0.
+const ALIGNMENT_OFFSET: u64 = 61;
+/// Left in a log that has made the engine panic.
+const HAS_A_HOLE: &str = "has-a-hole";
+
+/// The engine panics on threads of its own, so logs are opened in turn, to know which is to blame.
+static TURN: Mutex<()> = Mutex::new(());
+static OPENING: Mutex<Option<PathBuf>> = Mutex::new(None);
+
+pub fn check(folder: &Path) -> Result<()> {
+    if folder.join(HAS_A_HOLE).exists() {
+        return Err(StoreError::damaged(folder, "entries are missing from its middle"));
+    }
+    // The alignment has no checksum, and the engine would allocate as much as it says.
+    let is_log = |name: &str| (name.ends_with(".raftlog") || name.ends_with(".rewrite")).then_some(());
+    for ((), path) in super::list(folder, is_log)? {
+        let mut alignment = [0; 8];
+        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut alignment, ALIGNMENT_OFFSET));
+        if read.is_ok() && alignment != [0; 8] {
+            return Err(StoreError::damaged(&path, "its header has changed"));
+        }
+    }
+    Ok(())
+}
+
+pub fn watch<T>(folder: &Path, open: impl FnOnce() -> T) -> T {
+    let _turn = TURN.lock();
+    *OPENING.lock() = Some(folder.into());
+    let opened = open();
+    *OPENING.lock() = None;
+    opened
+}
+
+/// Tells the operator what a panic of the engine means. If a log that was being opened is the cause,
+/// this marks it, and the next start treats it like any damaged one.
+pub fn explain_panic(panic: &PanicHookInfo) {
+    if !panic.location().is_some_and(|location| location.file().contains("raft-engine")) {
+        return;
+    }
+    match &*OPENING.lock() {
+        Some(folder) if panic.payload_as_str().is_some_and(|why| why.contains("has a hole")) => {
+            let _ = fs::write(folder.join(HAS_A_HOLE), []);
+            tracing::error!("{} is damaged; start the store again, and it will catch up", folder.display());
+        }
+        // A panic is the engine's only way to say that a sync has failed.
+        _ => tracing::error!("the log cannot be written; check the disk, then start the store again"),
+    }
+}
