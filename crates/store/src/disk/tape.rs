@@ -95,7 +95,9 @@ impl Tape {
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
-        let direct = self.cache_bytes.is_some() && bytes.len() >= DIRECT_BYTES;
+        let direct = self.cache_bytes.is_some()
+            && bytes.len() >= DIRECT_BYTES
+            && self.state.lock().read_at.is_none_or(|at| at.elapsed() > BEING_READ);
         let written = match direct {
             true => {
                 self.direct.lock().write(&self.path(address.segment), &file, address.offset.into(), bytes)
