@@ -2,6 +2,7 @@ use super::{files, flip_byte};
 use crate::disk::Checkpoints;
 use crate::error::Result;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use tablestack_protocol::PartitionId;
 use tablestack_replica::Mark;
@@ -16,7 +17,11 @@ fn mark(index: u64) -> Mark {
 }
 
 fn change(table: &mut Table, keys: impl Iterator<Item = u32>, version: u64) {
-    keys.for_each(|key| drop(table.insert(key, format!("{version:100}"))));
+    // Rows that do not compress, so that packs are as large as their rows.
+    let digits = |key: u32| {
+        (0..6).map(move |part| format!("{:016x}", RandomState::new().hash_one((key, version, part))))
+    };
+    keys.for_each(|key| drop(table.insert(key, digits(key).collect())));
 }
 
 pub fn open(folder: &Path) -> Result<(Checkpoints, Option<(Mark, Table)>)> {
