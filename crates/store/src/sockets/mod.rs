@@ -76,8 +76,6 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
                 Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
             }
         });
-        // A handshake is dear, and a crowd of them must not get in line ahead of the heartbeats.
-        tokio::task::yield_now().await;
     }
 }
 
