@@ -11,6 +11,7 @@ use crate::{Client, Error, Result};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, Either};
+use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +82,7 @@ impl<'a> Errand<'a> {
         if size(&ask) > MAX_CALL_BYTES {
             return Err(Error::TooLarge { what: "a call", size: size(&ask), limit: MAX_CALL_BYTES });
         }
+        let mut has_broken = false;
         loop {
             let (node, route) = self.find_leader().await?;
             let link = self.client.link(&route);
@@ -105,7 +107,11 @@ impl<'a> Errand<'a> {
                     refusal.to_string()
                 }
                 Try::Broken(broken) => {
-                    turn(None);
+                    // One broken connection says little of its store, and when thousands break at once,
+                    // turning away would have each shake hands with every replica.
+                    if mem::replace(&mut has_broken, true) || !broken.was_connected {
+                        turn(None);
+                    }
                     self.in_doubt |= is_call && broken.was_connected;
                     broken.cause
                 }
