@@ -11,3 +11,5 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A store could not start, because another local cluster had drawn the same free port. `up` now claims its ports for as long as its folder exists. | tests on real processes, side by side | `cli`: `clusters_whose_stores_are_not_running_still_get_different_ports` |
 | A transaction waited for ever, and all that needed its names waited behind it. It had missed a name in a spread directory that was deleted in the same entry; the name's home became this partition, so no loan came to wake it. `Kernel::check` now looks for such claims. | the simulator: progress, in 1 of some thousands of seeds | `kernel`: `a_transaction_wakes_when_its_spread_directory_is_deleted_under_it` |
 | After many workers had died, hundreds of innocent tasks were suspects. All went to the same worker, whose process runs one at a time, while the other processes stayed idle. They now take turns with all workers. | the simulator: progress, in a heavy seed | `sim`: `suspects_do_not_all_queue_for_one_process` |
+| Three kinds of damage to a log made its engine abort or fail at every start, so the store could never catch up. | fuzzing recovery | `store`: `damage_that_the_engine_would_stumble_over_is_set_aside`, `a_log_with_a_hole_is_set_aside` |
+| Leases expired when all workers' connections broke at once, because each worker then shook hands with every replica. | breaking connections during a night | `bench/reconnect` |

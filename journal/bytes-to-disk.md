@@ -24,10 +24,48 @@ The night, 600,000 tasks, 2,000 workers:
 | 256 KiB | 5.4 to 5.5 | 42, 40, 54, 69, 93 |
 | never | 7.1 | 56, 61, 32, 49, 85 |
 
-**The choice** is 256 KiB. It writes large files once. A lightly loaded store has small entries, and
-commits with one sync; a busy one has large entries, and saves bandwidth just when that is short. The
-first two runs of the night made this setting look the slowest, and the next three did not bear that out.
-It should be measured again on a quiet machine.
+256 KiB was the first choice. It wrote large files once, but on a quieter machine the night's entries were
+smaller than that, and a task cost 7.5 kB.
+
+**Where the bytes went**, from the block layer's trace: 500,000 tasks paced at 60,000 a second, one run each, at a
+load of 50 to 130. The figures are bytes a task, on all three stores; no checkpoint fell inside these runs.
+
+| | commit | data | metadata | thousand flushes |
+| --- | --- | --- | --- | --- |
+| 256 KiB, no compression | `a6316d2` | 7,185 | 425 | 45 |
+| the engine compresses its batches | `a327a84` | 6,103 | 342 | 32 |
+| the leader compresses bodies | `1ecb041` | 6,390 | 412 | 40 |
+| that, and always once | `c5db9ec` | 4,374 | 501 | 45 |
+| that, and once from 32 KiB | `40a57b4` | 5,962 | 733 | 76 |
+| that, and 4 ms between syncs | not kept | 4,342 | 292 | 24 |
+
+The second copy of small files was 2 kB, and compression saves about 0.7. The rest follows the number of syncs,
+which followed the machine's load more than any setting: the fifth run had the most cores to itself, and spent
+them on small batches (its wait at p99 was 66 ms, against 155 to 1,440). Unpaced, that setting wrote 4.2 to 4.3 kB
+in three nights of 1M tasks.
+
+**The choices.** Once from 32 KiB for one tape in one batch: batches grow when the disk is behind, so bytes are
+written twice only while it has time to spare, and a lone call still commits with one sync. For the same reason
+no timer spaces the syncs. The two kinds of compression could not be told apart here; the leader's is done once
+and not three times, skips the files, and saves the network too. Checkpoints' pages are compressed as well:
+`lz4` in blocks of 4 KiB took a night's packs from 52 MB to 29. How often to checkpoint was not varied. All of
+these should be timed again on a quiet machine.
+
+**Large files.** Half of a writer's time went into clearing new pages of the cache. The bytes run, 3,000 tasks,
+one run each, at a load of 165 to 180:
+
+| blocks go | MB/s a store, 2 entries in flight | 4 in flight | store CPU, ms a task |
+| --- | --- | --- | --- |
+| through the cache (`a4c020f`) | 248 | 304 | 10.8, 9.4 |
+| around it (`227def7`) | 214 | 282 | 10.2, 9.1 |
+| around it, unless the tape is being read | 271 | 288 | 9.8, 8.9 |
+
+Bulk partitions now have four in flight, and take the last way, for its CPU; the rates do not settle it.
+
+**What removing a night left behind.** Three nights of 1M tasks left 1.9, 3.8 and 5.6 GB of logs, which were
+purged only from 512 MiB a shard; an idle log is now purged from 64 MiB. Memory did not fall at all, so a store at
+its limit would have stayed there. Of 640 MB, 210 were in use, half of that leaders' recent files, which now
+expire. The allocator gave back only whole huge pages, and only while a thread allocated.
 
 **Around it**, by reasoning alone:
 

@@ -40,3 +40,14 @@ so an idle machine spends its cores on latency. A short wait before waking a sha
 - Old entries were to be read on the runtime's shared pool. `raft-engine` caches a block for each thread,
   keyed by its position and not by its engine, so a thread that read two logs could return the wrong
   log's entries. Each log has one reader.
+
+**A worker's connections.** Workers opened one to every store whose files they read. A small fetch now goes over
+one that is open, and a store without that partition passes it on. A worker keeps at most eight for calls and
+eight for blocks, beyond those in use.
+
+Breaking every connection of 2,000 workers three times (`bench/reconnect`, at a load of 110 to 280) reran 7,000
+to 52,000 tasks in three runs. A broken connection turned the client to the next replica, so each worker shook hands
+with every store. It now tries the same store once more: 2,075 connections, no election and no rerun, at a load of
+200. A wrong guess was to accept only one connection in each round of the runtime, to shield the heartbeats; the
+two worst runs had that. TLS resumption was not built, by reasoning: it helps neither a first connection nor one
+to a store that has restarted, and those are the crowds.

@@ -1,0 +1,29 @@
+# Mending damage
+
+**The problem.** Checksums kept damage from being served, but nothing mended a tape, so three bad sectors
+over the years could lose a file. Worse, a leader that read an old entry for a follower could not tell
+released bytes from damaged ones, and sent both.
+
+**Options**, by reasoning alone.
+
+- *Treat a damaged tape as an old disk*, and catch up by checkpoint. One sector costs a whole tape.
+- *Release tape only when the log that covers it has gone.* Any change is then damage, but deleting frees
+  nothing while a replica is down.
+- *Ask the tables.* An extent that has changed and is still referred to is damaged. Every replica has it at
+  the same address, so it is fetched like any other, and written in place. Chosen.
+
+The scrub asks its shard for 1,024 rows at a time. A frozen image would be simpler, but a pass takes hours,
+and the image would keep every page that had changed meanwhile.
+
+A committed entry whose bytes no replica in reach has is sent on as it is, or one lost file would keep a whole
+replica away. One that is not committed stops the store instead.
+
+**What fuzzing found.** `raft-engine` did not survive three kinds of damage, each of which would have stopped a
+store at every start. It allocates as much as a file's header says, and that has no checksum; it tries to
+truncate an older file that it has opened for reading; and it panics if an older file ends early, between two
+batches. The last cannot be seen beforehand, so the panic marks the log, and costs one more start. Brief runs
+of the fuzzer, on logs of one file, had found none of these.
+
+**Limits.** The scrub reads through the page cache, so it sees the disk only once a page has left that. It
+checks the entries that a log holds, and not those that wait to be purged; damage there is found at the next
+start, and costs the whole log. Writes wait while a mended log moves to new files.
