@@ -13,3 +13,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | After many workers had died, hundreds of innocent tasks were suspects. All went to the same worker, whose process runs one at a time, while the other processes stayed idle. They now take turns with all workers. | the simulator: progress, in a heavy seed | `sim`: `suspects_do_not_all_queue_for_one_process` |
 | Three kinds of damage to a log made its engine abort or fail at every start, so the store could never catch up. | fuzzing recovery | `store`: `damage_that_the_engine_would_stumble_over_is_set_aside`, `a_log_with_a_hole_is_set_aside` |
 | Leases expired when all workers' connections broke at once, because each worker then shook hands with every replica. | breaking connections during a night | `bench/reconnect` |
+| With thousands of calls under way on one connection, some took five seconds. A call got its id before its place in the queue, others overtook it, and the store ignored it as a possible repeat. | `bench/peers`: a call for each message | `client`: `a_request_that_is_overtaken_while_it_waits_for_room_has_the_higher_id` |

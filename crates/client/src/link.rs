@@ -107,25 +107,26 @@ impl Link {
 
     /// Sends one request, and waits for its answer for as long as the link lasts.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
+        let closed =
+            || Broken { cause: "the runtime has ended".into(), was_connected: true, rejected: false };
         let (answer, answered) = oneshot::channel();
-        let waiter = {
+        // A store ignores a call that many with higher ids have overtaken, so an id is given only once
+        // the request has its place in the queue.
+        let room = self.requests.reserve().await;
+        let stamp = self.ears.stamp();
+        let _waiter = {
             let mut state = lock(&self.state);
             if let Some(broken) = &state.broken {
                 return Err(Broken { was_connected: false, ..broken.clone() });
             }
+            let room = room.map_err(|_| closed())?;
             state.last_id += 1;
             let id = state.last_id;
             state.waiting.insert(id, answer);
+            room.send(Request { id, stamp, ask });
             Waiter { id, state: &self.state }
         };
-        if self.requests.send(Request { id: waiter.id, stamp: self.ears.stamp(), ask }).await.is_ok()
-            && let Ok(answer) = answered.await
-        {
-            return Ok(answer);
-        }
-        let closed =
-            || Broken { cause: "the runtime has ended".into(), was_connected: true, rejected: false };
-        Err(lock(&self.state).broken.clone().unwrap_or_else(closed))
+        answered.await.map_err(|_| lock(&self.state).broken.clone().unwrap_or_else(closed))
     }
 
     /// Asks the store who leads, without waiting for the answer.
@@ -216,4 +217,39 @@ impl Carrier {
 /// No critical section here leaves its data half changed, so a panic elsewhere need not spread.
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::{self, BoxFuture};
+    use futures::{FutureExt, channel, stream};
+
+    /// Takes every request, and answers none.
+    struct Drain(channel::mpsc::UnboundedSender<Request>);
+
+    impl Network for Drain {
+        fn connect(&self, _: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let requests = Box::pin(self.0.clone().sink_map_err(io::Error::other));
+            future::ok(Connection { requests, responses: stream::pending().boxed() }).boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_is_overtaken_while_it_waits_for_room_has_the_higher_id() {
+        let (drain, sent) = channel::mpsc::unbounded();
+        let (directory, clock, pushes) = Default::default();
+        let ears = Ears { directory, clock, origin: Instant::now(), pushes };
+        let link = Link::open(&Drain(drain), "store", Arc::new(ears));
+        let mut ids = sent.map(|request| request.id);
+
+        (0..SEND_QUEUE).for_each(|_| link.survey());
+        let mut overtaken = link.ask(Ask::Status).boxed();
+        assert!((&mut overtaken).now_or_never().is_none());
+        ids.by_ref().take(SEND_QUEUE).count().await;
+        assert!(link.ask(Ask::Status).now_or_never().is_none());
+        assert!(overtaken.now_or_never().is_none());
+
+        assert_eq!(ids.take(2).collect::<Vec<_>>().await, [1, 2]);
+    }
 }
