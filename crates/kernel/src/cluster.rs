@@ -27,7 +27,7 @@ impl Run for AddStore {
         let mut map = kernel.map().clone();
         let node = NodeId(map.stores.len() as u32 + 1);
         // It is given no replica until it has been heard from.
-        let (state, health) = (StoreState::Active, Health::Dead);
+        let (state, health) = (StoreState::Active, Health::Silent);
         map.stores.insert(node, Store { name: Store::name_of(node), state, health, ..store });
         kernel.commit_map(map);
         Ok(node)

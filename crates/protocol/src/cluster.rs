@@ -46,9 +46,9 @@ pub enum StoreState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Up,
-    /// Seconds: it is given no new replica.
+    /// Seconds, or it has yet to start: it is given no new replica.
     Silent,
-    /// Minutes, or it has yet to start: its replicas are rebuilt elsewhere. It may still come back.
+    /// Minutes: its replicas are rebuilt elsewhere. It may still come back.
     Dead,
 }
 

@@ -5,6 +5,7 @@
 //! replicas are ever harmed at once. No promise covers more, and nothing else is held back.
 
 use crate::checks;
+use crate::operator::MOST_STORES;
 use crate::scenario::{a_while, pick};
 use crate::workers::Workers;
 use crate::world::{Disk, LONGEST_DELAY, Place, Sim, Wear, Weather, World, lock};
@@ -230,7 +231,9 @@ impl Faults<'_> {
     fn places(&self, with_clients: bool) -> Vec<Place> {
         let world = self.sim.world();
         let clients = world.network.processes().filter(|_| with_clients);
-        world.stores.keys().copied().map(Place::Store).chain(clients).collect()
+        // A store that is cut off is cut off from those that join meanwhile too.
+        let stores = if self.sim.scenario.moves { MOST_STORES } else { self.sim.scenario.stores };
+        (1..=stores).map(NodeId).map(Place::Store).chain(clients).collect()
     }
 
     /// Both ways between one place and all others.

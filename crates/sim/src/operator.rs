@@ -18,7 +18,7 @@ use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::Config;
 use tokio::time::sleep;
 
-const MOST_STORES: usize = 10;
+pub const MOST_STORES: u32 = 10;
 /// How long a healed cluster has to end its moves.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -61,7 +61,7 @@ pub async fn operate(sim: &Arc<Sim>) {
 
 async fn join(sim: &Sim, client: &Client, map: &ClusterMap, random: &mut SmallRng) -> bool {
     let node = NodeId(map.stores.len() as u32 + 1);
-    if node.0 as usize > MOST_STORES {
+    if node.0 > MOST_STORES {
         return false;
     }
     // Its machine is there first, in case the call takes effect unheard.

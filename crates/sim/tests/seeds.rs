@@ -43,3 +43,10 @@ fn the_first_seeds_keep_every_promise_while_replicas_move() {
         }
     });
 }
+
+#[test]
+fn partitions_that_are_forced_back_work_again() {
+    for scenario in (0..8).map(|seed| Scenario::draw(seed).with_forcing()) {
+        assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
+    }
+}
