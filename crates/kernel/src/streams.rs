@@ -84,7 +84,9 @@ impl Outbox {
     }
 
     pub(crate) fn leap(&mut self, forced: u32) {
-        self.end = self.end.max(u64::from(forced) << LEAP_BITS);
+        if !Bug::SkipLeap.is_planted() {
+            self.end = self.end.max(u64::from(forced) << LEAP_BITS);
+        }
     }
 
     fn push(&mut self, parcel: Parcel) {

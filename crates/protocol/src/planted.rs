@@ -18,6 +18,8 @@ pub enum Bug {
     ExpireLate,
     ExpireAtElection,
     SkipFree,
+    SkipLeap,
+    SkipRecount,
 }
 
 #[cfg(debug_assertions)]

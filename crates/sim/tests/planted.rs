@@ -65,3 +65,13 @@ planted! {
     a_failover_reruns_nothing: ExpireAtElection breaks RightResults in Failovers with KillStore;
     deleting_frees_the_disk: SkipFree breaks NoLeak in Calm with;
 }
+
+#[test]
+fn a_forced_partition_needs_new_stream_numbers_and_a_recount_of_loans() {
+    for bug in [Bug::SkipLeap, Bug::SkipRecount] {
+        bug.plant();
+        let mut violations =
+            (0..SEEDS).filter_map(|seed| run(&Scenario::draw(seed).with_forcing(), false).violation);
+        assert!(violations.any(|violation| violation.promise == Promise::Progress), "{bug:?} was not caught");
+    }
+}

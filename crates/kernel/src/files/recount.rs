@@ -11,6 +11,7 @@ use crate::Kernel;
 use crate::record::Record;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::planted::Bug;
 
 /// Inodes have 48 bits for their serial numbers, and each forcing skips this many of those.
 const INODES_SKIPPED: u64 = 1 << 36;
@@ -36,7 +37,7 @@ impl Kernel {
     }
 
     pub(crate) fn end_recount(&mut self, other: PartitionId) {
-        if !self.files.recounting.remove(&other) {
+        if !self.files.recounting.remove(&other) || Bug::SkipRecount.is_planted() {
             return;
         }
         let keys: Vec<Key> = self.files.lent.iter().map(|(key, _)| key.clone()).collect();

@@ -1,0 +1,22 @@
+# Leadership leaves a slow store
+
+**Problem.** A leader commits only what its own disk has, so that it can serve every committed byte, and every
+entry crosses its link. One slow store thus slows all that it leads, though a healthy majority stands by. The
+first rule moved leadership only off a disk that finished nothing for a second.
+
+**Options.** This choice rests on reasoning and on the stories in `slowness.rs`. The thresholds were not tuned.
+
+1. *Commit without the leader's disk.* It does nothing for a slow link, and the leader's tape would lag its rows.
+2. *The leader compares its followers' acknowledgements.* It cannot tell its own slow link from two slow followers.
+3. *Every store times its own disk and its best link*, leading or not, and followers tell the leader.
+
+**Choice.** 3, with medians of seven samples. A leader hands over after 1.5 s at three times a follower's delay
+plus 15 ms, and is handed back only under twice plus 10 ms. A store can be fast as a follower and slow as a leader,
+as with a thin uplink, so it also waits 10 s, and twice as long after each relapse.
+
+**Measured.** On a machine with a load average near 200 on 32 cores, where all stores were slow alike, a 95 s night
+with restarts and moves had no handover for slowness. There, a store that got SIGTERM had handed over its 7
+leaderships after 0.12 s, and the next its 14 after 0.32 s.
+
+**A wrong guess.** The first story let a stalled disk through every 100 ms, in step with the ticks. Every write then
+took 5 ms, and the store was rightly thought fast.
