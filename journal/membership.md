@@ -39,7 +39,8 @@ to whoever has an older one. The price is that nothing moves while the map parti
 
 **What the simulator found.** A client with an old map asked a store that had dropped its replica and was now its
 learner again. That said "no bytes", and the client reported damage: 4 of the first 600 seeds. Only a voter
-says so now.
+says so now. A rarer form, in 1 of the next 2,000 seeds, had the only replica and the client both on an old map. A
+client now believes "no bytes" only after it has found the true leader by a read, and asked that too.
 
 **Two of the simulator's checks were wrong for moves**, and one of its faults. A request that came to a minority may
 rightly be answered once the voters have changed; a handover spoils a snapshot even in calm weather; and a store that

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::time::Duration;
+use tablestack_protocol::cluster::GetMap;
 use tablestack_protocol::content::Extent;
 use tablestack_protocol::limits::ATTACHED_BYTES;
 use tablestack_protocol::wire::Ask;
@@ -44,6 +45,7 @@ impl Client {
     /// [`NoBytes`](Refusal::NoBytes) only when every replica says that it does not have them.
     pub async fn fetch(&self, partition: PartitionId, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let (started, mut backoff, mut doubtful) = (Instant::now(), Backoff::default(), 0);
+        let mut knows_leader = false;
         loop {
             let replicas = self.leader_first(partition);
             if let Some(bytes) = self.ask_nearby(partition, &replicas, extents).await {
@@ -53,7 +55,15 @@ impl Client {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
             };
-            let Some(cause) = misses.trouble else { return Err(Refusal::NoBytes.into()) };
+            let Some(cause) = misses.trouble else {
+                if std::mem::replace(&mut knows_leader, true) {
+                    return Err(Refusal::NoBytes.into());
+                }
+                // These replicas, and this client, may not have heard yet that the partition has moved.
+                // Any read finds its true leader, which has all that was saved.
+                self.read(partition, GetMap).await?;
+                continue;
+            };
             doubtful += u32::from(misses.not_there > replicas.len() / 2);
             if doubtful >= DOUBTFUL_ROUNDS || started.elapsed() >= self.timeout() {
                 return Err(Error::Unavailable { partition, cause });
