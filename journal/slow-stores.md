@@ -18,5 +18,10 @@ as with a thin uplink, so it also waits 10 s, and twice as long after each relap
 with restarts and moves had no handover for slowness. There, a store that got SIGTERM had handed over its 7
 leaderships after 0.12 s, and the next its 14 after 0.32 s.
 
+With 80 ms added to each fsync of one store, under a night paced at 2,000 tasks a second, its 7 leaderships had
+left within 4 s, the rate was back, and none returned in the 12 s that the disk stayed slow. All 7 went to the same
+store, though, because the founding map always put the next store second in line. The planner now shares out the
+second places too, which helps after a crash as well.
+
 **A wrong guess.** The first story let a stalled disk through every 100 ms, in step with the ticks. Every write then
 took 5 ms, and the store was rightly thought fast.

@@ -83,6 +83,7 @@ impl ClusterMap {
         }
         if is_calm {
             while self.balance_leaders() {}
+            while self.balance_heirs() {}
         }
     }
 
@@ -142,6 +143,29 @@ impl ClusterMap {
                 partition.replicas.swap(0, rank);
                 leads.entry((bulk, first)).and_modify(|count| *count -= 1);
                 *leads.entry((bulk, best)).or_default() += 1;
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    /// Evens out who is second in line after each store, so that no one store gets all that another led.
+    fn balance_heirs(&mut self) -> bool {
+        let key = |partition: &Partition, rank: usize| {
+            (is_bulk(partition), partition.replicas[0], partition.replicas[rank])
+        };
+        let has_choice = |partition: &Partition| partition.replicas.len() > 2 && partition.moving.is_none();
+        let mut heirs = BTreeMap::<_, usize>::new();
+        for partition in self.partitions.values().filter(|partition| has_choice(partition)) {
+            *heirs.entry(key(partition, 1)).or_default() += 1;
+        }
+        let mut changed = false;
+        for partition in self.partitions.values_mut().filter(|partition| has_choice(partition)) {
+            let count = |rank| heirs.get(&key(partition, rank)).copied().unwrap_or(0);
+            if let Some(rank) = (2..partition.replicas.len()).find(|&rank| count(1) > count(rank) + 1) {
+                heirs.entry(key(partition, 1)).and_modify(|count| *count -= 1);
+                *heirs.entry(key(partition, rank)).or_default() += 1;
+                partition.replicas.swap(1, rank);
                 changed = true;
             }
         }

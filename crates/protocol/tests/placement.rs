@@ -154,3 +154,10 @@ fn a_report_on_another_generation_changes_nothing() {
     assert!(map.advance(late));
     assert!(!map.advance(late));
 }
+
+#[test]
+fn what_one_store_leads_is_shared_out_when_it_fails() {
+    let map = found("aa ab ac", 23);
+    let led = || map.partitions.values().filter(|it| it.replicas[0] == NodeId(1));
+    assert_eq!([2, 3].map(|heir| led().filter(|it| it.replicas[1] == NodeId(heir)).count()), [5, 5]);
+}

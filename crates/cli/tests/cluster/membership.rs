@@ -183,3 +183,30 @@ fn partitions_are_forced_back_from_a_replica_that_lagged() {
     cluster.run(&["run", &again, "--name=again"]).ok();
     cluster.run(&["verify", &again, "--name=again"]).ok();
 }
+
+#[test]
+fn one_partition_is_forced_back_while_the_map_serves_and_regains_its_replicas() {
+    let cluster = Cluster::start(&["--stores=5"]);
+    put_files(&cluster);
+    let _night = start_night(&cluster);
+    let replicas = |partition: usize| {
+        let replicas = cluster.status()["partitions"][partition]["replicas"].as_array().unwrap().clone();
+        replicas.iter().map(|replica| replica["node"].as_str().unwrap().to_owned()).collect::<Vec<_>>()
+    };
+    let (map, mut lost) = (replicas(0), replicas(2));
+    lost.sort_by_key(|store| map.contains(store));
+    cluster.kill(&[&lost[0], &lost[1]]);
+    eventually("the map has a leader", || cluster.run(&["job", "list", "--timeout=1"]).code == Some(0));
+
+    cluster.run(&["node", "abandon", &lost[0], "--accept-data-loss"]).fails(2, "name it too");
+    cluster.run(&["node", "abandon", &lost[0], &lost[1], "--accept-data-loss"]).ok();
+    assert_eq!(cluster.run(&["job", "wait", "night", "--json"]).json()["state"], "cancelled");
+    cluster.run(&["node", "settle"]).ok();
+    cluster.await_health();
+    assert_eq!(replicas(2).len(), 3);
+    check_files(&cluster);
+
+    cluster.up_with(&[]).ok();
+    eventually("it has been turned away", || cluster.log(&lost[0]).contains("has been removed"));
+    assert!(!files_under(&cluster.node(&lost[0]).data.join("tapes")).is_empty());
+}

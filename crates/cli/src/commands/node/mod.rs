@@ -6,7 +6,7 @@ use crate::survey::Survey;
 use crate::{Exit, Global, block_on, output};
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
-use tablestack_protocol::cluster::{ClusterMap, GetMap, StoreState};
+use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Partition, StoreState};
 use tablestack_protocol::membership::SetStoreState;
 use tablestack_protocol::{NodeId, PartitionId};
 
@@ -29,7 +29,7 @@ pub enum Verb {
     Undrain(Stores),
     /// Drain stores, living or dead, and then remove them for good. Their processes exit
     Remove(Stores),
-    /// Wait until every store is up or has had its replicas rebuilt, and no replica is moving
+    /// Wait until every partition has all its replicas on stores that are up, and none is moving
     Settle,
     /// Give up dead stores, and force the partitions that lost their majority with them to go on
     Abandon(abandon::Args),
@@ -107,9 +107,14 @@ async fn remove(client: &Client, mut stores: Vec<NodeId>) -> anyhow::Result<()> 
 }
 
 async fn settle(client: &Client) -> anyhow::Result<()> {
-    await_none(client, "partitions are not at rest", |map| {
-        let is_sound = |node| map.stores[node].condition() == "up";
-        map.partitions.values().filter(|it| !it.is_at_rest() || !it.replicas.iter().all(is_sound)).count()
+    await_none(client, "partitions or stores are not at rest", |map| {
+        let is_sound = |partition: &Partition| {
+            let up = partition.replicas.iter().filter(|&node| map.stores[node].condition() == "up");
+            partition.is_at_rest() && up.count() == usize::from(map.copies)
+        };
+        // One that has just joined is silent until it has started, and is then given its share.
+        let silent = map.members().filter(|(_, store)| store.health == Health::Silent);
+        silent.count() + map.partitions.values().filter(|partition| !is_sound(partition)).count()
     })
     .await
 }
