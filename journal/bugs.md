@@ -14,5 +14,5 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | Three kinds of damage to a log made its engine abort or fail at every start, so the store could never catch up. | fuzzing recovery | `store`: `damage_that_the_engine_would_stumble_over_is_set_aside`, `a_log_with_a_hole_is_set_aside` |
 | Leases expired when all workers' connections broke at once, because each worker then shook hands with every replica. | breaking connections during a night | `bench/reconnect` |
 | With thousands of calls under way on one connection, some took five seconds. A call got its id before its place in the queue, others overtook it, and the store ignored it as a possible repeat. | `bench/peers`: a call for each message | `client`: `a_request_that_is_overtaken_while_it_waits_for_room_has_the_higher_id` |
-| A client with an old map asked a store that had dropped its replica and was catching up on it again, and took its "no bytes" for damage. Only a voter says so now. | the simulator with `--moves`: mail, in 4 of 600 seeds | only sweeps with `--moves` |
 | A client with an old map asked a store that had dropped its replica and was catching up on it again, and took its "no bytes" for damage. Only a voter says so now, and the client believes it only after asking a confirmed leader. | the simulator with `--moves`: mail, in 4 of 600 seeds | only sweeps with `--moves` |
+| A checkpoint that arrived late, and was ignored, had put freed bytes back on the tape, where they stayed until the next periodic checkpoint. One now follows at once. | the simulator with `--moves`: leaks, in 1 of 4,000 seeds | `replica`: `a_late_checkpoint_leaves_no_freed_bytes_on_the_tape` |

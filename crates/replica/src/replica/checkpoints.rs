@@ -111,6 +111,8 @@ impl Replica {
             return;
         }
         if let Some(received) = self.checkpoints.received.take() {
+            // If it is not installed, it may have put bytes on the tape that were released here already.
+            self.checkpoints.hastened = true;
             if self.holds(&received.mark) {
                 // The leader was wrong about this log, and learns so from how far it is applied.
                 self.raft.raft_log.commit_to(received.mark.index);
