@@ -9,8 +9,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::{Notify, watch};
 
-use crate::cluster::Cluster;
 use crate::cluster::node::{Dial, Programs};
+use crate::cluster::{Cluster, Size};
 use crate::faults::{self, Fault};
 use crate::load;
 use crate::record::Recorder;
@@ -85,7 +85,9 @@ impl Trial {
         let recorder = Recorder::start(seed);
         // With a fourth store, one partition can lose its majority while another keeps it.
         let stores = if seed % 4 == 3 { 4 } else { 3 };
-        let cluster = Cluster::start(programs, folder, stores, settings.volumes).await?;
+        // A worker does about 580 tasks a second, so one process alone could keep up.
+        let size = Size { stores, workers_in_a_process: settings.rate.div_ceil(500).max(2) };
+        let cluster = Cluster::start(programs, folder, size, settings.volumes).await?;
         for store in &cluster.stores {
             store.set(Dial::SkipSyncs, settings.skip_syncs.into())?;
         }

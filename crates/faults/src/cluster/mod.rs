@@ -26,7 +26,7 @@ use self::disk::Disk;
 use self::network::Network;
 use self::node::{Node, Programs};
 
-pub const WORKERS: usize = 3;
+const WORKER_PROCESSES: usize = 3;
 pub const WORK_PARTITIONS: u16 = 6;
 /// Where the connections of clients and commands come from.
 pub const CLIENTS: Ipv4Addr = Ipv4Addr::LOCALHOST;
@@ -37,6 +37,11 @@ const LISTENING_PORT: u16 = 7200;
 const TUNING: &str =
     "--shards 2 --checkpoint-after 256K --cache 16M --disk-reserve 64M --scrub-rest 10 --dead-after 7";
 const UNAVAILABLE: Option<i32> = Some(3);
+
+pub struct Size {
+    pub stores: usize,
+    pub workers_in_a_process: u64,
+}
 
 pub struct Cluster {
     pub folder: PathBuf,
@@ -49,7 +54,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub async fn start(programs: &Programs, folder: &Path, stores: usize, volumes: bool) -> Result<Cluster> {
+    pub async fn start(programs: &Programs, folder: &Path, size: Size, volumes: bool) -> Result<Cluster> {
+        let Size { stores, workers_in_a_process } = size;
         fs::create_dir_all(folder)?;
         let mut cluster = Cluster {
             folder: folder.into(),
@@ -76,9 +82,11 @@ impl Cluster {
             let arguments = format!("{store} --listen {host}:{LISTENING_PORT}");
             cluster.stores.push(Node::new(programs, folder, &name, host, &arguments)?);
         }
-        for number in 1..=WORKERS {
+        for number in 1..=WORKER_PROCESSES {
             let name = format!("worker-{number}");
-            let arguments = format!("worker --cluster access.toml --name {name} --workers 2 --threads 1");
+            let arguments = format!(
+                "worker --cluster access.toml --name {name} --workers {workers_in_a_process} --threads 1"
+            );
             cluster.workers.push(Node::new(programs, folder, &name, host(100 + number), &arguments)?);
         }
         cluster.nodes().try_for_each(Node::start)?;
