@@ -19,18 +19,25 @@ pub fn check(record: &[Event], findings: &mut Findings) {
             by_mailbox.entry(mailbox).or_default().push(event);
         }
     }
-    let mut mailboxes = BTreeMap::new();
+    let (count, mut mailboxes) = (by_mailbox.len(), BTreeMap::new());
     for (name, events) in by_mailbox {
         match Mailbox::reconstruct(name, &events) {
             Ok(mailbox) => drop(mailboxes.insert(name, mailbox)),
-            Err(why) => findings.add(Promise::SavedMeansAcknowledged, events[0], format!("{name}: {why}")),
+            Err(why) => findings.add(
+                Promise::SavedMeansAcknowledged,
+                events[events.len() - 1],
+                format!("{name}: {why}"),
+            ),
         }
     }
     for mailbox in mailboxes.values() {
         mailbox.check_state(findings);
         mailbox.check_sends(findings);
         mailbox.check_looks(findings);
-        mailbox.check_origins(&mailboxes, findings);
+        // Without its sender's steps, all forwarded mail would look made up, and bury the real finding.
+        if mailboxes.len() == count {
+            mailbox.check_origins(&mailboxes, findings);
+        }
     }
 }
 

@@ -37,6 +37,7 @@ pub enum Promise {
 pub struct Violation {
     pub promise: Promise,
     pub at: Micros,
+    known_at: Micros,
     pub detail: String,
 }
 
@@ -55,7 +56,7 @@ struct Findings(Vec<Violation>);
 
 impl Findings {
     fn add(&mut self, promise: Promise, event: &Event, detail: impl Into<String>) {
-        self.0.push(Violation { promise, at: event.began, detail: detail.into() });
+        self.0.push(Violation { promise, at: event.began, known_at: event.ended, detail: detail.into() });
     }
 }
 
@@ -74,7 +75,8 @@ pub fn check(record: &[Event]) -> Vec<Violation> {
     cluster::check(record, &mut findings);
     files::check(record, &mut findings);
     mail::check(record, &mut findings);
-    findings.0.sort_by_key(|violation| violation.at);
+    // In the order in which they came to light, so that a cause comes before what follows from it.
+    findings.0.sort_by_key(|violation| violation.known_at);
     findings.0
 }
 
