@@ -65,7 +65,13 @@ Bulk partitions now have four in flight, and take the last way, for its CPU; the
 **What removing a night left behind.** Three nights of 1M tasks left 1.9, 3.8 and 5.6 GB of logs, which were
 purged only from 512 MiB a shard; an idle log is now purged from 64 MiB. Memory did not fall at all, so a store at
 its limit would have stayed there. Of 640 MB, 210 were in use, half of that leaders' recent files, which now
-expire. The allocator gave back only whole huge pages, and only while a thread allocated.
+expire. The allocator gave back only whole huge pages, and only while a thread allocated. Three nights of
+500,000 tasks now leave 0.97, 1.15 and 1.22 GB of disk and 1.43, 1.56 and 1.57 GB of memory, on the three stores
+together. That levels off, but much of the memory is the allocator's. Those nights wrote 4.2, 6.1 and 7.5 kB a task, at
+falling rates; smaller batches are the likely cause, and that has not been shown.
+
+**Still short.** `bench/bytes` gave 29% of `fio`'s best (222 MB/s a store, against 2,325 for the disk) at a load of 130,
+and the small tasks beside it waited 360 ms at p99, against 24 alone.
 
 **Around it**, by reasoning alone:
 

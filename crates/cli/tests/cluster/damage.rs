@@ -39,6 +39,17 @@ impl Spot {
         Spot::find(cluster, store, "segment", &noise(round, 60_000)[..64])
     }
 
+    /// Pages are compressed, so they cannot be found by what they hold.
+    fn first_page(cluster: &Cluster, store: &str) -> Spot {
+        let (folder, mut found) = (cluster.node(store).data.join("checkpoints/1"), None);
+        eventually("there is a checkpoint", || {
+            found =
+                files_under(&folder).into_iter().find(|path| path.extension().is_some_and(|it| it == "pack"));
+            found.is_some()
+        });
+        Spot { path: found.unwrap(), offset: 0, original: vec![0; 16] }
+    }
+
     /// Returns whether the file was still there.
     fn damage(&self) -> bool {
         let file = File::options().write(true).open(&self.path);
@@ -137,7 +148,10 @@ fn the_scrub_mends_logs_and_checkpoints() {
             attempt += 1;
             let name = format!("a-name-to-look-for-{attempt}");
             cluster.run_with_input(&["fs", "put", "-", &format!("/{name}")], b"").ok();
-            Spot::find(&cluster, "store-2", extension, name.as_bytes()).damage();
+            match extension {
+                "pack" => Spot::first_page(&cluster, "store-2").damage(),
+                _ => Spot::find(&cluster, "store-2", extension, name.as_bytes()).damage(),
+            };
             cluster.log("store-2").contains("will take its place")
         });
         let mended = format!("mended the {what}");
