@@ -50,7 +50,7 @@ pub struct Authority {
 impl Authority {
     /// Makes the authority of a new cluster.
     pub fn generate() -> Result<Authority, rcgen::Error> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let cluster = format!("{:016x}", stable_hash(&format!("{:?}", key.der_bytes())));
         let certificate = Self::parameters(&cluster).self_signed(&key)?.pem();
         Ok(Authority { cluster, certificate, key: key.serialize_pem() })
@@ -58,7 +58,7 @@ impl Authority {
 
     pub fn issue(&self, role: Role, stores: Vec<String>) -> Result<Access, rcgen::Error> {
         let issuer = Issuer::new(Self::parameters(&self.cluster), KeyPair::from_pem(&self.key)?);
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let mut parameters = CertificateParams::new([role.name().to_string()])?;
         parameters.distinguished_name.push(DnType::CommonName, role.name());
         Ok(Access {
@@ -76,4 +76,9 @@ impl Authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters
     }
+}
+
+/// P-256 has code of its own in `ring`. The default, P-384, makes a handshake several times dearer.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -5,6 +5,7 @@
 
 use crate::{Access, AccessError, FrameReader, FrameWriter, Role};
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -178,7 +179,9 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 
 #[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but builds with only a C compiler")]
 fn provider() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
+    // Thousands of workers may shake hands at once, so the cheapest exchange comes first.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }.into()
 }
 
 /// TLS for a port of a store's at which clients show a password, and no certificate.
