@@ -15,23 +15,17 @@ pub const STORE_FILE: &str = "store.toml";
 const AUTHORITY_FILE: &str = "authority.toml";
 
 /// How a new cluster divides its rows, and how often it copies them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
 pub struct Partitioning {
     /// Copies of each partition [default: 3, or one on each store if there are fewer]
     #[arg(long, value_parser = value_parser!(u16).range(1..=9))]
     pub replicas: Option<u16>,
-    /// Partitions for tasks, mail, names and small files
-    #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..=4096))]
-    pub partitions: u16,
+    /// Partitions for tasks, mail, names and small files [default: one for each store, and at least 16]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
+    pub partitions: Option<u16>,
     /// Partitions for the blocks of large files [default: one for each store, and at least 2]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub bulk_partitions: Option<u16>,
-}
-
-impl Default for Partitioning {
-    fn default() -> Partitioning {
-        Partitioning { replicas: None, partitions: 16, bulk_partitions: None }
-    }
 }
 
 /// What every store of a cluster starts from. Only its addresses may ever be edited.
@@ -102,7 +96,7 @@ pub fn write_credentials(
     let store_file = StoreFile {
         places: stores.iter().enumerate().map(place).collect(),
         replicas,
-        partitions: partitioning.partitions,
+        partitions: partitioning.partitions.unwrap_or(count.max(16)),
         bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.max(2)),
         access: authority.issue(Role::Store, stores.clone())?,
     };

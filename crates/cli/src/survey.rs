@@ -224,7 +224,10 @@ async fn ask_all(connector: &Connector, addresses: Vec<String>, timeout: Duratio
 
 async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus> {
     let mut connection = connector.connect(address).await?;
-    connection.writer.send(&Request { id: 0, stamp: Stamp::default(), ask: Ask::Status }).await?;
+    connection
+        .writer
+        .send(&Request { id: 0, stamp: Stamp::default(), ask: Ask::Status { known_map: 0 } })
+        .await?;
     match connection.reader.receive::<Response>().await?.tell {
         Tell::Answer { answer, .. } => Ok(codec::decode(&answer?)?),
         Tell::Orders(_) => anyhow::bail!("it answered with something else"),

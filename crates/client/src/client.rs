@@ -6,8 +6,7 @@ use crate::network::Network;
 use crate::retry::{Backoff, Errand};
 use crate::{Error, Result};
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
@@ -30,6 +29,8 @@ const IDLE_LINK: Duration = Duration::from_secs(20);
 const WORKER_LINKS: usize = 8;
 /// How long one store is given to tell its status before it is asked again.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
+/// How many stores a new client asks for the map at a time, however many it knows of.
+const ASKED_AT_ONCE: usize = 3;
 /// How long a leader holds a read that waits. A leader that stalls meanwhile is noticed this much later.
 const LONG_POLL: Duration = Duration::from_secs(1);
 
@@ -56,7 +57,7 @@ struct Shared {
 }
 
 impl Client {
-    /// Learns the cluster's map from whichever store at `addresses` answers first.
+    /// Learns the cluster's map from one of the stores at `addresses`, trying them from a random place.
     pub async fn connect(network: Arc<dyn Network>, addresses: &[Name], options: Options) -> Result<Client> {
         let ears = Ears {
             directory: Arc::default(),
@@ -81,8 +82,9 @@ impl Client {
     async fn find_map(&self, addresses: &[Name], cause: &mut String) -> Result<()> {
         let mut backoff = Backoff::default();
         loop {
-            let mut asked: FuturesUnordered<_> =
-                addresses.iter().map(|address| self.status(address)).collect();
+            let (last, first) = addresses.split_at(self.random() as usize % addresses.len().max(1));
+            let asking: Vec<_> = first.iter().chain(last).map(|address| self.status(address)).collect();
+            let mut asked = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
             let mut rejections = 0;
             while let Some(status) = asked.next().await {
                 match status {
@@ -102,7 +104,8 @@ impl Client {
 
     /// Asks one store, once, what it believes.
     pub async fn status(&self, address: &str) -> Result<StoreStatus> {
-        let status: StoreStatus = codec::decode(&self.ask_store(address, Ask::Status).await?)?;
+        let status: StoreStatus =
+            codec::decode(&self.ask_store(address, Ask::Status { known_map: 0 }).await?)?;
         self.directory().learn(status.clone());
         Ok(status)
     }

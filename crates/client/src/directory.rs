@@ -88,7 +88,8 @@ impl Directory {
         let mut due = self.replicas(partition).to_vec();
         // All of them may have gone since this map was new, and then only another store can say so.
         let others = self.map.members().map(|(node, _)| node).filter(|node| !due.contains(node));
-        let outsider = others.min_by_key(|node| self.surveyed.get(node));
+        // The turns begin after this partition's replicas, or all clients would pick on the same store.
+        let outsider = others.min_by_key(|node| (self.surveyed.get(node), Some(node) < due.first()));
         if let Some(outsider) =
             outsider.filter(|_| self.outsider_asked.is_none_or(|at| now >= at + OUTSIDER_GAP))
         {

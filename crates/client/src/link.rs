@@ -131,7 +131,8 @@ impl Link {
 
     /// Asks the store who leads, without waiting for the answer.
     pub fn survey(&self) {
-        let _ = self.requests.try_send(Request { id: SURVEY_ID, stamp: self.ears.stamp(), ask: Ask::Status });
+        let ask = Ask::Status { known_map: lock(&self.ears.directory).map.version };
+        let _ = self.requests.try_send(Request { id: SURVEY_ID, stamp: self.ears.stamp(), ask });
     }
 }
 
@@ -244,10 +245,10 @@ mod tests {
         let mut ids = sent.map(|request| request.id);
 
         (0..SEND_QUEUE).for_each(|_| link.survey());
-        let mut overtaken = link.ask(Ask::Status).boxed();
+        let mut overtaken = link.ask(Ask::Status { known_map: 0 }).boxed();
         assert!((&mut overtaken).now_or_never().is_none());
         ids.by_ref().take(SEND_QUEUE).count().await;
-        assert!(link.ask(Ask::Status).now_or_never().is_none());
+        assert!(link.ask(Ask::Status { known_map: 0 }).now_or_never().is_none());
         assert!(overtaken.now_or_never().is_none());
 
         assert_eq!(ids.take(2).collect::<Vec<_>>().await, [1, 2]);

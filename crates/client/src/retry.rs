@@ -210,7 +210,7 @@ fn patience(ask: &Ask) -> (Duration, Duration) {
             (Duration::ZERO, lost + transfer_time(size(ask)))
         }
         Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
-        Ask::Fetch { .. } | Ask::Status | Ask::Impose(_) => (Duration::ZERO, LOST),
+        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Impose(_) => (Duration::ZERO, LOST),
     }
 }
 

@@ -112,7 +112,7 @@ impl Cluster {
         kernel.begin(Header {
             stamp,
             term: 1,
-            tick: self.round.is_multiple_of(100 / ROUND_MS),
+            ticks: self.round.is_multiple_of(100 / ROUND_MS).into(),
             ..Header::default()
         });
         for (position, call) in (0..).zip(&calls) {

@@ -22,6 +22,7 @@ mod procedure;
 pub mod record;
 pub mod scheduler;
 pub mod streams;
+mod ticks;
 
 pub use streams::Outbox;
 
@@ -41,8 +42,8 @@ pub struct Header {
     pub stamp: Stamp,
     pub term: u64,
     pub leader: NodeId,
-    /// Whether a [tick](tablestack_protocol::limits::TICK) has passed since the last that was logged.
-    pub tick: bool,
+    /// How many [ticks](tablestack_protocol::limits::TICK) have passed since the entry before.
+    pub ticks: u8,
     /// A replica has next to no memory or disk left, so no task may start.
     pub held: bool,
     /// How often the partition has been [forced](tablestack_protocol::membership::Abandon).
@@ -115,8 +116,8 @@ impl Kernel {
         if header.forced > before.forced {
             self.admit_loss();
         }
-        if header.tick {
-            self.ticks += 1;
+        if header.ticks > 0 {
+            self.ticks += u64::from(header.ticks);
             self.close_drained_grants();
         }
     }
@@ -130,7 +131,7 @@ impl Kernel {
 
     /// Ends the entry. Returns the grants that have orders, each with the first ticket to send.
     pub fn finish(&mut self) -> Vec<(GrantId, Ticket)> {
-        if self.header.tick {
+        if self.header.ticks > 0 {
             self.expire_grants();
             self.return_idle_loans();
             self.review_uploads();

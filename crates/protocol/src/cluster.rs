@@ -164,6 +164,11 @@ impl ClusterMap {
         map
     }
 
+    /// A copy for somebody who has version `known`: an empty one, unless this is newer.
+    pub fn news_since(&self, known: u64) -> ClusterMap {
+        if self.version > known { self.clone() } else { ClusterMap::default() }
+    }
+
     /// The stores that have not been removed.
     pub fn members(&self) -> impl Iterator<Item = (NodeId, &Store)> {
         self.stores

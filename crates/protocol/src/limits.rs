@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// How often a leader logs a tick. Ticks are the only measure of silence.
+/// How often a leader counts a tick into its log. Ticks are the only measure of silence.
 pub const TICK: Duration = Duration::from_millis(100);
 
 /// A worker sends an exchange for each of its grants at least this often.

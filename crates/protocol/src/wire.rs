@@ -32,8 +32,9 @@ pub enum Ask {
     Read { partition: PartitionId, read: Read, wait_ms: u32 },
     /// Any replica answers, with a `Vec<Bytes>` that it has checked against the extents' checksums.
     Fetch { partition: PartitionId, extents: Vec<Extent> },
-    /// Any store answers, with a [`StoreStatus`](crate::cluster::StoreStatus).
-    Status,
+    /// Any store answers, with a [`StoreStatus`](crate::cluster::StoreStatus). The map in it is empty
+    /// unless its version is above `known_map`, so asking who leads costs the same in any cluster.
+    Status { known_map: u64 },
     /// Any store takes this map, if it is newer than its own, and passes it on. It is how an operator
     /// [forces](crate::membership::Abandon) the map partition itself.
     Impose(Box<ClusterMap>),

@@ -23,6 +23,7 @@ pub(crate) struct Pace {
     /// The write that is being timed, and when it was asked for.
     probe: Option<(u64, Duration)>,
     links: BTreeMap<NodeId, Gauge>,
+    next_ping: BTreeMap<NodeId, Duration>,
     shunned_until: Duration,
     shunned_for: Duration,
 }
@@ -56,6 +57,16 @@ impl Pace {
         if self.probe.is_none() && asked > written && now >= self.disk.measured_at + gap {
             self.probe = Some((asked, now));
         }
+    }
+
+    /// Whether a peer is due a ping. If so, it is not again for `gap`.
+    pub fn take_turn_to_ping(&mut self, now: Duration, peer: NodeId, gap: Duration) -> bool {
+        let next = self.next_ping.entry(peer).or_default();
+        let is_due = now >= *next;
+        if is_due {
+            *next = now + gap;
+        }
+        is_due
     }
 
     pub fn hear_echo(&mut self, now: Duration, peer: NodeId, sent_at: Duration) {

@@ -3,15 +3,16 @@
 //! Each thread runs some of the workers on a runtime of its own, so a worker, its tasks and its
 //! connections never wake another thread.
 
+use crate::Global;
 use crate::global::{connect, seconds};
-use crate::{Global, block_on};
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 use tablestack_client::{Client, Error};
 use tablestack_worker::{Host, Settings, Worker};
+use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -47,7 +48,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    block_on(async {
+    // This thread only waits for signals, and a machine may have hundreds of these processes.
+    one_thread()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let mut told_to_stop =
@@ -103,9 +105,14 @@ async fn wait_for_cluster(global: &Global) -> anyhow::Result<Client> {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Unreachable { .. })) => {
                 tracing::warn!("{error}")
             }
-            connected => return connected,
+            // The connections that fetched the map would never be used again.
+            connected => return connected.map(|client| client.sibling()),
         }
     }
+}
+
+fn one_thread() -> io::Result<Runtime> {
+    runtime::Builder::new_current_thread().enable_all().build()
 }
 
 /// The receiver is woken when all these workers have left.
@@ -113,7 +120,7 @@ fn start_thread(
     workers: Vec<Worker>,
     stopped: Shared<oneshot::Receiver<()>>,
 ) -> anyhow::Result<oneshot::Receiver<()>> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = one_thread()?;
     let (end, ended) = oneshot::channel();
     thread::Builder::new().name("workers".into()).spawn(move || {
         let running: Vec<_> =

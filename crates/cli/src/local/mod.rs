@@ -201,7 +201,7 @@ fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {
     let name = format!("worker-{number}");
     let naming = ["worker", "--cluster", &text(folder, ACCESS_FILE), "--name", &name].map(String::from);
     let arguments = vec![format!("--workers={workers}"), format!("--slots={}", shape.slots)];
-    Node::new(folder, name, Role::Worker, naming, arguments)
+    Node { is_small: workers == 1, ..Node::new(folder, name, Role::Worker, naming, arguments) }
 }
 
 fn text(folder: &Path, name: &str) -> String {

@@ -36,6 +36,9 @@ pub struct Node {
     pub(super) naming: [String; NAMING_ARGUMENTS],
     #[serde(skip)]
     pub(super) other_arguments: Vec<String>,
+    /// It needs so little memory that huge pages would double it.
+    #[serde(skip)]
+    pub(super) is_small: bool,
 }
 
 const NAMING_ARGUMENTS: usize = 5;
@@ -66,6 +69,7 @@ impl Node {
             addresses: Vec::new(),
             naming,
             other_arguments,
+            is_small: false,
         }
     }
 
@@ -76,6 +80,7 @@ impl Node {
             let log = File::options().create(true).append(true).open(&self.log)?;
             let mut command = Command::new(env::current_exe()?);
             command.args(&self.naming).args(&self.other_arguments).current_dir(&self.data).process_group(0);
+            command.envs(self.is_small.then_some(("MIMALLOC_ALLOW_THP", "0")));
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
         };
         let child = launch().with_context(|| format!("cannot start {}", self.name))?;

@@ -49,6 +49,11 @@ impl Loan {
 }
 
 impl Files {
+    /// Whether it takes more than one entry to review them.
+    pub(crate) fn has_many_loans(&self) -> bool {
+        self.loans.len() > REVIEWED_A_TICK.0
+    }
+
     pub(super) fn held_mut(&mut self, key: &Key) -> Option<&mut Held> {
         match &mut self.loans.get_mut(key)?.state {
             LoanState::Held(held) => Some(held),

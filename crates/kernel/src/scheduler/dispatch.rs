@@ -81,7 +81,7 @@ struct Offer {
 impl Kernel {
     pub(crate) fn dispatch(&mut self) -> Shortage {
         self.release_deferred();
-        if self.header.tick {
+        if self.header.ticks > 0 {
             self.scheduler.staging = 0;
         }
         let mut shortage = Shortage::default();

@@ -198,7 +198,7 @@ impl Kernel {
         for id in self.scheduler.grants_where(|grant| grant.draining && grant.leases.is_empty()) {
             self.scheduler.close(id, now);
         }
-        if self.ticks.is_multiple_of(FORGET_EVERY_TICKS) {
+        if self.is_time_for(FORGET_EVERY_TICKS) {
             self.scheduler.forget_visitors(now);
         }
     }

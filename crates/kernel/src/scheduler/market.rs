@@ -114,7 +114,9 @@ impl Kernel {
         let lacked = wants.iter().find(|want| want.has == 0).map(|want| want.width);
         let told = if wants.is_empty() {
             std::mem::take(&mut market.asked)
-        } else if market.asked.is_empty() || self.header.tick || (lacked.is_some() && lacked != market.lacked)
+        } else if market.asked.is_empty()
+            || self.header.ticks > 0
+            || (lacked.is_some() && lacked != market.lacked)
         {
             let others = self
                 .map

@@ -72,6 +72,13 @@ pub enum Until {
 }
 
 impl Scheduler {
+    /// Whether no task runs or waits its turn, and no worker is on its way out.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.active.is_empty()
+            && self.deferred.is_empty()
+            && self.grants.iter().all(|(_, grant)| grant.leases.is_empty() && !grant.draining)
+    }
+
     pub(crate) fn take_notices(&mut self) -> Vec<(GrantId, Ticket)> {
         let mut notices = std::mem::take(&mut self.notices);
         notices.sort_unstable();

@@ -170,7 +170,7 @@ impl Kernel {
 
     /// Reports now and then, and at once when the job may have ended.
     pub(crate) fn report_progress(&mut self) {
-        let is_due = self.header.tick && self.ticks.is_multiple_of(REPORT_EVERY_TICKS);
+        let is_due = self.is_time_for(REPORT_EVERY_TICKS);
         let is_heard = !self.streams.is_stalled(PartitionId::MAP, self.now());
         let Scheduler { active, parts, .. } = &mut self.scheduler;
         let mut reports = Vec::new();

@@ -22,6 +22,7 @@ use crate::{ConnectionId, Entry, Kernel};
 use bytes::Bytes;
 use calls::{Caller, Queued, Queues};
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 use tablestack_kernel::Header;
 use tablestack_protocol::cluster::PartitionKind;
@@ -32,12 +33,18 @@ use tablestack_protocol::{GrantId, NodeId, PartitionId, Refusal, limits};
 /// A tick does not wait for its turn, or leases would last longer on a busy partition. It may go this
 /// far beyond [`Config::entries_in_flight`](crate::Config).
 const TICKS_IN_FLIGHT: u64 = 8;
+/// How many ticks share an entry at rest. Idle workers' heartbeats wait for it, and must not seem
+/// overdue; and only a write shows that a disk has become slow.
+const TICKS_AT_REST: u8 = 2;
 
 pub(crate) struct Leader {
     pub term: u64,
     /// The entry that opened the term. Once that is applied, the kernel has all that came before.
     first_index: u64,
     elected_at: Duration,
+    /// Those that have passed since the last entry. The next one counts them.
+    ticks: u8,
+    hushed_until: Duration,
     partition: PartitionId,
     bulk: bool,
     queues: Queues,
@@ -63,6 +70,8 @@ impl Leader {
             term: raft.term,
             first_index: raft.raft_log.last_index(),
             elected_at: cx.now,
+            ticks: 0,
+            hushed_until: cx.now,
             partition,
             bulk: kind == Some(PartitionKind::Bulk),
             queues: Queues::default(),
@@ -160,15 +169,40 @@ impl Leader {
         let limit = cx.config.entries_in_flight * if self.bulk { 2 } else { 1 };
         if cx.tick && cx.since(self.elected_at) >= limits::TICK && self.in_flight() < limit + TICKS_IN_FLIGHT
         {
-            self.propose(cx, raft, kernel, true);
+            self.tick(cx, raft, kernel);
         }
         while self.in_flight() < limit && self.wants_entry(kernel) {
-            self.propose(cx, raft, kernel, false);
+            self.propose(cx, raft, kernel);
         }
     }
 
     fn in_flight(&self) -> u64 {
         self.logged.len() as u64
+    }
+
+    fn tick(&mut self, cx: &Context, raft: &mut Raft, kernel: &Kernel) {
+        self.ticks += 1;
+        if !self.is_at_rest(kernel) {
+            self.propose(cx, raft, kernel);
+        } else if self.ticks >= TICKS_AT_REST {
+            self.propose(cx, raft, kernel);
+            raft.bcast_heartbeat();
+            let until_next = limits::TICK * TICKS_AT_REST.into() + cx.config.beat;
+            self.hushed_until = cx.now + until_next.min(cx.config.election / 4);
+        }
+    }
+
+    /// At rest a heartbeat goes with each entry, in the same write, and those of Raft's timer are left out.
+    pub fn is_hushed(&self, cx: &Context) -> bool {
+        cx.now < self.hushed_until
+    }
+
+    fn is_at_rest(&self, kernel: &Kernel) -> bool {
+        // It takes an entry to settle a generation or to clear a suspect, and one in flight may start a task.
+        self.generation.settled
+            && self.followers.suspects().is_empty()
+            && self.logged.is_empty()
+            && !kernel.awaits_tick()
     }
 
     fn wants_entry(&self, kernel: &Kernel) -> bool {
@@ -177,11 +211,14 @@ impl Leader {
     }
 
     /// Logs one entry, with as many of the waiting calls as it takes.
-    fn propose(&mut self, cx: &Context, raft: &mut Raft, kernel: &Kernel, tick: bool) {
+    fn propose(&mut self, cx: &Context, raft: &mut Raft, kernel: &Kernel) {
+        let ticks = mem::take(&mut self.ticks);
         let busy = self.queues.is_pressing() || kernel.has_chores();
         let growth_bytes = if self.bulk { cx.config.entry_bytes } else { cx.config.entry_growth_bytes };
         let mut batch = self.queues.take_batch(cx.config.entry_bytes, growth_bytes);
-        if tick && let Some(trim) = self.senders.trim(kernel) {
+        if ticks > 0
+            && let Some(trim) = self.senders.trim(kernel)
+        {
             batch.push(Queued::bare(Caller::Nobody, trim));
         }
         let attachments = calls::join_attachments(&batch);
@@ -192,7 +229,7 @@ impl Leader {
                 stamp: cx.stamp(),
                 term: self.term,
                 leader: cx.node,
-                tick,
+                ticks,
                 held,
                 forced: raft.store().members.forced,
             },

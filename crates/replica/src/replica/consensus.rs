@@ -149,6 +149,12 @@ impl Replica {
                 self.matched = self.matched.max(Position { term: message.term, index: message.index });
             }
             Kind::RequestVote | Kind::Vote if !message.reject => self.timer.await_election(cx),
+            // A ping shares their write to the socket, and its echo finds this shard by the partition.
+            Kind::Heartbeat | Kind::HeartbeatResponse
+                if cx.pace.take_turn_to_ping(cx.now, to, 2 * cx.config.heartbeat) =>
+            {
+                cx.send(to, self.partition, Says::Ping(cx.now));
+            }
             _ => {}
         }
         match message.kind {

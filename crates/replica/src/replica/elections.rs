@@ -69,6 +69,9 @@ impl Replica {
             if cx.beat {
                 leader.followers.discount_suspects(&mut self.raft);
                 self.raft.tick();
+                if leader.is_hushed(cx) {
+                    self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
+                }
                 self.settle(cx);
             }
             return;

@@ -31,7 +31,6 @@ pub struct Shard {
     next_beat: Duration,
     /// All the shard's leaders log their ticks together, so that they share a write.
     next_tick: Duration,
-    next_ping: Duration,
 }
 
 impl Shard {
@@ -46,7 +45,6 @@ impl Shard {
             repeats: Repeats::default(),
             next_beat: Duration::ZERO,
             next_tick: Duration::ZERO,
-            next_ping: Duration::ZERO,
         }
     }
 
@@ -80,7 +78,9 @@ impl Shard {
                 self.gossip.offer(&mut self.cx, &Arc::new(*map));
                 self.cx.answer(asker, Ok(Default::default()));
             }),
-            Ask::Fetch { .. } | Ask::Status => Err(Refusal::malformed("it is not for a partition's leader")),
+            Ask::Fetch { .. } | Ask::Status { .. } => {
+                Err(Refusal::malformed("it is not for a partition's leader"))
+            }
         };
         if let Err(refusal) = taken {
             self.cx.answer(asker, Err(refusal));
@@ -224,14 +224,6 @@ impl Shard {
         }
         if cx.beat && (map_replica.is_some() || self.vacancies.contains_key(&PartitionId::MAP)) {
             self.gossip.show_life(cx);
-        }
-        if cx.beat && cx.now >= self.next_ping {
-            self.next_ping = cx.now + 2 * cx.config.heartbeat;
-            // An echo finds its way back to this shard by a partition that both stores have.
-            let shared =
-                self.replicas.keys().flat_map(|&id| cx.replicas(id).iter().map(move |&peer| (peer, id)));
-            let peers: BTreeMap<_, _> = shared.filter(|&(peer, _)| peer != cx.node).collect();
-            peers.into_iter().for_each(|(peer, id)| cx.send(peer, id, Says::Ping(cx.now)));
         }
     }
 

@@ -111,6 +111,21 @@ fn ticks_keep_real_time_and_a_pause_is_not_made_up() {
 }
 
 #[test]
+fn ticks_share_entries_at_rest_and_a_call_finds_them_all_counted() {
+    let mut cluster = Cluster::of(1);
+    cluster.save(A, "before");
+    let (entries, ticks) = (cluster.kernel(A, HOME).0, cluster.kernel(A, HOME).1.ticks());
+    cluster.run(seconds(2.8));
+    assert_eq!(cluster.kernel(A, HOME).0, entries + 14);
+    cluster.store(A).paused = true;
+    cluster.run(seconds(10.0));
+    cluster.store(A).paused = false;
+    cluster.save(A, "after");
+    // On waking, one tick has passed.
+    assert_eq!(cluster.kernel(A, HOME).1.ticks(), ticks + 29);
+}
+
+#[test]
 fn an_image_holds_what_came_before_its_epoch_until_it_is_released_or_expires() {
     let mut cluster = Cluster::of(3);
     let image = |cluster: &mut Cluster, node, partition, epoch| {

@@ -31,18 +31,19 @@ pub fn try_mutants(kernel: &Kernel, request: &Request) {
     for _ in 0..MUTANTS {
         match &request.ask {
             Ask::Call { invocation, attachment, .. } => {
-                let header = Header { stamp: request.stamp, tick: random.random(), ..kernel.header() };
+                let header =
+                    Header { stamp: request.stamp, ticks: random.random::<bool>().into(), ..kernel.header() };
                 call(&mut copy, header, &garble(invocation.bytes(), random), attachment);
             }
             Ask::Read { read, .. } => {
                 let _ = codec::decode(&garble(&codec::encode(read), random)).map(|read| copy.read(&read));
             }
-            Ask::Fetch { .. } | Ask::Status | Ask::Impose(_) => {}
+            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Impose(_) => {}
         }
     }
     // Some harm shows only when a lease ends.
     for _ in 0..if random.random_ratio(1, 8) { LEASE_TICKS } else { 0 } {
-        copy.begin(Header { tick: true, ..copy.header() });
+        copy.begin(Header { ticks: 1, ..copy.header() });
         copy.finish();
     }
     copy.check().unwrap_or_else(|what| {

@@ -224,10 +224,10 @@ impl Store {
                     extents.iter().map(|&extent| tape.read_intact(extent)).collect();
                 pieces.map(|pieces| codec::encode(&pieces)).ok_or(Refusal::NoBytes)
             }
-            Ask::Status => {
+            Ask::Status { known_map } => {
                 let status = StoreStatus {
                     node: self.node,
-                    map: ClusterMap::clone(life.shard.map()),
+                    map: life.shard.map().news_since(*known_map),
                     replicas: life.shard.status(),
                 };
                 Ok(codec::encode(&status))

@@ -47,7 +47,7 @@ impl Client {
                 }
                 Ask::Impose(_) => self.pass_on(PartitionId::MAP, request, frame.len()).await,
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
-                Ask::Status => self.outbox.send(&status(&self.node, request.id)),
+                Ask::Status { known_map } => self.outbox.send(&status(&self.node, request.id, known_map)),
             }
         }
     }
@@ -63,7 +63,7 @@ impl Client {
     }
 }
 
-fn status(node: &Node, id: u64) -> Response {
+fn status(node: &Node, id: u64, known_map: u64) -> Response {
     let (mut stamp, mut replicas) = (Stamp::default(), Vec::new());
     for report in node.shards.iter().map(|shard| shard.report.lock()) {
         stamp = Stamp { time: stamp.time.max(report.stamp.time), epoch: stamp.epoch.max(report.stamp.epoch) };
@@ -71,6 +71,6 @@ fn status(node: &Node, id: u64) -> Response {
     }
     replicas.sort_by_key(|replica| replica.partition);
     let status =
-        StoreStatus { node: node.settings.node, map: Arc::unwrap_or_clone(node.maps.kept()), replicas };
+        StoreStatus { node: node.settings.node, map: node.maps.kept().news_since(known_map), replicas };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }
