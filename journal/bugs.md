@@ -16,3 +16,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | With thousands of calls under way on one connection, some took five seconds. A call got its id before its place in the queue, others overtook it, and the store ignored it as a possible repeat. | `bench/peers`: a call for each message | `client`: `a_request_that_is_overtaken_while_it_waits_for_room_has_the_higher_id` |
 | A client with an old map asked a store that had dropped its replica and was catching up on it again, and took its "no bytes" for damage. Only a voter says so now, and the client believes it only after asking a confirmed leader. | the simulator with `--moves`: mail, in 4 of 600 seeds | only sweeps with `--moves` |
 | A checkpoint that arrived late, and was ignored, had put freed bytes back on the tape, where they stayed until the next periodic checkpoint. One now follows at once. | the simulator with `--moves`: leaks, in 1 of 4,000 seeds | `replica`: `a_late_checkpoint_leaves_no_freed_bytes_on_the_tape` |
+| A leader whose disk was stuck could invite a new voter of a generation that had not settled. Rolled back, and cleared by the old voters, it could then vote again in that term: two leaders, and a lost write. It now steps down and invites nobody. | review | `replica`: `a_leader_whose_disk_is_stuck_invites_no_voter_of_an_unsettled_generation` |

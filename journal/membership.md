@@ -33,7 +33,8 @@ to whoever has an older one. The price is that nothing moves while the map parti
   commit the entry. So a leader leads on only into the generation after one that it has itself seen settle.
 - A rolled-back voter asks only the voters that it knows, so it might miss its own vote for a new one. A pre-vote
   prevents that, because other old voters must already have the new generation. An invitation to take over skips
-  the pre-vote, so none is sent before the generation has settled.
+  the pre-vote, so no heir is chosen before the generation has settled. A leader whose disk is stuck until then steps
+  down instead.
 - A replica that is dropped and added again in one run of a store is an empty disk with an old life. Lives are
   now per replica.
 

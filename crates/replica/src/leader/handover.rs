@@ -24,6 +24,7 @@ pub(super) struct Handover {
     attempt: Option<Attempt>,
     /// An attempt holds up all calls, so after one that failed they are let through for a while.
     not_before: Duration,
+    must_resign: bool,
 }
 
 struct Attempt {
@@ -50,6 +51,7 @@ impl Handover {
             slow_for: Duration::ZERO,
             attempt: None,
             not_before: cx.now,
+            must_resign: false,
         }
     }
 
@@ -58,17 +60,25 @@ impl Handover {
         self.attempt.is_some()
     }
 
-    /// A new voter is invited only once its generation has `settled`, since an invitation skips the
-    /// pre-vote, which is how the others would otherwise be sure to know of that generation.
+    /// Whether the leader must step down without an heir, and leave the rest to an ordinary election.
+    pub fn must_resign(&self) -> bool {
+        self.must_resign
+    }
+
+    /// No heir is chosen until the generation has `settled`, since an invitation skips the pre-vote,
+    /// which is how the others would otherwise be sure to know of that generation.
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, followers: &Followers, settled: bool) {
         if cx.beat {
             if self.attempt.take_if(|attempt| cx.now >= attempt.until).is_some() {
                 (self.keeping_up_since, self.not_before) = (cx.now, cx.now + cx.config.election);
             }
             let rescuer = self.rescuer(cx, raft, followers).map(|to| (to, false));
-            let may_choose = settled && self.attempt.is_none() && cx.now >= self.not_before;
-            if let Some((to, orderly)) =
-                rescuer.or_else(|| may_choose.then(|| self.choose(cx, raft, followers))?)
+            // With a stuck disk it would never settle.
+            self.must_resign = rescuer.is_some() && !settled;
+            let may_choose = self.attempt.is_none() && cx.now >= self.not_before;
+            if settled
+                && let Some((to, orderly)) =
+                    rescuer.or_else(|| may_choose.then(|| self.choose(cx, raft, followers))?)
             {
                 let until = cx.now + cx.config.election / 2 + cx.pace.delay.min(cx.config.election);
                 self.attempt.get_or_insert(Attempt { to, until, orderly, invited: false });

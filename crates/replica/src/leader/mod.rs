@@ -97,6 +97,10 @@ impl Leader {
         self.generation.settled
     }
 
+    pub fn must_resign(&self) -> bool {
+        self.handover.must_resign()
+    }
+
     /// Follows a change of the partition's members.
     pub fn adopt(&mut self, cx: &Context, raft: &Raft, is_new_generation: bool) {
         self.followers.adopt(cx, raft);

@@ -65,6 +65,9 @@ impl Timer {
 
 impl Replica {
     pub(super) fn keep_time(&mut self, cx: &mut Context) {
+        if self.leader.as_ref().is_some_and(|leader| leader.must_resign()) {
+            self.step_down(cx);
+        }
         if let Some(leader) = &self.leader {
             if cx.beat {
                 leader.followers.discount_suspects(&mut self.raft);

@@ -107,3 +107,41 @@ fn a_late_checkpoint_leaves_no_freed_bytes_on_the_tape() {
     cluster.run(seconds(1.0));
     assert_eq!(cluster.disk(B, HOME).tape.len(), b"kept".len());
 }
+
+/// Were D to stand without a pre-vote, A might vote for it, lose that vote with its disk, and be cleared
+/// by B and C, who need not know of D.
+#[test]
+fn a_leader_whose_disk_is_stuck_invites_no_voter_of_an_unsettled_generation() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(A, "kept");
+    cluster.replace(C, D);
+    cluster.run_until(|cluster| {
+        cluster.stores[&A].map.as_ref().is_some_and(|map| map.partitions[&HOME].replicas.contains(&D))
+    });
+    assert_eq!(cluster.leader(), Some(A));
+    let term = cluster.statuses(HOME)[&A].term;
+    for node in [B, C] {
+        cluster.cut(node, D);
+        cluster.store(node).stalled = true;
+    }
+    cluster.store(A).stalled = true;
+    cluster.run(seconds(5.0));
+    assert_eq!(cluster.statuses(HOME)[&D].term, term);
+
+    cluster.heal();
+    [B, C].into_iter().for_each(|node| cluster.store(node).stalled = false);
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != A));
+    assert_eq!(cluster.words(), ["kept"]);
+}
+
+#[test]
+fn a_leader_whose_disk_is_stuck_makes_way_though_its_generation_has_not_settled() {
+    let mut cluster = Cluster::of(3);
+    cluster.replace(C, D);
+    cluster.run_until(|cluster| {
+        cluster.stores[&A].map.as_ref().is_some_and(|map| map.partitions[&HOME].replicas.contains(&D))
+    });
+    cluster.store(A).stalled = true;
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != A));
+    cluster.save(cluster.leader().unwrap(), "saved without A");
+}
