@@ -17,3 +17,5 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A client with an old map asked a store that had dropped its replica and was catching up on it again, and took its "no bytes" for damage. Only a voter says so now, and the client believes it only after asking a confirmed leader. | the simulator with `--moves`: mail, in 4 of 600 seeds | only sweeps with `--moves` |
 | A checkpoint that arrived late, and was ignored, had put freed bytes back on the tape, where they stayed until the next periodic checkpoint. One now follows at once. | the simulator with `--moves`: leaks, in 1 of 4,000 seeds | `replica`: `a_late_checkpoint_leaves_no_freed_bytes_on_the_tape` |
 | A leader whose disk was stuck could invite a new voter of a generation that had not settled. Rolled back, and cleared by the old voters, it could then vote again in that term: two leaders, and a lost write. It now steps down and invites nobody. | review | `replica`: `a_leader_whose_disk_is_stuck_invites_no_voter_of_an_unsettled_generation` |
+| Acknowledged data was lost in a power cut. Stores that had been restored from an unsynced copy trusted what they read of it, rejoined and acknowledged writes; the cut then took their folders' identity. A store now syncs its whole folder before it reads any of it. | the fault harness: seed 1011 | `scripts/faults --volumes --seed 1011 --trials 1` |
+| A read of a file that had only been moved failed with "the file has changed". An outage had failed the fetch, and the client asked the old path why. Only bytes that no replica has are now explained that way. | the fault harness: seed 3001 | `sim`: `a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one` |

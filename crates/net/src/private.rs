@@ -30,6 +30,25 @@ pub fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Makes a folder durable with all that it holds, whoever wrote that.
+pub fn sync_tree(path: &Path) -> io::Result<()> {
+    let mut folders = vec![path.to_owned()];
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(&folder)? {
+            let entry = entry?;
+            match entry.path() {
+                // Only root can open the folder that a file system keeps for its own repairs.
+                _ if entry.file_name() == "lost+found" => {}
+                path if path.is_dir() => folders.push(path),
+                path if path.is_file() => File::open(path)?.sync_all()?,
+                _ => {}
+            }
+        }
+        sync_folder(&folder)?;
+    }
+    sync_folder(parent(path))
+}
+
 fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -65,3 +65,28 @@ fn suspects_do_not_all_queue_for_one_process() {
         assert!(sim.now() - began < Duration::from_secs(80), "it took {:?}", sim.now() - began);
     });
 }
+
+#[test]
+fn a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one() {
+    tell(async |sim, client| {
+        let (files, path) = (client.files(), "/file".parse().unwrap());
+        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        let file = files.open(&path).await.unwrap();
+        files.rename(&path, &"/moved".parse().unwrap(), false).await.unwrap();
+
+        // For some of these, the cut heals between the fetch giving up and any look at the old path.
+        for seconds in 5..12 {
+            let stores: Vec<Place> = sim.world().stores.keys().copied().map(Place::Store).collect();
+            let processes: Vec<Place> = sim.world().network.processes().collect();
+            let pairs: Vec<_> =
+                processes.iter().flat_map(|&from| stores.iter().map(move |&to| (from, to))).collect();
+            sim.world().network.cut(&pairs);
+            let heal = async {
+                sleep(Duration::from_secs(seconds)).await;
+                sim.world().network.mend(&pairs);
+            };
+            let (read, ()) = futures::future::join(file.read(0..5), heal).await;
+            assert!(matches!(read, Ok(_) | Err(Error::Unavailable { .. })), "{read:?}");
+        }
+    });
+}

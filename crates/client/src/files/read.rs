@@ -87,18 +87,16 @@ impl File {
         }
     }
 
-    /// Bytes that cannot be had have most likely been freed.
+    /// Bytes that no replica has have most likely been freed. Any other failure says nothing about the
+    /// file, and nor would a look at its path, from which it may only have been moved.
     async fn explain(&self, error: Error) -> Error {
-        let changed = match self.client.with_timeout(INQUIRY).files().stat(&self.path).await {
-            Ok(node) => node.content.as_ref() != Some(&self.content),
-            Err(Error::Refused(Refusal::File(_))) => true,
-            Err(outage) if matches!(error, Error::Refused(Refusal::NoBytes)) => return outage,
-            Err(_) => return error,
-        };
-        match error {
-            _ if changed => Error::FileChanged(self.path.clone()),
-            Error::Refused(Refusal::NoBytes) => Error::FileDamaged(self.path.clone()),
-            error => error,
+        if !matches!(error, Error::Refused(Refusal::NoBytes)) {
+            return error;
+        }
+        match self.client.with_timeout(INQUIRY).files().stat(&self.path).await {
+            Ok(node) if node.content.as_ref() == Some(&self.content) => Error::FileDamaged(self.path.clone()),
+            Ok(_) | Err(Error::Refused(Refusal::File(_))) => Error::FileChanged(self.path.clone()),
+            Err(outage) => outage,
         }
     }
 }

@@ -21,6 +21,7 @@ use futures::{FutureExt, Stream, stream};
 use peers::{Broken, Line, Request};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::{NodeId, PartitionId, codec};
 
@@ -32,6 +33,9 @@ pub enum Isolation {
     /// Each is read at an epoch of its own. This is wrong on purpose: it shows that a check can fail.
     Torn,
 }
+
+/// The time between the partitions of a torn snapshot. Read at once, they would mostly agree by luck.
+const TORN_APART: Duration = Duration::from_millis(20);
 
 type Promised<T> = Shared<BoxFuture<'static, Result<Arc<T>>>>;
 
@@ -131,10 +135,14 @@ impl Snapshot {
 
     fn promise(&self, partition: PartitionId) -> Promised<Hold> {
         let mut holds = lock(&self.holds);
+        let earlier = holds.len() as u32;
         let promised = holds.entry(partition).or_insert_with(|| {
             let cut = match self.isolation {
                 Isolation::Serializable => self.cut.clone(),
-                Isolation::Torn => self.cluster.clone().own_cut().boxed().shared(),
+                Isolation::Torn => {
+                    let cluster = self.cluster.clone();
+                    tokio::time::sleep(TORN_APART * earlier).then(|()| cluster.own_cut()).boxed().shared()
+                }
             };
             let hold = async move {
                 let cut = cut.await?;

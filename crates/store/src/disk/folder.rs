@@ -54,12 +54,13 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Makes the folder if it is missing.
+    /// Makes the folder if it is missing, and durable as it is found. A store makes promises on the
+    /// strength of what it reads here, which a killed store or an operator's copy may have left unsynced.
     pub fn lock(path: &Path) -> Result<Folder> {
         private::create_folder(path).at(path)?;
         let lock = File::open(path).at(path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
+            Ok(()) => private::sync_tree(path).at(path).map(|()| Folder { path: path.into(), _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(path.into())),
             Err(TryLockError::Error(error)) => Err(error).at(path),
         }
@@ -98,8 +99,6 @@ impl Folder {
     }
 
     pub fn read_map(&self) -> Result<Option<ClusterMap>> {
-        // A killed store may have replaced it without syncing its name.
-        private::sync_folder(&self.path).at(&self.path)?;
         sealed::read(&self.path.join(MAP))
     }
 
