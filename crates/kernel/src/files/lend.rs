@@ -50,7 +50,12 @@ impl Kernel {
         lent.exclusive = false;
         match node {
             Some(node) if lent.purged => self.destroy(node),
-            Some(node) => _ = self.files.entries.insert(key.clone(), node),
+            Some(node) => {
+                // Only a partition that was forced can have a copy of what it lent exclusively.
+                if self.files.entries.insert(key.clone(), node).is_some() {
+                    self.shortcuts.disturb(&key);
+                }
+            }
             None => {}
         }
         self.files.touched.push(key);

@@ -42,7 +42,10 @@ impl Kernel {
             seen += 1;
             key.directory == directory && seen <= NAMES_A_STEP
         };
-        self.files.entries.drain_from(&first, in_this_step, |_, node| nodes.push(node));
+        self.files.entries.drain_from(&first, in_this_step, |key, node| {
+            self.shortcuts.disturb(&key);
+            nodes.push(node)
+        });
         self.streams.spend(nodes.len());
         nodes.into_iter().for_each(|node| self.destroy(node));
 

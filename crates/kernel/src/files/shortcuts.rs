@@ -21,16 +21,22 @@ const DIRECTORIES: usize = 1 << 12;
 pub(crate) struct Shortcuts {
     /// How many names have been disturbed.
     disturbances: u64,
+    /// The count at which `marks` began.
+    since: u64,
     /// The count at the latest disturbance of any name with each mark. Empty until the first.
     marks: Vec<u64>,
     /// Directories by the hash of their path. A newcomer takes the place of whatever was there.
     directories: Vec<Directory>,
 }
 
-/// A frozen image has no use for them.
+/// A frozen image has no use for them. Its leases have copies of witnesses, which must not hold there.
 impl Clone for Shortcuts {
     fn clone(&self) -> Shortcuts {
-        Shortcuts::default()
+        Shortcuts {
+            disturbances: self.disturbances + 1,
+            since: self.disturbances + 1,
+            ..Shortcuts::default()
+        }
     }
 }
 
@@ -75,6 +81,7 @@ impl Shortcuts {
         let undisturbed =
             |&mark: &u16| self.marks.get(usize::from(mark)).is_none_or(|&at| at <= witness.disturbances);
         ticks < witness.until
+            && witness.disturbances >= self.since
             && (witness.disturbances == self.disturbances || witness.marks.iter().all(undisturbed))
     }
 
@@ -104,5 +111,22 @@ impl Witness {
     pub(super) fn include(&mut self, other: &Witness) {
         self.until = self.until.min(other.until);
         self.marks.extend_from_slice(&other.marks);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_holds_until_its_name_is_disturbed_and_never_in_a_copy() {
+        let key = |name: &str| Key { directory: Inode::ROOT, name: name.into() };
+        let mut shortcuts = Shortcuts::default();
+        let mut witness = shortcuts.witness();
+        witness.rely_on(&key("read"), 10);
+        shortcuts.disturb(&key("other"));
+        assert!(shortcuts.holds(&witness, 9) && !shortcuts.holds(&witness, 10));
+        shortcuts.disturb(&key("read"));
+        assert!(!shortcuts.holds(&witness, 9) && !shortcuts.clone().holds(&witness, 9));
     }
 }
