@@ -109,8 +109,8 @@ impl Tuning {
     /// Fills in what depends on the machine, for one of `stores` that share it.
     pub fn sharing_with(&self, stores: u32) -> Tuning {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        // Sockets and the disk need about as many cores again. A power of two divides partitions evenly.
-        let shards = 1 << (cores / stores as usize / 2).clamp(1, 16).ilog2();
+        // The kernel is three quarters of a store's work. A power of two divides partitions evenly.
+        let shards = 1 << (cores / stores as usize).clamp(1, 16).ilog2();
         Tuning {
             shards: self.shards.or(Some(shards)),
             memory_limit: self.memory_limit.or(Some(machine_memory() / 10 * 7 / u64::from(stores))),

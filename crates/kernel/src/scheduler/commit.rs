@@ -32,7 +32,8 @@ enum Verdict {
         remote: bool,
     },
     Stopped(Stop),
-    InputsChanged,
+    /// The attempt does not count, for this reason.
+    Void(&'static str),
 }
 
 impl Kernel {
@@ -40,7 +41,7 @@ impl Kernel {
     pub(super) fn commit(&mut self, grant: GrantId, ticket: Ticket, mut finished: Finished) {
         let verdict = match &finished.outcome {
             None => return self.stage(grant, ticket, finished),
-            Some(Outcome::Abandoned) => Verdict::InputsChanged,
+            Some(Outcome::Abandoned) => Verdict::Void("an upload of its had expired"),
             Some(Outcome::Failed { .. }) => self.change_files(grant, ticket, &[]),
             Some(_) => self.change_files(grant, ticket, &finished.effects.files),
         };
@@ -51,7 +52,7 @@ impl Kernel {
         self.files.unpark(finished.parked);
         let Some(lease) = self.end_lease(grant, ticket) else { return };
         let Finished { effects, outcome, parked, .. } = finished;
-        let error = match (verdict, outcome) {
+        match (verdict, outcome) {
             (Verdict::Applied { remote }, Some(Outcome::Done { result })) => {
                 let remote = self.publish(&lease, effects) | remote;
                 return self.record_result(&lease, result, remote, parked.is_some());
@@ -60,15 +61,14 @@ impl Kernel {
                 self.publish(&lease, effects);
                 return self.record_step(&lease, state);
             }
-            (Verdict::Applied { .. }, Some(Outcome::Failed { error })) => Some(error),
-            (Verdict::Stopped(Stop::Refused(error)), _) => Some(error.to_string()),
-            _ => None,
-        };
-        self.free_effects(effects);
-        match error {
-            Some(error) => self.fail_attempt(lease.job, lease.task, &error),
-            None => self.run_again(lease.job, lease.task),
+            (Verdict::Void(why), _) => self.repeat_attempt(&lease, why),
+            (Verdict::Stopped(Stop::Refused(error)), _) => {
+                self.fail_attempt(lease.job, lease.task, &error.to_string())
+            }
+            (_, Some(Outcome::Failed { error })) => self.fail_attempt(lease.job, lease.task, &error),
+            _ => self.repeat_attempt(&lease, "it reported no outcome"),
         }
+        self.free_effects(effects);
     }
 
     pub(crate) fn resume_commit(&mut self, grant: GrantId, ticket: Ticket) {
@@ -81,8 +81,17 @@ impl Kernel {
 
     pub(super) fn abandon(&mut self, grant: GrantId, ticket: Ticket) {
         if let Some(lease) = self.end_lease(grant, ticket) {
-            self.run_again(lease.job, lease.task);
+            self.repeat_attempt(&lease, "its worker gave it back");
         }
+    }
+
+    /// Runs a task again without using a retry, and tells the operator why.
+    fn repeat_attempt(&mut self, lease: &Lease, why: &'static str) {
+        let part = self.scheduler.parts.get(&lease.job).filter(|part| part.is_open());
+        if let Some(task) = part.and_then(|part| part.tasks.get(lease.task)) {
+            self.log_event(EventKind::AttemptRepeated, task.id.clone(), Name::new_static(why));
+        }
+        self.run_again(lease.job, lease.task);
     }
 
     /// The lease's worker has died.
@@ -126,7 +135,7 @@ impl Kernel {
         let moment = self.moment();
         let Kernel { scheduler, files, shortcuts, .. } = self;
         let lease = scheduler.grants.get(&grant).and_then(|grant| grant.leases.get(grant.position(ticket)?));
-        let Some(lease) = lease else { return Verdict::InputsChanged };
+        let Some(lease) = lease else { return Verdict::Void("its lease has ended") };
         let inputs_stand = shortcuts.holds(&lease.witness, moment.ticks);
         let mut plan = Plan::new(
             files,
@@ -138,7 +147,7 @@ impl Kernel {
         {
             for (path, (given, _)) in pending.spec.reads.iter().zip(&lease.inputs) {
                 if plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked() {
-                    return Verdict::InputsChanged;
+                    return Verdict::Void("a file that it read has changed");
                 }
             }
         }

@@ -57,7 +57,8 @@ table! {
     EVENTS = "events", scanned(every_partition, events) |row: (PartitionId, &Event)| {
         /// When it happened.
         at: Timestamp = row.1.at,
-        /// `election`, `worker_lost`, `worker_drained`, `attempt_failed`, `directory_spread`,
+        /// `election`, `worker_lost`, `worker_drained`, `attempt_failed`, `attempt_repeated`,
+        /// `directory_spread`,
         /// `job_ended`, `store_changed`, `replicas_moved` or `forced`.
         kind: Text = row.1.kind.as_str(),
         /// The store, partition, worker, task, directory or job.
