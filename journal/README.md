@@ -1,0 +1,28 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what went wrong.
+
+- [The engine: our own tables on `raft` and `raft-engine`](engine.md)
+- [Tables: rows in sorted copy-on-write pages, and no indexes](tables.md)
+- [What the kernel costs, and why it is still too much](kernel-cost.md)
+- [Names across partitions: borrow the row, instead of two-phase commit](borrowing-names.md)
+- [Slots: a whole worker stays at one partition at a time](moving-workers.md)
+- [Where a task goes](placement.md)
+- [Batching: two entries in flight, and no timer](batching.md)
+- [How bytes reach the disk](bytes-to-disk.md)
+- [A store's threads and connections](threads-and-connections.md)
+- [Telling a paused leader from a busy one](overdue-requests.md)
+- [A worker that loses a partition is reborn](worker-rebirth.md)
+- [Founding a cluster exactly once](founding.md)
+- [Rejoining: every start is suspect](rejoining.md)
+- [Membership: the map is the configuration](membership.md)
+- [Leadership leaves a slow store](slow-stores.md)
+- [Forcing a partition back](forcing.md)
+- [Mending damage](damage.md)
+- [SQL: send the bottom of the physical plan to the images](sql-push-down.md)
+- [Computing the right answers](expected-results.md)
+- [A thousand nodes](thousand-nodes.md)
+- [The simulator's shape](simulator.md)
+- [Bugs found by faults](bugs.md)
+
+[`spikes/`](spikes) has the throwaway programs behind the choice of engine.
