@@ -38,6 +38,12 @@ to whoever has an older one. The price is that nothing moves while the map parti
 - A replica that is dropped and added again in one run of a store is an empty disk with an old life. Lives are
   now per replica.
 
+**A hole that is assumed away.** The founders {A, B, C} move to {C, D, E} while A is cut off. The drained B gets a new
+disk, and C is wiped. Both start from the founding map on A's side of the cut, are cleared among the three, and A serves
+stale reads. Only one of the present voters was harmed, but two of the founders, and nothing on that side can know of the
+move. So the rule on disks covers every generation: a former replica with a lost or old disk counts as harmed until it has
+learned the current map.
+
 **What the simulator found.** A client with an old map asked a store that had dropped its replica and was now its
 learner again. That said "no bytes", and the client reported damage: 4 of the first 600 seeds. Only a voter
 says so now. A rarer form, in 1 of the next 2,000 seeds, had the only replica and the client both on an old map. A
