@@ -195,7 +195,7 @@ fn verify_catches_what_a_run_did_not_do() {
         let found = verify(&cluster, "job", file).fails(1, "not verified").json();
         assert!(found["first_violations"].to_string().contains(words), "{found}");
     };
-    catches(&job("'after':['second'],'sim':{}", ""), "had finished");
+    catches(&job("'after':['second'],'sim':{}", ""), "before \\\"second\\\" had finished");
     catches(&job("'sim':{'sleep_ms':1000000}", ""), "must sleep");
     catches(&job("'slots':9,'sim':{}", ""), "has 8 slots");
     catches(&job("'sim':{'sends':[{'to':'second','bytes':1}]}", "'messages':1,"), "wrong result");
