@@ -2,53 +2,80 @@
 
 use crate::record::ensure;
 use crate::world::{Sim, World};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
+use tablestack_kernel::Kernel;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::tasks::{Obstacle, TaskState};
-use tablestack_protocol::{GrantId, JobId, PartitionId, TaskNumber, Ticket};
+use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time, WorkerId};
 use tokio::time::sleep;
 
 /// Many times what it takes to send a worker on.
 const TOO_LONG: Duration = Duration::from_secs(2);
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 
-/// Whatever is in two of these in a row has not changed in between.
-#[derive(Default)]
-struct Sample {
-    /// The slots of each worker that has all of them free, its grant, and that grant's next ticket.
-    idle: BTreeSet<(u32, GrantId, Ticket)>,
-    /// The slots that each ready task needs, where it is, and when it was last started.
-    ready: BTreeSet<(u32, JobId, PartitionId, TaskNumber, u64)>,
-}
+/// A number of slots that are free, their worker, and when that last started a task.
+type Idle = (u32, WorkerId, Time);
+/// The slots that a task needs, where it is, and when it was last started.
+type Ready = (u32, JobId, PartitionId, TaskNumber, Time);
 
 pub async fn watch_idleness(sim: &Sim) {
-    let mut before = Sample::default();
+    let (mut idle, mut ready, mut last_starts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     while sim.is_stormy() {
-        sleep(TOO_LONG).await;
-        let now = sample(&sim.world());
-        let (widest, narrowest) =
-            (now.idle.intersection(&before.idle).last(), now.ready.intersection(&before.ready).next());
-        if let (Some(worker), Some(task)) = (widest, narrowest) {
+        sleep(SAMPLE_EVERY).await;
+        let (world, now) = (sim.world(), sim.now());
+        idle = first_seen(idle_workers(&world, &mut last_starts), &idle, now);
+        ready = first_seen(ready_tasks(&world), &ready, now);
+        let widest = idle.iter().rfind(|&(_, &since)| now - since > TOO_LONG);
+        let narrowest = ready.iter().find(|&(_, &since)| now - since > TOO_LONG);
+        if let (Some((worker, _)), Some((task, _))) = (widest, narrowest) {
             ensure!(Progress, task.0 > worker.0, "task {task:?} waits beside the idle worker {worker:?}");
         }
-        before = now;
     }
 }
 
-fn sample(world: &World) -> Sample {
-    let mut sample = Sample::default();
-    for kernel in world.map.of_kind(PartitionKind::Work).filter_map(|partition| world.newest(partition)) {
-        let idle = kernel.scheduler.grants.iter().filter(|(_, grant)| grant.free() == grant.capacity);
-        sample.idle.extend(idle.map(|(id, grant)| (grant.capacity, *id, grant.next_ticket)));
+/// Since when each of `sample` has been in every sample.
+fn first_seen<T: Ord + Copy>(
+    sample: Vec<T>,
+    before: &BTreeMap<T, Duration>,
+    now: Duration,
+) -> BTreeMap<T, Duration> {
+    sample.into_iter().map(|it| (it, before.get(&it).copied().unwrap_or(now))).collect()
+}
+
+fn kernels(world: &World) -> impl Iterator<Item = &Kernel> {
+    world.map.of_kind(PartitionKind::Work).filter_map(|partition| world.newest(partition))
+}
+
+/// Those with no busy slot in any grant. Each is listed for every width that it has room for, and going
+/// from partition to partition does not make it any less idle.
+fn idle_workers(world: &World, last_starts: &mut BTreeMap<WorkerId, Time>) -> Vec<Idle> {
+    let mut workers = BTreeMap::<WorkerId, (u32, u32)>::new();
+    for (id, grant) in kernels(world).flat_map(|kernel| kernel.scheduler.grants.iter()) {
+        let (busy, free) = workers.entry(id.worker).or_default();
+        (*busy, *free) = (*busy + grant.busy, *free + grant.free());
+        let last_start = last_starts.entry(id.worker).or_default();
+        *last_start = grant.last_start.max(*last_start);
+    }
+    let mut idle = Vec::new();
+    for (worker, (_, free)) in workers.into_iter().filter(|(_, (busy, _))| *busy == 0) {
+        idle.extend((1..=free).map(|width| (width, worker, last_starts[&worker])));
+    }
+    idle
+}
+
+fn ready_tasks(world: &World) -> Vec<Ready> {
+    let mut ready = Vec::new();
+    for kernel in kernels(world) {
         for (&job, part) in &kernel.scheduler.parts {
             for (number, task) in
                 part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)
             {
                 if kernel.scheduler.obstacle(job, number) != Some(Obstacle::Names) {
-                    sample.ready.insert((task.slots, job, kernel.partition(), number, task.started_at.0));
+                    ready.push((task.slots, job, kernel.partition(), number, task.started_at));
                 }
             }
         }
     }
-    sample
+    ready
 }
