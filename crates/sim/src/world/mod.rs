@@ -128,12 +128,13 @@ impl World {
     fn step(&mut self) -> Duration {
         let network = &mut self.network;
         for envelope in network.take_due() {
-            match network.admit(envelope) {
-                Some(Envelope { to: Place::Store(node), payload, .. }) => {
-                    self.stores.get_mut(&node).expect("it is in the map").receive(network, payload);
+            for Envelope { to, payload, .. } in network.admit(envelope) {
+                match to {
+                    Place::Store(node) => {
+                        self.stores.get_mut(&node).expect("it is in the map").receive(network, payload)
+                    }
+                    Place::Process(_) => network.hand_to_client(payload),
                 }
-                Some(Envelope { payload, .. }) => network.hand_to_client(payload),
-                None => {}
             }
         }
         let mut next = network.now + Duration::from_secs(1);

@@ -24,8 +24,12 @@ use tokio::sync::oneshot;
 
 /// No frame is under way for longer.
 pub const LONGEST_DELAY: Duration = Duration::from_secs(8);
-/// How often a connection that cannot be made, or a frame that is retransmitted, is tried again.
+/// How often a connection that cannot be made is tried again.
 const REDIAL: Duration = Duration::from_millis(250);
+/// TCP's first pause before it retransmits. Each is twice the last.
+const RETRANSMIT: Duration = Duration::from_millis(200);
+/// A connection ends when its bytes go unacknowledged for this long, as the real ones are set to.
+const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
@@ -56,6 +60,8 @@ pub enum Payload {
     Request(ConnectionId, Request),
     Response(ConnectionId, Response),
     Closed(ConnectionId),
+    /// The next try for a [`Backlog`].
+    Retransmit(ConnectionId),
     /// A store's own work has ended. It is void if that life has too.
     Done {
         life: u64,
@@ -74,6 +80,13 @@ struct Connection {
     responses: mpsc::UnboundedSender<io::Result<Response>>,
 }
 
+/// A frame that met a cut, and all that its sender has sent on that connection since.
+struct Backlog {
+    frames: Vec<Envelope>,
+    pause: Duration,
+    gives_up_at: Duration,
+}
+
 pub struct Network {
     pub now: Duration,
     pub random: SmallRng,
@@ -85,6 +98,8 @@ pub struct Network {
     /// Whether a client's frames outlast a cut, as with TCP. Clients are timed only when they do, since
     /// they wait long on purpose before they take a large call for lost on a connection that works.
     retransmits: bool,
+    /// By connection and sender.
+    backlogs: BTreeMap<(ConnectionId, Place), Backlog>,
     /// Counts the times that cuts were mended.
     pub mends: u64,
     paused_until: BTreeMap<Place, Duration>,
@@ -103,6 +118,7 @@ impl Network {
             calendar: BTreeMap::new(),
             cuts: Vec::new(),
             retransmits: scenario.climate < Climate::Storm,
+            backlogs: BTreeMap::new(),
             mends: 0,
             paused_until: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -201,20 +217,46 @@ impl Network {
         first.map(|first| first.remove()).unwrap_or_default()
     }
 
-    /// Passes an envelope that is due, unless it must wait or is cut off.
-    pub(super) fn admit(&mut self, envelope: Envelope) -> Option<Envelope> {
-        let awake_at = self.awake_at(envelope.to);
-        if awake_at > self.now {
-            self.schedule(awake_at, envelope);
-            return None;
+    /// What arrives now that an envelope is due: nothing, if it must wait or is cut off.
+    pub(super) fn admit(&mut self, envelope: Envelope) -> Vec<Envelope> {
+        let Envelope { from, to, .. } = envelope;
+        let awake_at = self.awake_at(to);
+        match envelope.payload {
+            _ if awake_at > self.now => self.schedule(awake_at, envelope),
+            Payload::Retransmit(id) => return self.retransmit(id, from, to),
+            Payload::Request(id, _) | Payload::Response(id, _) | Payload::Closed(id)
+                if self.backlogs.contains_key(&(id, from)) && from != to =>
+            {
+                self.backlogs.entry((id, from)).and_modify(|backlog| backlog.frames.push(envelope));
+            }
+            _ if !self.is_cut(from, to) => return vec![envelope],
+            Payload::Request(id, _) | Payload::Response(id, _) if self.retransmits => {
+                let gives_up_at = self.now + UNACKNOWLEDGED;
+                self.backlogs
+                    .insert((id, from), Backlog { frames: vec![envelope], pause: RETRANSMIT, gives_up_at });
+                self.schedule(self.now + RETRANSMIT, Envelope { from, to, payload: Payload::Retransmit(id) });
+            }
+            _ => {}
         }
-        if !self.is_cut(envelope.from, envelope.to) {
-            return Some(envelope);
+        Vec::new()
+    }
+
+    fn retransmit(&mut self, id: ConnectionId, from: Place, to: Place) -> Vec<Envelope> {
+        let mut backlog = self.backlogs.remove(&(id, from)).expect("each backlog has one timer");
+        if self.now >= backlog.gives_up_at {
+            // The other end has had no answer to its probes for as long.
+            for end in [from, to] {
+                self.schedule(self.now, Envelope { from: end, to: end, payload: Payload::Closed(id) });
+            }
+        } else if self.is_cut(from, to) {
+            backlog.pause *= 2;
+            let at = backlog.gives_up_at.min(self.now + backlog.pause);
+            self.schedule(at, Envelope { from, to, payload: Payload::Retransmit(id) });
+            self.backlogs.insert((id, from), backlog);
+        } else {
+            return backlog.frames;
         }
-        if self.retransmits && matches!(envelope.payload, Payload::Request(..) | Payload::Response(..)) {
-            self.schedule(self.now + REDIAL, envelope);
-        }
-        None
+        Vec::new()
     }
 
     pub(super) fn hand_to_client(&mut self, payload: Payload) {

@@ -199,7 +199,7 @@ impl Store {
                 life.images.insert(token, answer);
                 life.shard.want_image(now, partition, epoch, token);
             }
-            Payload::Done { .. } | Payload::Response(..) => {}
+            Payload::Done { .. } | Payload::Response(..) | Payload::Retransmit(_) => {}
         }
     }
 
