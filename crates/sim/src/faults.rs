@@ -7,7 +7,7 @@
 use crate::checks;
 use crate::operator::MOST_STORES;
 use crate::scenario::{a_while, pick};
-use crate::workers::Workers;
+use crate::workers::{Workers, host_name};
 use crate::world::{Disk, LONGEST_DELAY, Place, Sim, Wear, Weather, World, lock};
 use crate::{Climate, STORM};
 use futures::future::join_all;
@@ -120,6 +120,7 @@ impl Faults<'_> {
             lock(&self.copies).insert(node, sim.world().store(node).disk.clone());
         }
         tracing::info!(target: "fault", store = %node, worker, ?time, "{fault:?}");
+        self.note_harm(fault, worker, time);
         match fault {
             KillStore => self.crash(node, true, time).await,
             CutStoresPower => self.crash(node, false, time).await,
@@ -148,7 +149,7 @@ impl Faults<'_> {
                 workers.dismiss(worker).await;
                 workers.restart(worker);
             }
-            CutAllPower => self.cut_all_power(time, random).await,
+            CutAllPower => self.cut_all_power(worker, time, random).await,
             CutAtRandom => self.cut(&self.random_pairs(random), time).await,
             BadWeather => {
                 sim.world().network.weather = draw_weather(random);
@@ -176,6 +177,18 @@ impl Faults<'_> {
         }
     }
 
+    /// Only in a storm may a fault of the stores or the network cost a worker its leases.
+    fn note_harm(&self, fault: Fault, worker: usize, time: Duration) {
+        let process = match fault {
+            KillWorker | PauseWorker | IsolateWorker => Some(host_name(worker)),
+            DismissWorker | FullDisk => return,
+            _ if self.sim.scenario.climate == Climate::Storm => None,
+            KillLeaderAndWorkers => Some(host_name(worker)),
+            _ => return,
+        };
+        self.sim.world().losses.harm(process, self.sim.now() + time);
+    }
+
     /// The replicas of some partition, most often with its leader first.
     fn choose_stores(&self, random: &mut SmallRng) -> Vec<NodeId> {
         let mut world = self.sim.world();
@@ -195,8 +208,9 @@ impl Faults<'_> {
         self.sim.world().restart(node);
     }
 
-    /// The disks falter first, so that all of them have writes to lose.
-    async fn cut_all_power(&self, time: Duration, random: &mut SmallRng) {
+    /// The disks falter first, so that all of them have writes to lose. It takes no worker, or all, or all
+    /// but the `survivor`.
+    async fn cut_all_power(&self, survivor: usize, time: Duration, random: &mut SmallRng) {
         let all: Vec<NodeId> = self.sim.world().stores.keys().copied().collect();
         let set_sync =
             |sync_ms| all.iter().for_each(|&node| self.sim.world().store(node).wear.sync_ms = sync_ms);
@@ -204,6 +218,8 @@ impl Faults<'_> {
         sleep(a_while(random, Duration::from_millis(400))).await;
         set_sync(self.sim.scenario.sync_ms);
         let workers = 0..if random.random_ratio(2, 3) { self.workers.count() } else { 0 };
+        let spared = random.random::<bool>().then_some(survivor);
+        let workers = workers.filter(|&worker| Some(worker) != spared);
         let workers = join_all(workers.map(|worker| self.kill_worker(worker, time)));
         let stores = join_all(all.iter().map(|&node| self.crash(node, false, a_while(random, time))));
         tokio::join!(biased; stores, workers);

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_client::task::Owned;
-use tablestack_protocol::GrantId;
+use tablestack_protocol::{GrantId, Name};
 use tablestack_worker::{Host, Settings};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -26,6 +26,10 @@ struct Process {
     pauses: mpsc::UnboundedSender<Duration>,
     leave: oneshot::Sender<()>,
     task: Owned,
+}
+
+pub fn host_name(number: usize) -> Name {
+    format!("host{number}").into()
 }
 
 impl Workers {
@@ -75,7 +79,7 @@ impl Workers {
             cache_bytes: pick(&mut sim.random(), &[0, 4 << 10, 64 << 20]),
             buffer_bytes: pick(&mut sim.random(), &[1 << 20, 64 << 20]),
             observer: Some(leases.observer(place, slots)),
-            ..Settings::new(&format!("host{number}"), slots)
+            ..Settings::new(&host_name(number), slots)
         };
         let task = Owned::spawn(async move {
             let host = Host::new(sim.connect(place, Duration::from_secs(30)).await, settings);

@@ -4,8 +4,6 @@ use crate::record::ensure;
 use crate::world::{Sim, World};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tablestack_kernel::Kernel;
-use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::tasks::{Obstacle, TaskState};
 use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time, WorkerId};
 use tokio::time::sleep;
@@ -43,15 +41,11 @@ fn first_seen<T: Ord + Copy>(
     sample.into_iter().map(|it| (it, before.get(&it).copied().unwrap_or(now))).collect()
 }
 
-fn kernels(world: &World) -> impl Iterator<Item = &Kernel> {
-    world.map.of_kind(PartitionKind::Work).filter_map(|partition| world.newest(partition))
-}
-
 /// Those with no busy slot in any grant. Each is listed for every width that it has room for, and going
 /// from partition to partition does not make it any less idle.
 fn idle_workers(world: &World, last_starts: &mut BTreeMap<WorkerId, Time>) -> Vec<Idle> {
     let mut workers = BTreeMap::<WorkerId, (u32, u32)>::new();
-    for (id, grant) in kernels(world).flat_map(|kernel| kernel.scheduler.grants.iter()) {
+    for (id, grant) in world.work_kernels().flat_map(|kernel| kernel.scheduler.grants.iter()) {
         let (busy, free) = workers.entry(id.worker).or_default();
         (*busy, *free) = (*busy + grant.busy, *free + grant.free());
         let last_start = last_starts.entry(id.worker).or_default();
@@ -66,7 +60,7 @@ fn idle_workers(world: &World, last_starts: &mut BTreeMap<WorkerId, Time>) -> Ve
 
 fn ready_tasks(world: &World) -> Vec<Ready> {
     let mut ready = Vec::new();
-    for kernel in kernels(world) {
+    for kernel in world.work_kernels() {
         for (&job, part) in &kernel.scheduler.parts {
             for (number, task) in
                 part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)

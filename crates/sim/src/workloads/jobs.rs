@@ -181,10 +181,22 @@ impl User<'_> {
             }
             let filter = TaskFilter::InState(TaskState::Failed);
             let failed = insist(RightResults, || self.client.jobs().find(&job, filter, usize::MAX)).await;
-            let mut errors =
-                failed.iter().filter(|task| task.attempts >= MAX_LOSSES.into()).flat_map(|task| &task.error);
-            if !errors.any(|error| error.contains("workers died")) {
+            let mut lost = failed
+                .iter()
+                .filter(|task| task.error.as_ref().is_some_and(|error| error.contains("workers died")))
+                .peekable();
+            if lost.peek().is_none() {
                 return job;
+            }
+            for task in lost {
+                let harmed = self.sim.world().losses.take(job.id, &task.id);
+                ensure!(
+                    RightResults,
+                    harmed.min(task.attempts as usize) >= MAX_LOSSES.into(),
+                    "task {} failed after {} attempts, with {harmed} of its workers harmed",
+                    task.id,
+                    task.attempts
+                );
             }
             count("job: a task outlived too many workers");
             self.retry(&job).await;

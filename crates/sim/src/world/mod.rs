@@ -13,7 +13,7 @@ pub use disk::Disk;
 pub use network::{LONGEST_DELAY, Network, Place, Weather};
 pub use store::{Store, Wear};
 
-use crate::checks::Replicas;
+use crate::checks::{Losses, Replicas};
 use crate::record::{self, ensure};
 use crate::{STORM, Scenario};
 use network::{Envelope, Payload, Plug};
@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::{Client, Options};
-use tablestack_protocol::cluster::{ClusterMap, ReplicaRole};
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind, ReplicaRole};
 use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal};
 use tablestack_replica::Kernel;
 use tokio::sync::{Notify, oneshot};
@@ -45,6 +45,7 @@ pub struct World {
     pub network: Network,
     pub stores: BTreeMap<NodeId, Store>,
     pub replicas: Replicas,
+    pub losses: Losses,
 }
 
 impl Sim {
@@ -52,7 +53,8 @@ impl Sim {
         let (map, mut network) = (scenario.map(), Network::new(&scenario));
         let found = |&node| (node, Store::found(node, &scenario, &mut network));
         let stores = map.stores.keys().map(found).collect();
-        let world = Mutex::new(World { map, network, stores, replicas: Replicas::new(scenario.climate) });
+        let (replicas, losses) = (Replicas::new(scenario.climate), Losses::default());
+        let world = Mutex::new(World { map, network, stores, replicas, losses });
         Arc::new(Sim { scenario, origin: Instant::now(), world, changed: Notify::new() })
     }
 
@@ -144,7 +146,10 @@ impl World {
             }
             next = next.min(store.wake_at(network));
         }
-        next.min(network.next_due())
+        let mut losses = std::mem::take(&mut self.losses);
+        losses.watch(self.work_kernels(), self.network.now);
+        self.losses = losses;
+        next.min(self.network.next_due())
     }
 
     /// The store that leads in the highest term, by its own account.
@@ -169,6 +174,10 @@ impl World {
     pub fn newest(&self, partition: PartitionId) -> Option<&Kernel> {
         let copies = self.stores.values().filter_map(|store| store.shard()?.kernel(partition));
         copies.max_by_key(|&(applied, _)| applied).map(|(_, kernel)| kernel)
+    }
+
+    pub fn work_kernels(&self) -> impl Iterator<Item = &Kernel> {
+        self.map.of_kind(PartitionKind::Work).filter_map(|partition| self.newest(partition))
     }
 
     /// Brings `map` up to the newest that any store has had.
