@@ -16,10 +16,11 @@ pub use jobs::run_one_job;
 use crate::checks::check_cut;
 use crate::record::{count, ensure, violate};
 use crate::scenario::a_while;
-use crate::world::Sim;
+use crate::world::{Sim, World};
 use crate::{Climate, Promise};
-use futures::TryStreamExt;
 use futures::future::{join_all, pending};
+use futures::{FutureExt, TryStreamExt};
+use rand::rngs::SmallRng;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::{Client, Error, Result};
@@ -40,31 +41,60 @@ pub async fn run(sim: &Arc<Sim>) {
 
 async fn take_snapshots(sim: &Arc<Sim>) {
     let (client, random) = (patient_client(sim).await, &mut sim.random());
-    let map = client.map();
     while sim.is_stormy() {
         sleep(a_while(random, Duration::from_secs(6))).await;
-        let leaders = sim.world().leaderships();
-        let Ok(epoch) = client.call(PartitionId::MAP, OpenEpoch).await else { continue };
-        // Partitions that are asked late have heard of the epoch from others, or not at all.
-        let ask = |&partition| {
-            let delay = a_while(random, Duration::from_millis(400));
-            async move {
-                sleep(delay).await;
-                sim.image(partition, epoch).await
-            }
-        };
-        let images = timeout(Duration::from_secs(5), join_all(map.partitions.keys().map(ask))).await;
-        match images.ok().and_then(|images| images.into_iter().collect::<Option<Vec<_>>>()) {
-            Some(images) => check_cut(&images),
-            // Images go with their leader, so a move or a restart makes a query begin again.
-            None if sim.scenario.moves && (leaders.is_none() || leaders != sim.world().leaderships()) => {
-                count("check: snapshots that a handover spoilt")
-            }
-            None if sim.scenario.climate == Climate::Calm && sim.now() > PROMPT => {
-                violate(Promise::Snapshot, "it could not be taken")
-            }
-            None => count("check: snapshots that could not be taken"),
+        let mut taken = take_snapshot(sim, &client, random).await;
+        // Images go with their leader, so a move or a restart makes a query begin again.
+        if sim.scenario.moves && taken == Err(Spoilt::ByHandover) {
+            count("check: snapshots that a handover spoilt");
+            let _ = timeout(PROMPT, await_leaders(sim)).await;
+            taken = take_snapshot(sim, &client, random).await;
         }
+        match taken {
+            Ok(()) => {}
+            Err(why) if sim.scenario.climate == Climate::Calm && sim.now() > PROMPT => {
+                violate(Promise::Snapshot, format_args!("it could not be taken: {why:?}"))
+            }
+            Err(_) => count("check: snapshots that could not be taken"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Spoilt {
+    /// Each partition that gave no image has had a change of leader.
+    ByHandover,
+    Otherwise,
+}
+
+async fn take_snapshot(sim: &Sim, client: &Client, random: &mut SmallRng) -> Result<(), Spoilt> {
+    let leadership = |partition| sim.world().leadership(partition);
+    let before: Vec<_> = client.map().partitions.keys().map(|&it| (it, leadership(it))).collect();
+    let epoch = client.call(PartitionId::MAP, OpenEpoch).await.map_err(|_| Spoilt::Otherwise)?;
+    // Partitions that are asked late have heard of the epoch from others, or not at all.
+    let ask = |(partition, before): (_, Option<_>)| {
+        let delay = a_while(random, Duration::from_millis(400));
+        async move {
+            let image = sleep(delay).then(|()| sim.image(partition, epoch));
+            let image = timeout(Duration::from_secs(5), image).await.ok().flatten();
+            image.ok_or_else(|| match before.is_some() && before == leadership(partition) {
+                true => Spoilt::Otherwise,
+                false => Spoilt::ByHandover,
+            })
+        }
+    };
+    let images = join_all(before.into_iter().map(ask)).await;
+    if let Some(&worst) = images.iter().filter_map(|image| image.as_ref().err()).max() {
+        return Err(worst);
+    }
+    check_cut(&images.into_iter().flatten().collect::<Vec<_>>());
+    Ok(())
+}
+
+async fn await_leaders(sim: &Sim) {
+    let all_are_led = |world: &World| world.map.partitions.keys().all(|&it| world.leader(it).is_some());
+    while !all_are_led(&sim.world()) {
+        sleep(Duration::from_millis(10)).await;
     }
 }
 

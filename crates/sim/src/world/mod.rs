@@ -161,13 +161,10 @@ impl World {
         claims.max().map(|(_, node)| node)
     }
 
-    /// Each partition's leader and term, if all have one.
-    pub fn leaderships(&self) -> Option<Vec<(NodeId, u64)>> {
-        let leadership = |&partition| {
-            let leader = self.leader(partition)?;
-            Some((leader, self.stores[&leader].status().iter().find(|it| it.partition == partition)?.term))
-        };
-        self.map.partitions.keys().map(leadership).collect()
+    /// A partition's leader and term.
+    pub fn leadership(&self, partition: PartitionId) -> Option<(NodeId, u64)> {
+        let leader = self.leader(partition)?;
+        Some((leader, self.stores[&leader].status().iter().find(|it| it.partition == partition)?.term))
     }
 
     /// The most advanced copy of a partition on any store that is up.
