@@ -33,6 +33,8 @@ use tokio::time::{sleep, timeout};
 const PATIENT: Duration = Duration::from_secs(3600);
 /// The longest stall of a partition that is allowed for.
 const PROMPT: Duration = Duration::from_secs(3);
+/// How often a query begins again, when its snapshot is lost.
+const RESTARTS: usize = 8;
 
 pub async fn run(sim: &Arc<Sim>) {
     let submitters = join_all((0..sim.scenario.submitters).map(|number| jobs::run(sim, number)));
@@ -45,7 +47,10 @@ async fn take_snapshots(sim: &Arc<Sim>) {
         sleep(a_while(random, Duration::from_secs(6))).await;
         let mut taken = take_snapshot(sim, &client, random).await;
         // Images go with their leader, so a move or a restart makes a query begin again.
-        if sim.scenario.moves && taken == Err(Spoilt::ByHandover) {
+        for _ in 0..RESTARTS {
+            if !sim.scenario.moves || taken != Err(Spoilt::ByHandover) {
+                break;
+            }
             count("check: snapshots that a handover spoilt");
             let _ = timeout(PROMPT, await_leaders(sim)).await;
             taken = take_snapshot(sim, &client, random).await;
