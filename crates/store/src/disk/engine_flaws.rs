@@ -7,8 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
 
-/// Where a file's header has its alignment, which is always 0.
-const ALIGNMENT_OFFSET: u64 = 61;
+/// Where a file's header has its version, and after that its alignment, which is always 0.
+const VERSION_OFFSET: u64 = 53;
+/// It has no alignment. The engine falls back to it for a file whose header a power cut has dropped.
+const FIRST_VERSION: [u8; 8] = 1u64.to_be_bytes();
 /// Left in a log that has made the engine panic.
 const HAS_A_HOLE: &str = "has-a-hole";
 
@@ -23,9 +25,10 @@ pub fn check(folder: &Path) -> Result<()> {
     // The alignment has no checksum, and the engine would allocate as much as it says.
     let is_log = |name: &str| (name.ends_with(".raftlog") || name.ends_with(".rewrite")).then_some(());
     for ((), path) in super::list(folder, is_log)? {
-        let mut alignment = [0; 8];
-        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut alignment, ALIGNMENT_OFFSET));
-        if read.is_ok() && alignment != [0; 8] {
+        let mut fields = [0; 16];
+        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut fields, VERSION_OFFSET));
+        let (version, alignment) = fields.split_at(8);
+        if read.is_ok() && version != FIRST_VERSION && alignment != [0; 8] {
             return Err(StoreError::damaged(&path, "its header has changed"));
         }
     }

@@ -91,6 +91,8 @@ impl Log {
             }
             error => translate(error, &folder),
         })?;
+        // The engine has made files whose headers it does not sync.
+        private::sync_tree(&folder).at(&folder)?;
         let log = Log { folder, engine, rewriting: Mutex::default(), writing: Mutex::default() };
         if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
             return Err(StoreError::OtherFormat { path: log.folder, found });

@@ -3,7 +3,7 @@
 use super::folder::map;
 use super::{files, flip_byte};
 use crate::StoreError;
-use crate::disk::log::LARGE_ATTACHMENTS_BYTES;
+use crate::disk::log::{LARGE_ATTACHMENTS_BYTES, Log};
 use crate::disk::{Folder, ShardDisk, Span};
 use crate::error::Result;
 use std::fs;
@@ -176,4 +176,20 @@ fn damage_that_the_engine_would_stumble_over_is_set_aside() {
         flip_byte(&disk.log_file(), position(fs::read(disk.log_file()).unwrap().len()));
         assert_eq!(disk.recovered_entries(), None);
     }
+}
+
+#[test]
+fn a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file() {
+    let disk = Disk::with_blocks(&[SMALL; 3]);
+    let paths = fs::read_dir(disk.folder.log(0)).unwrap().map(|entry| entry.unwrap().path());
+    let rewrites: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "rewrite")).collect();
+    assert_eq!(rewrites.len(), 1);
+    fs::write(&rewrites[0], []).unwrap();
+
+    // The engine gives that file a header of an older kind, and a purge then copies records after it.
+    let config =
+        raft_engine::Config { dir: disk.folder.log(0).to_string_lossy().into(), ..Default::default() };
+    raft_engine::Engine::open(config).unwrap().purge_manager().must_rewrite_append_queue(None, None);
+    let log = Log::open(disk.folder.log(0)).unwrap();
+    assert_eq!(log.read(BULK, 1..2, usize::MAX).unwrap().len(), 1);
 }
