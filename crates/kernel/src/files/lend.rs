@@ -51,10 +51,8 @@ impl Kernel {
         match node {
             Some(node) if lent.purged => self.destroy(node),
             Some(node) => {
-                // Only a partition that was forced can have a copy of what it lent exclusively.
-                if self.files.entries.insert(key.clone(), node).is_some() {
-                    self.shortcuts.disturb(&key);
-                }
+                // A partition that was forced may have a copy of what it lent exclusively.
+                self.files.entries.insert(key.clone(), node).inspect(|_| self.shortcuts.disturb(&key));
             }
             None => {}
         }

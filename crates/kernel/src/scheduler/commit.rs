@@ -79,9 +79,9 @@ impl Kernel {
         }
     }
 
-    pub(super) fn abandon(&mut self, grant: GrantId, ticket: Ticket) {
+    pub(super) fn abandon(&mut self, grant: GrantId, ticket: Ticket, why: &'static str) {
         if let Some(lease) = self.end_lease(grant, ticket) {
-            self.repeat_attempt(&lease, "its worker gave it back");
+            self.repeat_attempt(&lease, why);
         }
     }
 

@@ -20,7 +20,7 @@ impl Run for Exchange {
         let fits = self.lent.saturating_sub(grant.released) <= grant.capacity.into();
         require(fits, "a worker cannot lend more slots than it has")?;
 
-        grant.renew(kernel.ticks);
+        grant.renew(kernel.ticks, kernel.header.term);
         grant.lent = grant.lent.max(self.lent);
         grant.draining |= self.leaving;
         grant.release_free_slots();
@@ -52,7 +52,7 @@ impl Kernel {
             return Err(Refusal::GrantClosed);
         }
         let mut grant = Grant { capacity: worker.slots, opened_at: now, ..Grant::default() };
-        grant.renew(self.ticks);
+        grant.renew(self.ticks, self.header.term);
         scheduler.grants.insert(id, grant);
         let visitor =
             Visitor { worker, stay: id.stay, since: at.min(now), presence: Presence::Active, seen_at: now };
@@ -69,7 +69,7 @@ impl Kernel {
             return;
         };
         if matches!(outcome, Some(Outcome::Abandoned)) || (is_cancelled && outcome.is_some()) {
-            return self.abandon(grant, ticket);
+            return self.abandon(grant, ticket, "its worker gave it back");
         }
         if part != lease.finished.as_ref().map_or(0, |finished| finished.parts) {
             return;

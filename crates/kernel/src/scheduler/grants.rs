@@ -42,6 +42,8 @@ pub struct Grant {
     pub last_start: Time,
     /// The tick of its last renewal.
     pub heard: u64,
+    /// The term of its last renewal.
+    pub heard_in: u64,
     /// The tick at which it expires.
     pub deadline: u64,
 }
@@ -131,7 +133,8 @@ impl Grant {
         leases
     }
 
-    pub(super) fn renew(&mut self, ticks: u64) {
+    pub(super) fn renew(&mut self, ticks: u64, term: u64) {
+        self.heard_in = term;
         (self.heard, self.deadline) = (ticks, ticks + LEASE_TICKS);
     }
 
@@ -213,9 +216,16 @@ impl Kernel {
     pub(crate) fn expire_grants(&mut self) {
         let late = if Bug::ExpireLate.is_planted() { LEASE_TICKS + GRACE_TICKS } else { 0 };
         for id in self.scheduler.grants_where(|grant| grant.deadline + late <= self.ticks) {
-            let tickets =
-                self.scheduler.grants.get(&id).map(|grant| grant.tickets.clone()).unwrap_or_default();
-            tickets.iter().for_each(|&ticket| self.lose(id, ticket));
+            let Some(grant) = self.scheduler.grants.get(&id) else { continue };
+            // A worker that fell silent together with the leader was not killed by a task.
+            let (tickets, outage) = (grant.tickets.clone(), grant.heard_in != self.header.term);
+            for &ticket in &tickets {
+                if outage {
+                    self.abandon(id, ticket, "its worker and its partition's leader were lost")
+                } else {
+                    self.lose(id, ticket)
+                }
+            }
             self.scheduler.close(id, self.header.stamp.time);
             if let Some(visitor) = self.scheduler.visitors.get_mut(&id.worker) {
                 if visitor.stay == id.stay {
@@ -237,7 +247,7 @@ impl Kernel {
                 committing.extend(lease.is_committing().then_some(lease.ticket));
             }
             self.scheduler.notices.push((id, grant.next_ticket));
-            committing.into_iter().for_each(|ticket| self.abandon(id, ticket));
+            committing.into_iter().for_each(|ticket| self.abandon(id, ticket, "its job was stopped"));
         }
     }
 }
