@@ -21,3 +21,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A read of a file that had only been moved failed with "the file has changed". An outage had failed the fetch, and the client asked the old path why. Only bytes that no replica has are now explained that way. | the fault harness: seed 3001 | `sim`: `a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one` |
 | Acknowledged files were lost after real power cuts of all stores. The log engine never synced the header of an empty file, wrote an older kind of header in its place, and our own check for damage then took the records after it for a changed header. Every replica set a healthy log aside. The check now knows both kinds, and the engine's files are synced once it has opened them. | power cuts on separate machines: 50 of 10,634 files | `store`: `a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file` |
 | Forty outages of the whole cluster in a row failed sound tasks, as if they had killed their workers. A worker that is lost together with its partition's leader no longer counts against a task. | the fault harness | `scripts/faults --volumes --only power-cut,kill-everything --seed 5001 --trials 7` |
+| A garbled report ended a `collect` task at an early step, and its unread mail stayed behind for ever. A result now consumes all of a task's mail. | the simulator's mutants, in 3 of 68,000 seeds | seeds 34979, 40393 and 41800 |

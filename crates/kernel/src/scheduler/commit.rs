@@ -54,11 +54,12 @@ impl Kernel {
         let Finished { effects, outcome, parked, .. } = finished;
         match (verdict, outcome) {
             (Verdict::Applied { remote }, Some(Outcome::Done { result })) => {
-                let remote = self.publish(&lease, effects) | remote;
+                // A task that is done keeps no mail, even if its worker ended it at an early step.
+                let remote = self.publish(&lease, u32::MAX, effects) | remote;
                 return self.record_result(&lease, result, remote, parked.is_some());
             }
             (Verdict::Applied { .. }, Some(Outcome::Stepped { state })) => {
-                self.publish(&lease, effects);
+                self.publish(&lease, lease.messages, effects);
                 return self.record_step(&lease, state);
             }
             (Verdict::Void(why), _) => self.repeat_attempt(&lease, why),
@@ -178,12 +179,12 @@ impl Kernel {
         Some(lease)
     }
 
-    /// Consumes the lease's mail and posts what it sends. Returns whether any leaves this partition.
-    fn publish(&mut self, lease: &Lease, effects: Effects<Content>) -> bool {
+    /// Consumes the task's oldest mail and posts what it sends. Returns whether any leaves this partition.
+    fn publish(&mut self, lease: &Lease, consumed: u32, effects: Effects<Content>) -> bool {
         let (here, job, number) = (self.partition, lease.job, lease.task);
         let Some(part) = self.scheduler.part(job) else { return false };
         let sender = part.tasks.edit(number).id.clone();
-        let stored = part.consume_mail(number, lease.messages);
+        let stored = part.consume_mail(number, consumed);
         let is_remote = |to: &Receiver| match to {
             Receiver::Task(task) => task.partition != here,
             Receiver::Mailbox(name) => self.map.mailbox_home(name) != here,

@@ -125,7 +125,8 @@ impl Part {
         let mut contents = Vec::new();
         let Some(pending) = self.tasks.edit(number).pending_mut() else { return contents };
         let (from, open_from) = (pending.consumed, pending.arrived - pending.bag.count);
-        pending.consumed = if from + count == pending.spec.messages { pending.arrived } else { from + count };
+        pending.consumed =
+            if from.saturating_add(count) >= pending.spec.messages { pending.arrived } else { from + count };
         if from < open_from {
             let end = (number, pending.consumed);
             self.bags.drain_from(&(number, from), |&key| key < end, |_, bag| contents.extend(bag.contents()));
