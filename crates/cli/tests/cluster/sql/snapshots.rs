@@ -71,7 +71,12 @@ fn every_invariant_fails_when_partitions_are_read_one_by_one() {
     under_load(|cluster| {
         let mut session = cluster.session();
         session.query("set tablestack.snapshot = 'torn'");
-        for (query, right) in INVARIANTS {
+        // The last can be torn only while `pairs` runs. The first needs workers that move, and they
+        // seldom do while `pairs` gives every partition a backlog.
+        for (query, right) in INVARIANTS.into_iter().rev() {
+            if query == CAPACITY {
+                cluster.run(&["job", "cancel", "pairs"]);
+            }
             eventually(&format!("{query} is wrong"), || {
                 session.try_query(query).is_ok_and(|rows| rows != right)
             });
