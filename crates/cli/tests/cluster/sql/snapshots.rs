@@ -63,6 +63,8 @@ fn invariants_hold_in_a_thousand_snapshots_of_a_night_with_failovers() {
             });
             cluster.resume("store-2");
         });
+        let_workers_roam(cluster);
+        ask_repeatedly(cluster, INVARIANTS[0], answered);
     });
 }
 
@@ -71,17 +73,22 @@ fn every_invariant_fails_when_partitions_are_read_one_by_one() {
     under_load(|cluster| {
         let mut session = cluster.session();
         session.query("set tablestack.snapshot = 'torn'");
-        // The last can be torn only while `pairs` runs. The first needs workers that move, and they
-        // seldom do while `pairs` gives every partition a backlog.
+        // The last can be torn only while `pairs` runs.
         for (query, right) in INVARIANTS.into_iter().rev() {
             if query == CAPACITY {
-                cluster.run(&["job", "cancel", "pairs"]);
+                let_workers_roam(cluster);
             }
             eventually(&format!("{query} is wrong"), || {
                 session.try_query(query).is_ok_and(|rows| rows != right)
             });
         }
     });
+}
+
+/// Capacity can be torn only by workers that move, and they seldom do while `pairs` gives every
+/// partition a backlog.
+fn let_workers_roam(cluster: &Cluster) {
+    cluster.run(&["job", "cancel", "pairs"]).ok();
 }
 
 /// A failure may cost a query its answer, which then does not count. It may never change one.
