@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Lends a Slurm allocation to a running cluster: a worker on each node, with a slot for each CPU.
 #
-#     sbatch --nodes 50 --time 8:00:00 workers.sbatch /shared/access.toml [WORKER FLAGS]
+#     sbatch --nodes 50 --time 8:00:00 workers.sbatch /shared/worker.toml [WORKER FLAGS]
 #
 #SBATCH --job-name=tablestack-workers
 #SBATCH --ntasks-per-node=1
@@ -10,7 +10,7 @@
 #SBATCH --signal=TERM@90
 set -euo pipefail
 
-export TABLESTACK_CLUSTER=${1:?give the access file, at a path that every node can read}
+export TABLESTACK_CLUSTER=${1:?give worker.toml, at a path that every node can read}
 shift
 
 # The other workers go on if one dies. Each node fills in its own name and CPUs.

@@ -1,7 +1,8 @@
-//! The files that make a cluster: its authority, the clients' access file and the stores' own.
+//! The files that make a cluster: its authority, and a first credential for stores, workers and an administrator.
 
 use crate::Exit;
 use crate::global::ACCESS_FILE;
+use crate::issuer::Issuer;
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 
 pub const STORE_FILE: &str = "store.toml";
-const AUTHORITY_FILE: &str = "authority.toml";
+pub const WORKER_FILE: &str = "worker.toml";
 
 /// How a new cluster divides its rows, and how often it copies them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
@@ -62,6 +63,10 @@ impl StoreFile {
         Ok(file)
     }
 
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        Ok(private::write(path, toml::to_string(self)?.as_bytes())?)
+    }
+
     pub fn map(&self) -> ClusterMap {
         let store = |((number, address), place): ((u32, &String), &Place)| Store {
             host: place.host.as_str().into(),
@@ -102,9 +107,11 @@ pub fn write_credentials(
     };
     let write = || {
         private::create_folder(folder)?;
-        private::write(&folder.join(AUTHORITY_FILE), toml::to_string(&authority)?.as_bytes())?;
-        private::write(&folder.join(STORE_FILE), toml::to_string(&store_file)?.as_bytes())?;
-        anyhow::Ok(authority.issue(Role::Admin, stores)?.save(&folder.join(ACCESS_FILE))?)
+        let mut issuer = Issuer::new(folder, authority);
+        issuer.record(STORE_FILE, &store_file.access)?;
+        store_file.save(&folder.join(STORE_FILE))?;
+        issuer.issue(Role::Worker, WORKER_FILE, stores.clone())?;
+        issuer.issue(Role::Admin, ACCESS_FILE, stores).map(drop)
     };
     write().with_context(|| format!("cannot write the credentials to {}", folder.display()))
 }

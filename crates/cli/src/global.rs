@@ -4,7 +4,7 @@ use crate::{Exit, OrExit};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::{Client, Options};
@@ -39,6 +39,11 @@ impl Global {
             return Err(Exit::Unavailable.because(format!("there is no local cluster; {advice}")));
         }
         Access::load(&path).or_exit(Exit::Usage)
+    }
+
+    /// These options, with the access file in a cluster's folder if they name none.
+    pub fn or_cluster_in(&self, folder: &Path) -> Global {
+        Global { cluster: self.cluster.clone().or_else(|| Some(folder.join(ACCESS_FILE))), ..self.clone() }
     }
 
     /// Connects to the cluster that the user means.

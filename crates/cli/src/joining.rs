@@ -5,6 +5,7 @@
 
 use crate::commands::store::Args;
 use crate::founding::StoreFile;
+use crate::global::connect;
 use crate::{Exit, Global, block_on};
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Store};
 use tablestack_protocol::membership::AddStore;
@@ -21,12 +22,16 @@ pub fn identify(
     let is_founder = named.is_some_and(|node| node.0 as usize <= file.access.stores.len());
     match named.or(member) {
         Some(node) if is_founder || member.is_some() || args.found => Ok((node, None)),
-        _ => block_on(ask_cluster(args, global)).map(|(node, map)| (node, Some(map))),
+        _ => block_on(ask_cluster(args, file, global)).map(|(node, map)| (node, Some(map))),
     }
 }
 
-async fn ask_cluster(args: &Args, global: &Global) -> anyhow::Result<(NodeId, ClusterMap)> {
-    let client = global.client().await?;
+async fn ask_cluster(args: &Args, file: &StoreFile, global: &Global) -> anyhow::Result<(NodeId, ClusterMap)> {
+    let mut access = file.access.clone();
+    if global.cluster.is_some() {
+        access.stores.extend(global.access()?.stores);
+    }
+    let client = connect(&access, global.timeout).await?;
     let find = |map: &ClusterMap| match &args.join {
         Some(address) => map.store_at(address),
         None => args.node.map(NodeId).filter(|node| map.stores.contains_key(node)),

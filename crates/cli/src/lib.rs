@@ -7,6 +7,7 @@ pub mod commands;
 pub mod exit;
 pub mod founding;
 pub mod global;
+mod issuer;
 pub mod job_file;
 mod joining;
 mod leftovers;

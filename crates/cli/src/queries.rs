@@ -4,7 +4,7 @@ use futures::future::BoxFuture;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use tablestack_net::Connection;
+use tablestack_net::{Connection, Gate};
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::{Epoch, PartitionId, Refusal};
 use tablestack_sql::{Kernel, Limits, Server};
@@ -17,6 +17,7 @@ struct StoreImages(Images);
 pub fn start(
     store: &Settings,
     map: &ClusterMap,
+    gate: &Gate,
     address: Option<String>,
     limits: Limits,
 ) -> io::Result<Box<dyn Queries>> {
@@ -29,7 +30,8 @@ pub fn start(
         .map_err(|cause| io::Error::other(format!("cannot listen on {address}: {cause}")))?;
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
     let (access, map) = (store.access.clone(), map.clone());
-    let settings = tablestack_sql::Settings { access, map, limits, thread_name: QUERY_THREADS };
+    let settings =
+        tablestack_sql::Settings { access, gate: gate.clone(), map, limits, thread_name: QUERY_THREADS };
     Ok(Box::new(Service(Server::start(settings, listener).map_err(io::Error::other)?)))
 }
 

@@ -1,7 +1,7 @@
 //! The handle on a cluster: typed calls and reads, each of which ends in an answer or a clear error.
 
 use crate::directory::{Directory, Route};
-use crate::link::{Ears, Link, Push, lock};
+use crate::link::{Broken, Ears, Link, Push, lock};
 use crate::network::Network;
 use crate::retry::{Backoff, Errand};
 use crate::{Error, Result};
@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, StoreStatus};
 use tablestack_protocol::codec::{self, Encoded};
-use tablestack_protocol::exchange::Exchange;
+use tablestack_protocol::exchange::{Claim, Exchange, WorkerKey};
 use tablestack_protocol::procedures::{AwaitAnswer, Call, CallId, Class, Invocation, Procedure, Read};
 use tablestack_protocol::wire::Ask;
 use tablestack_protocol::{Clock, Name, PartitionId, Refusal, Stamp};
@@ -90,6 +90,7 @@ impl Client {
                 match status {
                     Ok(status) if status.map.version > 0 => return Ok(()),
                     Ok(_) => *cause = "the stores have not formed a cluster".into(),
+                    Err(error) if error.is_barred() => return Err(error),
                     Err(Error::Rejected(why)) if rejections + 1 == addresses.len() => {
                         return Err(Error::Rejected(why));
                     }
@@ -120,6 +121,7 @@ impl Client {
         let unreachable = |cause| Error::Unreachable { waited: STATUS_LIMIT, cause };
         match timeout(STATUS_LIMIT, link.ask(ask)).await {
             Ok(Ok(answer)) => Ok(answer?),
+            Ok(Err(Broken { refusal: Some(refusal), .. })) => Err(refusal.into()),
             Ok(Err(broken)) if broken.rejected => Err(Error::Rejected(broken.cause)),
             Ok(Err(broken)) => Err(unreachable(broken.cause)),
             Err(_) => Err(unreachable(format!("{address} is silent"))),
@@ -229,10 +231,11 @@ impl Client {
         &self,
         partition: PartitionId,
         exchange: Exchange,
+        key: WorkerKey,
         attachment: Bytes,
         class: Class,
     ) -> Result<()> {
-        let orders_for = Some(exchange.grant);
+        let orders_for = Some(Claim { grant: exchange.grant, key });
         let invocation = Encoded::new(&Invocation { id: None, call: exchange.into() });
         let ask = Ask::Call { partition, class, orders_for, invocation, attachment };
         Errand::new(self, partition).run(ask).await.map(drop)

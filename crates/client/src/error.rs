@@ -55,6 +55,11 @@ impl Error {
         )
     }
 
+    /// Whether the credentials are to blame, so that trying again cannot help.
+    pub fn is_barred(&self) -> bool {
+        matches!(self, Error::Refused(Refusal::Forbidden { .. } | Refusal::Revoked(_)))
+    }
+
     /// For a call that changes nothing that anyone can see, so that its outcome does not matter.
     pub(crate) fn harmless(self) -> Error {
         match self {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tablestack_protocol::exchange::Orders;
 use tablestack_protocol::procedures::Answer;
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
-use tablestack_protocol::{Clock, Stamp, codec};
+use tablestack_protocol::{Clock, Refusal, Stamp, codec};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -60,6 +60,8 @@ pub(crate) struct Broken {
     /// Whether any request can have reached the store.
     pub was_connected: bool,
     pub rejected: bool,
+    /// Why no store will let this client in.
+    pub refusal: Option<Refusal>,
 }
 
 pub(crate) struct Link {
@@ -107,8 +109,12 @@ impl Link {
 
     /// Sends one request, and waits for its answer for as long as the link lasts.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
-        let closed =
-            || Broken { cause: "the runtime has ended".into(), was_connected: true, rejected: false };
+        let closed = || Broken {
+            cause: "the runtime has ended".into(),
+            was_connected: true,
+            rejected: false,
+            refusal: None,
+        };
         let (answer, answered) = oneshot::channel();
         // A store ignores a call that many with higher ids have overtaken, so an id is given only once
         // the request has its place in the queue.
@@ -207,6 +213,7 @@ impl Carrier {
             cause: format!("{address}: {error}"),
             was_connected: state.connected,
             rejected: error.kind() == io::ErrorKind::PermissionDenied,
+            refusal: error.get_ref().and_then(|inner| inner.downcast_ref()).cloned(),
         });
         state.waiting.clear();
         if state.connected {

@@ -11,7 +11,8 @@ use tablestack_protocol::wire::{Request, Response};
 
 pub trait Network: Send + Sync + 'static {
     /// Connects to the store at `host:port`. An error of kind
-    /// [`PermissionDenied`](io::ErrorKind::PermissionDenied) says that trying again cannot help.
+    /// [`PermissionDenied`](io::ErrorKind::PermissionDenied) says that trying again cannot help. If it
+    /// holds a [`Refusal`](tablestack_protocol::Refusal), neither can another store.
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;
 }
 

@@ -106,6 +106,13 @@ impl<'a> Errand<'a> {
                     }
                     refusal.to_string()
                 }
+                Try::Broken(Broken { refusal: Some(refusal), .. }) => {
+                    return Err(if self.in_doubt {
+                        self.give_up(refusal.to_string())
+                    } else {
+                        refusal.into()
+                    });
+                }
                 Try::Broken(broken) => {
                     // One broken connection says little of its store, and when thousands break at once,
                     // turning away would have each shake hands with every replica.

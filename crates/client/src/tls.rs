@@ -6,7 +6,7 @@ use futures::{FutureExt, Sink, StreamExt, stream};
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use tablestack_net::{Connector, FrameError, Writer};
+use tablestack_net::{ConnectError, Connector, FrameError, Writer};
 use tablestack_protocol::wire::Request;
 
 /// Requests are gathered into one write up to this size.
@@ -16,11 +16,11 @@ impl Network for Connector {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, address) = (self.clone(), address.to_owned());
         Box::pin(async move {
-            let connection =
-                connector.connect(&address).await.map_err(|error| match error.is_permanent() {
-                    true => io::Error::new(io::ErrorKind::PermissionDenied, error),
-                    false => io::Error::other(error),
-                })?;
+            let connection = connector.connect(&address).await.map_err(|error| match error {
+                error if !error.is_permanent() => io::Error::other(error),
+                ConnectError::Refused(refusal) => io::Error::new(io::ErrorKind::PermissionDenied, refusal),
+                error => io::Error::new(io::ErrorKind::PermissionDenied, error),
+            })?;
             let responses = stream::unfold(connection.reader, |mut reader| async move {
                 Some((reader.receive().await.map_err(io::Error::other), reader))
             });

@@ -68,7 +68,8 @@ impl Kernel {
             return answer;
         }
         require(id.at <= self.now(), "a call's id is dated in the future")?;
-        let looks_only = matches!(&call, Call::Transact(transact) if transact.ops.iter().all(looks_only));
+        let looks_only =
+            matches!(&call, Call::Transact(transact) if transact.ops.iter().all(FileOp::only_looks));
         let answer = procedure::call(self, call);
         let worth_keeping = match answer {
             Err(Refusal::Busy | Refusal::Full(_)) => false,
@@ -80,10 +81,6 @@ impl Kernel {
         }
         answer
     }
-}
-
-fn looks_only(op: &FileOp) -> bool {
-    matches!(op, FileOp::Stat { .. } | FileOp::Peek { .. })
 }
 
 impl Query for AwaitAnswer {

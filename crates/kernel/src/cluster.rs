@@ -10,8 +10,9 @@ use crate::procedure::{Run, require};
 use crate::record::Record;
 use std::sync::Arc;
 use tablestack_protocol::cluster::{ClusterMap, Health, Store, StoreState};
-use tablestack_protocol::limits::{MAX_PART_BYTES, MAX_STORES};
+use tablestack_protocol::limits::{MAX_PART_BYTES, MAX_REVOKED, MAX_STORES};
 use tablestack_protocol::membership::{Abandon, AddStore, SetStoreState, TendMap};
+use tablestack_protocol::roles::Revoke;
 use tablestack_protocol::{NodeId, Refusal};
 
 impl Run for AddStore {
@@ -75,10 +76,22 @@ impl Run for Abandon {
     }
 }
 
+impl Run for Revoke {
+    fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
+        kernel.require_map_partition()?;
+        let mut map = kernel.map().clone();
+        map.revoked.insert(self.0);
+        require(map.revoked.len() <= MAX_REVOKED, "too many credentials have been revoked")?;
+        kernel.commit_map(map);
+        Ok(())
+    }
+}
+
 impl Run for TendMap {
     fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
         let imposed = self.imposed.filter(|imposed| imposed.version > kernel.map.version);
         let mut map = imposed.unwrap_or_else(|| kernel.map().clone());
+        map.revoked.extend(&kernel.map.revoked);
         for (node, health) in self.health {
             map.stores.entry(node).and_modify(|store| store.health = health);
         }
@@ -111,6 +124,9 @@ impl Kernel {
                 Some(_) => continue,
             };
             self.log_event(EventKind::StoreChanged, store.name.clone(), detail);
+        }
+        for credential in new.revoked.difference(&old.revoked) {
+            self.log_event(EventKind::Revoked, credential.to_string().into(), "");
         }
         for (id, partition) in &new.partitions {
             if old.partitions.get(id).is_none_or(|before| before.generation != partition.generation) {

@@ -35,6 +35,7 @@ pub enum EventKind {
     ReplicasMoved,
     Forced,
     WorkerDrained,
+    Revoked,
 }
 
 impl EventKind {
@@ -50,6 +51,7 @@ impl EventKind {
             EventKind::ReplicasMoved => "replicas_moved",
             EventKind::Forced => "forced",
             EventKind::WorkerDrained => "worker_drained",
+            EventKind::Revoked => "revoked",
         }
     }
 }

@@ -16,7 +16,7 @@ pub(crate) trait Query: Procedure {
 }
 
 macro_rules! dispatch_calls {
-    ($($name:ident -> $output:ty,)*) => {
+    ($($name:ident -> $output:ty [$right:ident],)*) => {
         pub(crate) fn call(kernel: &mut Kernel, call: Call) -> Answer {
             match call {
                 $(Call::$name(call) => call.run(kernel).map(|output| codec::encode(&output)),)*
@@ -27,7 +27,7 @@ macro_rules! dispatch_calls {
 with_calls!(dispatch_calls);
 
 macro_rules! dispatch_reads {
-    ($($name:ident -> $output:ty,)*) => {
+    ($($name:ident -> $output:ty [$right:ident],)*) => {
         pub(crate) fn read(kernel: &Kernel, read: &Read) -> Answer {
             match read {
                 $(Read::$name(read) => read.answer(kernel).map(|output| codec::encode(&output)),)*

@@ -1,6 +1,9 @@
 //! The access file: all that a process needs to find a cluster and be let in.
 
-use crate::private;
+use crate::authority::credential_in;
+use crate::{Credential, private};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
@@ -42,15 +45,19 @@ impl Access {
         &self.certificate
     }
 
-    /// The password of the SQL port of a store with these credentials. It tells nothing of them.
-    pub fn sql_password(&self) -> String {
-        let secret = blake3::derive_key("tablestack SQL password", self.key.as_bytes());
-        blake3::Hash::from(secret).to_hex()[..32].into()
+    /// Who its holder is.
+    pub fn credential(&self) -> Result<Credential, AccessError> {
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok();
+        let credential = certificate.as_ref().and_then(credential_in);
+        credential.ok_or_else(|| AccessError::Damaged("the certificate names no role".into()))
     }
 
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let fields = toml::to_string(self).map_err(io::Error::other)?;
-        let text = format!("# Whoever holds this file can use the cluster. Keep it secret.\n{fields}");
+        let credential = self.credential().map_err(io::Error::other)?;
+        let text = format!(
+            "# Whoever holds this file can use the cluster as {credential}. Keep it secret.\n{fields}"
+        );
         private::write(path, text.as_bytes())
     }
 }

@@ -1,4 +1,4 @@
-//! The cluster's own certificate authority, and the roles that it certifies.
+//! The cluster's own certificate authority, and the credentials that it issues.
 //!
 //! A certificate's only name is its role. Hosts are not named, so a store can move to any address.
 
@@ -8,35 +8,26 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::ids::stable_hash;
+use tablestack_protocol::roles::{Credential, Role};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// Serves clients, and takes part in Raft.
-    Store,
-    /// Makes any request that a client or worker can.
-    Admin,
+fn host_name(role: Role) -> String {
+    format!("{role}.tablestack")
 }
 
-impl Role {
-    const ALL: [Role; 2] = [Role::Store, Role::Admin];
+pub(crate) fn server_name(role: Role) -> ServerName<'static> {
+    host_name(role).try_into().expect("a role is named like a host")
+}
 
-    fn name(self) -> &'static str {
-        match self {
-            Role::Store => "store.tablestack",
-            Role::Admin => "admin.tablestack",
-        }
-    }
-
-    pub(crate) fn server_name(self) -> ServerName<'static> {
-        self.name().try_into().expect("a role is named like a host")
-    }
-
-    /// The role in a certificate whose signature has been verified.
-    pub(crate) fn of(certificate: &CertificateDer<'_>) -> Option<Role> {
-        let parsed = ParsedCertificate::try_from(certificate).ok()?;
-        let names = |role: &Role| rustls::client::verify_server_name(&parsed, &role.server_name()).is_ok();
-        Role::ALL.into_iter().find(names)
-    }
+/// What a certificate says, which counts once its signature has been verified.
+///
+/// The number comes from the key alone. A holder can alter the signature's bytes and leave it valid, so
+/// a hash of the whole certificate would let a revoked one back in.
+pub(crate) fn credential_in(certificate: &CertificateDer<'_>) -> Option<Credential> {
+    let parsed = ParsedCertificate::try_from(certificate).ok()?;
+    let names = |role: &Role| rustls::client::verify_server_name(&parsed, &server_name(*role)).is_ok();
+    let hash = blake3::hash(&parsed.subject_public_key_info());
+    let number = u64::from_le_bytes(*hash.as_bytes().first_chunk()?);
+    Some(Credential { role: Role::ALL.into_iter().find(names)?, number })
 }
 
 /// Whoever holds this can issue credentials. No running node needs it.
@@ -59,8 +50,8 @@ impl Authority {
     pub fn issue(&self, role: Role, stores: Vec<String>) -> Result<Access, rcgen::Error> {
         let issuer = Issuer::new(Self::parameters(&self.cluster), KeyPair::from_pem(&self.key)?);
         let key = generate_key()?;
-        let mut parameters = CertificateParams::new([role.name().to_string()])?;
-        parameters.distinguished_name.push(DnType::CommonName, role.name());
+        let mut parameters = CertificateParams::new([host_name(role)])?;
+        parameters.distinguished_name.push(DnType::CommonName, host_name(role));
         Ok(Access {
             cluster: self.cluster.clone(),
             stores,

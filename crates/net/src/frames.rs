@@ -22,8 +22,10 @@ pub enum FrameError {
     Closed,
     #[error("the connection failed: {0}")]
     Io(#[from] io::Error),
-    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    #[error("a frame of {0} bytes is too large")]
     TooLarge(usize),
+    #[error("a frame arrives too slowly")]
+    TooSlow,
     #[error("a frame does not match its checksum")]
     Damaged,
     #[error("a frame cannot be decoded: {0}")]
@@ -78,6 +80,22 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             }
             self.fill(HEADER_BYTES + len - unread.len()).await?;
         }
+    }
+
+    /// Waits until the next frame has begun, and says how long it claims to be.
+    pub async fn next_len(&mut self) -> Result<usize, FrameError> {
+        loop {
+            match header(&self.buffer[self.consumed..]) {
+                Some((len, _)) => return Ok(len),
+                None => self.fill(HEADER_BYTES).await?,
+            }
+        }
+    }
+
+    /// Gives back the memory of a large frame that has been handed out.
+    pub fn shrink(&mut self) {
+        self.buffer = self.buffer.split_off(self.consumed);
+        self.consumed = 0;
     }
 
     async fn fill(&mut self, missing: usize) -> Result<(), FrameError> {

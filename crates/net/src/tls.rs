@@ -1,9 +1,11 @@
 //! Connections: TCP, then TLS 1.3 in which both ends show a certificate from the cluster's authority.
 //!
 //! The handshake's application protocol names the format version and the [`Service`], so a process of
-//! another version is turned away before it has sent a frame.
+//! another version is turned away before it has sent a frame. The store's first frame then says whether
+//! that credential may have that service, and if not, why.
 
-use crate::{Access, AccessError, FrameReader, FrameWriter, Role};
+use crate::authority::{credential_in, server_name};
+use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
@@ -14,7 +16,7 @@ use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_protocol::FORMAT_VERSION;
+use tablestack_protocol::{FORMAT_VERSION, Refusal};
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -49,6 +51,14 @@ pub enum Service {
 impl Service {
     const ALL: [Service; 4] = [Service::Requests, Service::Replication, Service::Queries, Service::SqlLogin];
 
+    fn right(self) -> Right {
+        match self {
+            Service::Requests => Right::Read,
+            Service::Replication | Service::Queries => Right::Replicate,
+            Service::SqlLogin => Right::Watch,
+        }
+    }
+
     fn protocol(self) -> Vec<u8> {
         let suffix = match self {
             Service::Requests => "",
@@ -63,7 +73,7 @@ impl Service {
 /// It closes when both halves have been dropped.
 pub struct Connection {
     /// What the other end has proved to be.
-    pub role: Role,
+    pub peer: Credential,
     pub service: Service,
     pub reader: Reader,
     pub writer: Writer,
@@ -79,12 +89,27 @@ pub enum ConnectError {
     WrongCluster,
     #[error("the other end does not speak format {FORMAT_VERSION}; run the same release everywhere")]
     WrongVersion,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
 }
 
 impl ConnectError {
     /// Whether the same process would give the same answer again.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, ConnectError::WrongCluster | ConnectError::WrongVersion)
+        match self {
+            ConnectError::WrongCluster | ConnectError::WrongVersion => true,
+            ConnectError::Refused(refusal) => !matches!(refusal, Refusal::Full(_)),
+            ConnectError::Unreachable(_) | ConnectError::TimedOut => false,
+        }
+    }
+}
+
+impl From<FrameError> for ConnectError {
+    fn from(error: FrameError) -> ConnectError {
+        match error {
+            FrameError::Io(error) => error.into(),
+            error => ConnectError::Unreachable(io::Error::other(error)),
+        }
     }
 }
 
@@ -121,27 +146,33 @@ impl Connector {
 
     pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, ConnectError> {
         let connector = self.0.with_alpn(vec![service.protocol()]);
-        establish(async {
+        promptly(async {
             let socket = prepare(TcpStream::connect(address).await?)?;
-            Ok(connector.connect(Role::Store.server_name(), socket).await?.into())
+            let mut connection =
+                establish(connector.connect(server_name(Role::Store), socket).await?.into())?;
+            connection.reader.receive::<Result<(), Refusal>>().await??;
+            Ok(connection)
         })
         .await
     }
 
     /// Begins TLS with a store on a socket that speaks another protocol than ours.
     pub async fn secure(&self, socket: TcpStream) -> io::Result<tokio_rustls::client::TlsStream<TcpStream>> {
-        self.0.connect(Role::Store.server_name(), socket).await
+        self.0.connect(server_name(Role::Store), socket).await
     }
 }
 
 /// A store's side of the handshake. It is cheap to clone.
 #[derive(Clone)]
-pub struct Acceptor(TlsAcceptor);
+pub struct Acceptor {
+    tls: TlsAcceptor,
+    gate: Gate,
+}
 
 impl Acceptor {
-    pub fn new(access: &Access) -> Result<Acceptor, AccessError> {
+    pub fn new(access: &Access, gate: Gate) -> Result<Acceptor, AccessError> {
         let Keys { roots, chain, key } = Keys::parse(access)?;
-        if Role::of(&chain[0]) != Some(Role::Store) {
+        if access.credential()?.role != Role::Store {
             return Err(damaged("they are not a store's"));
         }
         let verifier =
@@ -151,24 +182,34 @@ impl Acceptor {
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
         config.alpn_protocols = Service::ALL.map(Service::protocol).into();
         config.send_tls13_tickets = 0;
-        Ok(Acceptor(Arc::new(config).into()))
+        Ok(Acceptor { tls: Arc::new(config).into(), gate })
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> Result<Connection, ConnectError> {
-        establish(async { Ok(self.0.accept(prepare(socket)?).await?.into()) }).await
+    pub async fn accept(&self, socket: TcpStream) -> Result<(Connection, Pass), ConnectError> {
+        promptly(async {
+            let mut connection = establish(self.tls.accept(prepare(socket)?).await?.into())?;
+            let Connection { peer, service, .. } = connection;
+            let pass = peer.role.require(service.right()).and_then(|()| self.gate.admit(peer));
+            connection.writer.send(&pass.as_ref().map(drop)).await?;
+            Ok((connection, pass?))
+        })
+        .await
     }
 }
 
-async fn establish(handshake: impl Future<Output = io::Result<Stream>>) -> Result<Connection, ConnectError> {
-    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)??;
+async fn promptly<T>(handshake: impl Future<Output = Result<T, ConnectError>>) -> Result<T, ConnectError> {
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)?
+}
+
+fn establish(stream: Stream) -> Result<Connection, ConnectError> {
     let (_, session) = stream.get_ref();
     let service =
         Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(&service.protocol()));
     let service = service.ok_or(ConnectError::WrongVersion)?;
     let certificate = session.peer_certificates().and_then(<[_]>::first);
-    let role = certificate.and_then(Role::of).ok_or(ConnectError::WrongCluster)?;
+    let peer = certificate.and_then(credential_in).ok_or(ConnectError::WrongCluster)?;
     let (reader, writer) = tokio::io::split(stream);
-    Ok(Connection { role, service, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
+    Ok(Connection { peer, service, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
 }
 
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {

@@ -13,19 +13,20 @@ fn issue(authority: &Authority, role: Role) -> Access {
 async fn meet(client: &Access, store: &Access) -> (Outcome, Outcome) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let (connector, acceptor) = (Connector::new(client).unwrap(), Acceptor::new(store).unwrap());
+    let (connector, acceptor) =
+        (Connector::new(client).unwrap(), Acceptor::new(store, Gate::new(store)).unwrap());
     tokio::join!(connector.connect(&address), async {
-        acceptor.accept(listener.accept().await.unwrap().0).await
+        acceptor.accept(listener.accept().await.unwrap().0).await.map(|(connection, _)| connection)
     })
 }
 
 #[tokio::test]
 async fn each_end_learns_the_others_role_and_frames_arrive_in_order() {
     let authority = Authority::generate().unwrap();
-    for role in [Role::Admin, Role::Store] {
+    for role in Role::ALL {
         let (client, store) = meet(&issue(&authority, role), &issue(&authority, Role::Store)).await;
         let (mut client, mut store) = (client.unwrap(), store.unwrap());
-        assert_eq!((client.role, store.role), (Role::Store, role));
+        assert_eq!((client.peer.role, store.peer.role), (Role::Store, role));
 
         let frames = [0, 1, 5_000, 3_000_000, 2].map(|len| "x".repeat(len));
         frames.iter().for_each(|frame| client.writer.push(frame).unwrap());
@@ -45,7 +46,8 @@ async fn another_clusters_credentials_are_refused() {
     let (client, store) = meet(&issue(&theirs, Role::Admin), &issue(&ours, Role::Store)).await;
     assert!(matches!(client, Err(ConnectError::WrongCluster)));
     assert!(store.is_err());
-    assert!(Acceptor::new(&issue(&ours, Role::Admin)).is_err());
+    let admin = issue(&ours, Role::Admin);
+    assert!(Acceptor::new(&admin, Gate::new(&admin)).is_err());
 }
 
 #[tokio::test]

@@ -3,9 +3,10 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
+use crate::roles::Credential;
 use crate::{Name, NodeId, PartitionId, ids};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -18,6 +19,8 @@ pub struct ClusterMap {
     pub copies: u16,
     /// Named mailboxes hash over this many work partitions, the founding ones, so they never move.
     pub mailbox_partitions: u16,
+    /// The credentials that no store lets in.
+    pub revoked: BTreeSet<Credential>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +162,7 @@ impl ClusterMap {
             stores: (0..).map(node).zip(stores).collect(),
             copies: copies as u16,
             mailbox_partitions: work,
+            revoked: BTreeSet::new(),
         };
         map.arrange();
         map

@@ -15,6 +15,7 @@ use crate::tasks::{TaskRefs, Work};
 use crate::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Worker {
@@ -25,12 +26,38 @@ pub struct Worker {
     pub slots: u32,
 }
 
+/// The secret of one life of a worker. Its id is a hash of this, so workers that share a credential still
+/// cannot speak for each other, and a store has nothing to remember.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct WorkerKey(pub u64);
+
+impl WorkerKey {
+    pub fn worker(self) -> WorkerId {
+        let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&self.0.to_le_bytes()).as_bytes();
+        WorkerId(u64::from_le_bytes([a, b, c, d, e, f, g, h]))
+    }
+}
+
+impl fmt::Debug for WorkerKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "<the key of worker {}>", self.worker())
+    }
+}
+
+/// Shows that a grant is the sender's own. It travels beside each exchange, and is never logged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub grant: GrantId,
+    pub key: WorkerKey,
+}
+
 /// Renews a grant, lends it slots and records what has finished. Each is followed by [`Orders`].
 ///
 /// [`GrantClosed`](crate::Refusal::GrantClosed) means that the grant has drained or expired: the
 /// worker stops whatever it still runs for it, and has all its slots back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
+    /// It comes first, so that a store can compare it with the [`Claim`] and decode no further.
     pub grant: GrantId,
     /// Present until one exchange of this grant has been answered.
     pub opening: Option<Opening>,

@@ -42,6 +42,12 @@ pub enum FileOp<C = NewContent> {
     Peek { directory: Inode, name: Name },
 }
 
+impl<C> FileOp<C> {
+    pub fn only_looks(&self) -> bool {
+        matches!(self, FileOp::Stat { .. } | FileOp::Peek { .. })
+    }
+}
+
 /// Runs `ops` atomically. Any work partition can; the one that holds the names is fastest.
 /// The answer has one item for each `Stat` and `Peek`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ numbers! {
     NodeId(u32);
     /// A job. Numbers count up from 1 and are never reused, unlike names.
     JobId(u32);
-    /// One life of a worker, drawn at random: a restarted worker is a new worker.
+    /// One life of a worker, from a random [key](crate::exchange::WorkerKey): a restarted worker is a new worker.
     WorkerId(u64);
     /// A file or directory. The top 16 bits are the partition that made it.
     Inode(u64);

@@ -18,6 +18,7 @@ pub mod placement;
 pub mod planted;
 pub mod procedures;
 pub mod refusal;
+pub mod roles;
 pub mod streams;
 pub mod tasks;
 pub mod time;

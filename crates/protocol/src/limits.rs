@@ -31,6 +31,8 @@ pub const MAX_STATE_BYTES: usize = 1 << 20;
 pub const MAX_ERROR_BYTES: usize = 8 << 10;
 /// All the stores that a cluster has ever had.
 pub const MAX_STORES: usize = 1 << 14;
+/// All the credentials that a cluster has ever revoked. Every map carries them.
+pub const MAX_REVOKED: usize = 1 << 14;
 /// Tasks of one job on one partition.
 pub const MAX_TASK_NUMBER: u32 = 1 << 28;
 

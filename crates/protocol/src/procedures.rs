@@ -1,7 +1,8 @@
 //! The list of stored procedures.
 //!
 //! A *call* is logged, and run by every replica. A *read* is run by the leader alone, once it has
-//! confirmed that it still leads. To add either, name it in its list here and implement it in the kernel.
+//! confirmed that it still leads. To add either, name it in its list here, with the [`Right`] that a
+//! caller needs, and implement it in the kernel.
 
 use crate::cluster::{ClusterMap, GetMap, OpenEpoch};
 use crate::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
@@ -10,9 +11,10 @@ use crate::files::{FileOp, List, Listing, Node, Transact};
 use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
 use crate::mail::{Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use crate::membership::{Abandon, AddStore, SetStoreState, TendMap};
+use crate::roles::{Revoke, Right};
 use crate::streams::{Deliver, Trim};
 use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
-use crate::{Epoch, Inode, NodeId, Refusal, Time};
+use crate::{Epoch, Inode, NodeId, Refusal, Time, codec};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,34 +26,35 @@ pub trait Procedure {
     type Output: Serialize + DeserializeOwned;
 }
 
-/// Expands `$then! { Name -> Output, ... }` for all calls. The order is part of the format.
+/// Expands `$then! { Name -> Output [Right], ... }` for all calls. The order is part of the format.
 #[macro_export]
 macro_rules! with_calls {
     ($then:ident) => {
         $then! {
-            Exchange -> (),
-            Deliver -> u64,
-            Trim -> (),
-            Submit -> Backlog,
-            OpenJob -> Job,
-            PinBlocks -> (),
-            SealJob -> (),
-            StopJob -> (),
-            RetryJob -> (),
-            RemoveJob -> (),
-            Transact -> Vec<Option<Node>>,
-            BeginUpload -> Inode,
-            TouchUploads -> (),
-            PutBlock -> (),
-            SendMail -> (),
-            Step -> u64,
-            RemoveMailbox -> (),
-            OpenEpoch -> Epoch,
-            AddStore -> NodeId,
-            SetStoreState -> (),
-            Abandon -> (),
-            TendMap -> (),
-            DrainWorker -> (),
+            Exchange -> () [Work],
+            Deliver -> u64 [Replicate],
+            Trim -> () [Replicate],
+            Submit -> Backlog [Submit],
+            OpenJob -> Job [Submit],
+            PinBlocks -> () [Submit],
+            SealJob -> () [Submit],
+            StopJob -> () [Submit],
+            RetryJob -> () [Submit],
+            RemoveJob -> () [Submit],
+            Transact -> Vec<Option<Node>> [Write],
+            BeginUpload -> Inode [Write],
+            TouchUploads -> () [Write],
+            PutBlock -> () [Write],
+            SendMail -> () [Write],
+            Step -> u64 [Submit],
+            RemoveMailbox -> () [Submit],
+            OpenEpoch -> Epoch [Replicate],
+            AddStore -> NodeId [Administer],
+            SetStoreState -> () [Administer],
+            Abandon -> () [Administer],
+            TendMap -> () [Replicate],
+            DrainWorker -> () [Administer],
+            Revoke -> () [Administer],
         }
     };
 }
@@ -61,25 +64,50 @@ macro_rules! with_calls {
 macro_rules! with_reads {
     ($then:ident) => {
         $then! {
-            AwaitAnswer -> Answer,
-            GetMap -> ClusterMap,
-            GetJob -> Job,
-            ListJobs -> Vec<Job>,
-            ListTasks -> TaskPage,
-            ExplainTask -> Option<Explanation>,
-            ReadMail -> Vec<Message>,
-            Receive -> Inbox,
-            List -> Listing,
-            LocateBlocks -> Vec<(u64, Extent)>,
+            AwaitAnswer -> Answer [Read],
+            GetMap -> ClusterMap [Read],
+            GetJob -> Job [Watch],
+            ListJobs -> Vec<Job> [Watch],
+            ListTasks -> TaskPage [Watch],
+            ExplainTask -> Option<Explanation> [Watch],
+            ReadMail -> Vec<Message> [Work],
+            Receive -> Inbox [Watch],
+            List -> Listing [Read],
+            LocateBlocks -> Vec<(u64, Extent)> [Read],
         }
     };
 }
 
 macro_rules! declare {
-    ($list:ident: $($name:ident -> $output:ty,)*) => {
+    ($list:ident, $names:ident: $($name:ident -> $output:ty [$right:ident],)*) => {
         #[derive(Clone, Debug, Serialize, Deserialize)]
         pub enum $list {
             $($name($name),)*
+        }
+
+        /// It decodes as the start of the procedure does.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+        pub enum $names {
+            $($name,)*
+        }
+
+        impl $list {
+            pub fn name(&self) -> $names {
+                match self {
+                    $($list::$name(_) => $names::$name,)*
+                }
+            }
+        }
+
+        impl $names {
+            pub const ALL: &[$names] = &[$($names::$name,)*];
+
+            /// What a caller needs.
+            pub fn right(self) -> Right {
+                match self {
+                    $($names::$name => Right::$right,)*
+                }
+            }
         }
         $(
             impl Procedure for $name {
@@ -94,8 +122,8 @@ macro_rules! declare {
         )*
     };
 }
-macro_rules! declare_calls { ($($list:tt)*) => { declare!(Call: $($list)*); }; }
-macro_rules! declare_reads { ($($list:tt)*) => { declare!(Read: $($list)*); }; }
+macro_rules! declare_calls { ($($list:tt)*) => { declare!(Call, CallName: $($list)*); }; }
+macro_rules! declare_reads { ($($list:tt)*) => { declare!(Read, ReadName: $($list)*); }; }
 with_calls!(declare_calls);
 with_reads!(declare_reads);
 
@@ -131,6 +159,14 @@ pub enum Class {
     Heartbeat,
     /// Brings new work or data. A store that is busy or full pushes back on it.
     Growth,
+}
+
+impl CallName {
+    /// Looks only at the first few bytes of an encoded [`Invocation`].
+    pub fn of(invocation: &[u8]) -> Result<CallName, Refusal> {
+        let (_, name): (Option<CallId>, _) = codec::decode(invocation).map_err(Refusal::malformed)?;
+        Ok(name)
+    }
 }
 
 impl Call {

@@ -2,6 +2,7 @@
 
 use crate::files::FileError;
 use crate::jobs::JobState;
+use crate::roles::{Credential, Right, Role};
 use crate::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,13 @@ pub enum Refusal {
     UploadExpired,
     #[error("mailbox {0} has changed since it was read; receive again")]
     MailboxChanged(Name),
+
+    #[error("{role} credentials may not {right}; see `tablestack credentials --help`")]
+    Forbidden { role: Role, right: Right },
+    #[error("the credential {0} has been revoked; ask an administrator for another")]
+    Revoked(Credential),
+    #[error("only the worker that holds a grant may speak for it")]
+    NotYourGrant,
 }
 
 impl Refusal {

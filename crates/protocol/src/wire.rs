@@ -3,9 +3,9 @@
 use crate::cluster::ClusterMap;
 use crate::codec::Encoded;
 use crate::content::Extent;
-use crate::exchange::Orders;
+use crate::exchange::{Claim, Orders};
 use crate::procedures::{Answer, Class, Invocation, Read};
-use crate::{GrantId, PartitionId, Stamp};
+use crate::{PartitionId, Stamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub enum Ask {
         partition: PartitionId,
         class: Class,
         /// Push this grant's orders to this connection from now on.
-        orders_for: Option<GrantId>,
+        orders_for: Option<Claim>,
         /// It goes into the log as it is.
         invocation: Encoded<Invocation>,
         attachment: Bytes,

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::exchange::Claim;
 use tablestack_protocol::procedures::{Call, CallId, Invocation};
 use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{NodeId, PartitionId, limits};
@@ -86,7 +87,11 @@ impl Lone {
             asks.extend(find(tag, bytes).map(|call: Call| Ask::Call {
                 partition,
                 class: call.class(),
-                orders_for: if let Call::Exchange(exchange) = &call { Some(exchange.grant) } else { None },
+                orders_for: if let Call::Exchange(exchange) = &call {
+                    Some(Claim { grant: exchange.grant, key: Default::default() })
+                } else {
+                    None
+                },
                 invocation: Encoded::new(&Invocation {
                     id: Some(CallId { at: stamp.time, nonce: id.into() }),
                     call,

@@ -2,7 +2,7 @@
 //!
 //! An access file holds no password. Its certificate gets one from any store, on the store's own port.
 
-use crate::error::UNAVAILABLE;
+use crate::error::{FORBIDDEN, UNAVAILABLE};
 use bytes::{Buf, BytesMut};
 use futures::future::{join_all, select_ok};
 use pgwire::api::Type;
@@ -17,14 +17,15 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, Scr
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::time::Duration;
-use tablestack_net::{Access, Connector, Service};
+use tablestack_net::{Access, ConnectError, Connector, Service};
+use tablestack_protocol::Refusal;
 use tablestack_protocol::cluster::Store;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-/// The name of the user and of the database. The stores accept any.
-const NAME: &str = "tablestack";
+/// The stores accept any.
+const DATABASE: &str = "tablestack";
 /// How long one store is given to let a client in.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
@@ -41,6 +42,8 @@ pub enum Error {
     Statement { state: String, message: String },
     #[error("no store answers SQL ({0}); is the cluster up?")]
     Unreachable(String),
+    #[error(transparent)]
+    Barred(Refusal),
     #[error("the connection to the store failed: {0}")]
     Broken(#[from] io::Error),
 }
@@ -50,13 +53,14 @@ impl Error {
     pub fn is_unavailable(&self) -> bool {
         match self {
             Error::Statement { state, .. } => state == UNAVAILABLE || state == "40001",
+            Error::Barred(_) => false,
             _ => true,
         }
     }
 
     /// Whether the statement would be refused by any cluster.
     pub fn is_invalid(&self) -> bool {
-        matches!(self, Error::Statement { state, .. } if state.starts_with("42"))
+        matches!(self, Error::Statement { state, .. } if state.starts_with("42") && state != FORBIDDEN)
     }
 }
 
@@ -99,8 +103,29 @@ pub struct Client {
     failure: Option<Error>,
 }
 
-/// A connection string for libpq, which names every store that answers.
-pub async fn url(access: &Access, patience: Duration) -> Result<String, Error> {
+/// How libpq gets in.
+pub struct Directions {
+    /// Of every store that answers.
+    addresses: String,
+    pub password: String,
+}
+
+impl Directions {
+    pub fn url(&self, with_password: bool) -> String {
+        let password = if with_password { format!(":{}", self.password) } else { String::new() };
+        let (user, addresses) = (user_of(&self.password), &self.addresses);
+        format!(
+            "postgresql://{user}{password}@{addresses}/{DATABASE}?sslmode=require&channel_binding=require"
+        )
+    }
+}
+
+/// A password begins with its credential's id.
+fn user_of(password: &str) -> &str {
+    password.rsplit_once('-').map_or("", |(user, _)| user)
+}
+
+pub async fn directions(access: &Access, patience: Duration) -> Result<Directions, Error> {
     let connector = connector(access)?;
     let logins = patiently(patience, async || {
         let outcomes = join_all(access.stores.iter().map(|store| ask_for_login(&connector, store))).await;
@@ -115,10 +140,7 @@ pub async fn url(access: &Access, patience: Duration) -> Result<String, Error> {
     let password = logins.first().map_or("", |(_, password)| password);
     let hosts: Vec<_> =
         logins.iter().filter(|login| login.1 == password).map(|login| login.0.as_str()).collect();
-    Ok(format!(
-        "postgresql://{NAME}:{password}@{}/{NAME}?sslmode=require&channel_binding=require",
-        hosts.join(",")
-    ))
+    Ok(Directions { addresses: hosts.join(","), password: password.into() })
 }
 
 impl Client {
@@ -144,7 +166,7 @@ impl Client {
             failure: None,
         };
         let mut startup = Startup::new();
-        startup.parameters.insert("user".into(), NAME.into());
+        startup.parameters.insert("user".into(), user_of(password).into());
         write(&mut client.socket, startup).await?;
 
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
@@ -228,11 +250,10 @@ fn connector(access: &Access) -> Result<Connector, Error> {
 async fn ask_for_login(connector: &Connector, store: &str) -> Result<(String, String), Error> {
     promptly(async {
         let mut connection =
-            connector.connect_to(store, Service::SqlLogin).await.map_err(|error| {
-                match error.is_permanent() {
-                    true => Error::Unreachable(error.to_string()),
-                    false => io::Error::other(error).into(),
-                }
+            connector.connect_to(store, Service::SqlLogin).await.map_err(|error| match error {
+                error if !error.is_permanent() => io::Error::other(error).into(),
+                ConnectError::Refused(refusal) => Error::Barred(refusal),
+                error => Error::Unreachable(error.to_string()),
             })?;
         let Login { port, password } = connection.reader.receive().await.map_err(io::Error::other)?;
         Ok((format!("{}:{port}", Store::host_of(store)), password))

@@ -41,11 +41,15 @@ pub enum Error {
     Procedure(String),
     #[error("{0}")]
     Protocol(String),
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 const MAX_MESSAGE_BYTES: usize = 4 << 10;
 /// The SQLSTATE of [`Error::Unavailable`].
 pub const UNAVAILABLE: &str = "57P03";
+/// The SQLSTATE of [`Error::Forbidden`].
+pub const FORBIDDEN: &str = "42501";
 
 impl Error {
     pub fn state(&self) -> &'static str {
@@ -63,6 +67,7 @@ impl Error {
             Error::Execution(_) => "22000",
             Error::Procedure(_) => "55000",
             Error::Protocol(_) => "08P01",
+            Error::Forbidden(_) => FORBIDDEN,
         }
     }
 

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_kernel::Kernel;
-use tablestack_net::{Access, AccessError, Connection, Service};
+use tablestack_net::{Access, AccessError, Connection, Gate, Service};
 use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::{Epoch, PartitionId, Refusal};
 use tokio::runtime::{self, Runtime};
@@ -27,10 +27,11 @@ pub trait Images: Send + Sync {
     fn release(&self, epoch: Epoch);
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Settings {
     /// A store's credentials.
     pub access: Access,
+    pub gate: Gate,
     pub map: ClusterMap,
     pub limits: Limits,
     /// For the threads that run queries. A panic on one of them need not end the process.
@@ -56,26 +57,27 @@ pub enum StartError {
 
 /// It serves until it is dropped.
 pub struct Server {
-    login: Login,
+    port: u16,
+    gate: Gate,
     holder: Holder,
     _threads: Runtime,
 }
 
 impl Server {
     pub fn start(
-        Settings { access, map, limits, thread_name }: Settings,
+        Settings { access, gate, map, limits, thread_name }: Settings,
         listener: std::net::TcpListener,
     ) -> Result<Server, StartError> {
         let threads = start_threads(thread_name, limits.threads)?;
         let _inside = threads.enter();
         listener.set_nonblocking(true)?;
-        let login = Login { port: listener.local_addr()?.port(), password: access.sql_password() };
+        let number = listener.local_addr()?.port();
         let engine = Arc::new(Engine::new(limits.memory_bytes).map_err(io::Error::other)?);
         let cluster = Arc::new(Cluster::new(&access, map, limits)?);
-        let port = Port::new(&access, &login.password, engine.clone(), cluster)?;
+        let port = Port::new(&access, gate.clone(), engine.clone(), cluster)?;
         threads.spawn(port.serve(tokio::net::TcpListener::from_std(listener)?));
         let holder = Holder::new(&engine, threads.handle().clone(), limits);
-        Ok(Server { login, holder, _threads: threads })
+        Ok(Server { port: number, gate, holder, _threads: threads })
     }
 
     /// Serves a connection to the store's own port: a client that wants to know how to log in, or a store
@@ -83,7 +85,10 @@ impl Server {
     pub async fn serve(&self, mut connection: Connection, images: &dyn Images) {
         let served = match connection.service {
             Service::Queries => self.holder.serve(connection, images).await,
-            _ => connection.writer.send(&self.login).await,
+            _ => {
+                let login = Login { port: self.port, password: self.gate.password(connection.peer) };
+                connection.writer.send(&login).await
+            }
         };
         if let Err(error) = served {
             tracing::debug!(%error, "a connection for queries has ended");

@@ -81,6 +81,7 @@ pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
 pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
     loop {
         let map = node.maps.next();
+        node.gate.revoke(&map.revoked);
         node.folder.write_map(&map)?;
         let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
         *node.maps.kept.write() = map.clone();

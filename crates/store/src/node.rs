@@ -13,7 +13,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, panic, process, thread};
-use tablestack_net::{Acceptor, Connector};
+use tablestack_net::{Acceptor, Connector, Gate};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::content::Address;
@@ -34,6 +34,7 @@ pub struct Node {
     pub layout: Layout,
     pub shards: Vec<Port>,
     pub connector: Connector,
+    pub gate: Gate,
     pub peers: Peers,
     pub runtime: Handle,
     pub queries: Box<dyn Queries>,
@@ -64,19 +65,21 @@ pub fn found(settings: &Settings) -> Result<()> {
 
 /// Runs a store until it is told to stop, or something fails. The process must then end, which stops the other threads.
 ///
-/// `start_queries` is called with the latest map, once the data folder and the port are this process's.
+/// `start_queries` is called with the latest map and the gate for its ports, once the data folder and the port are this process's.
 pub fn serve(
     settings: Settings,
-    start_queries: impl FnOnce(&ClusterMap) -> io::Result<Box<dyn Queries>>,
+    start_queries: impl FnOnce(&ClusterMap, &Gate) -> io::Result<Box<dyn Queries>>,
 ) -> Result<()> {
     end_on_panic();
-    let acceptor = Acceptor::new(&settings.access)?;
+    let gate = Gate::new(&settings.access);
+    let acceptor = Acceptor::new(&settings.access, gate.clone())?;
     if membership::member_in(&settings.data).is_none() {
         address(&settings, &settings.map)?;
     }
     let folder = patiently(|| Folder::lock(&settings.data))?;
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
+    gate.revoke(&map.revoked);
     let address = address(&settings, &map)?;
     let runtime = socket_threads(layout.shards.len())?;
     let terminate =
@@ -91,9 +94,10 @@ pub fn serve(
         connector: Connector::new(&settings.access)?,
         peers: Peers::default(),
         runtime: runtime.handle().clone(),
-        queries: start_queries(&map).map_err(StoreError::NoQueries)?,
+        queries: start_queries(&map, &gate).map_err(StoreError::NoQueries)?,
         life: RandomState::new().hash_one(SystemTime::now()),
         maps: Maps::new(map),
+        gate,
         settings,
         folder,
         layout,

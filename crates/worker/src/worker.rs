@@ -149,6 +149,10 @@ impl Worker {
             Event::Answered(grant, Err(Error::Refused(Refusal::GrantClosed))) => {
                 self.ledger.closed(grant, now)
             }
+            Event::Answered(_, Err(error)) if error.is_barred() => {
+                tracing::error!(worker = %self.ledger.name(), "stopping: {error}");
+                self.ledger.abandon();
+            }
             // The grant can never be renewed again, so in time it is fenced.
             Event::Answered(_, Err(error)) => {
                 tracing::error!(worker = %self.ledger.name(), %error, "an exchange was refused");
@@ -159,10 +163,10 @@ impl Worker {
 
     fn send_due(&mut self, now: Instant) {
         while let Some(dispatch) = self.ledger.dispatch(now, || self.client.stamp().time) {
-            let Dispatch { partition, exchange, attachment, class, receipts } = dispatch;
+            let Dispatch { partition, exchange, key, attachment, class, receipts } = dispatch;
             let (client, grant) = (self.client.clone(), exchange.grant);
             let sending = async move {
-                client.exchange(partition, exchange, attachment, class).await?;
+                client.exchange(partition, exchange, key, attachment, class).await?;
                 receipts.into_iter().for_each(|receipt| receipt.confirm());
                 Ok(())
             };

@@ -1,6 +1,6 @@
 //! `tablestack init`
 
-use crate::founding::{Partitioning, STORE_FILE, write_credentials};
+use crate::founding::{Partitioning, STORE_FILE, WORKER_FILE, write_credentials};
 use crate::global::ACCESS_FILE;
 use crate::{Exit, Global, output};
 use std::collections::BTreeSet;
@@ -38,15 +38,17 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         return Err(Exit::Usage.because("give a --zone for every --store, or for none"));
     }
     write_credentials(&args.dir, args.stores, &args.zones, args.partitioning)?;
+    let worker = args.dir.join(WORKER_FILE);
     if global.json {
-        return output::json(&serde_json::json!({ "access": access, "store": store }));
+        return output::json(&serde_json::json!({ "access": access, "store": store, "worker": worker }));
     }
-    let (access, store) = (access.display(), store.display());
+    let (access, store, worker) = (access.display(), store.display(), worker.display());
     output::line(format!(
         "Copy {store} to each store's machine. There, with N as the store's number:
   tablestack store --config {STORE_FILE} --node N --data FOLDER --found    once, and never again
   tablestack store --config {STORE_FILE} --node N --data FOLDER
-Workers and clients need only --cluster {access}"
+Workers need only --cluster {worker}
+{access} is the administrator's. `tablestack credentials issue` makes files for other people."
     ))
 }
 

@@ -21,6 +21,7 @@ macro_rules! commands {
 
 pub mod bench;
 pub mod check;
+pub mod credentials;
 pub mod demo;
 pub mod down;
 pub mod fs;
@@ -58,6 +59,7 @@ commands! {
     Verify => verify,
     Bench => bench,
     Init => init,
+    Credentials => credentials,
     Store => store,
     Worker => worker,
 }

@@ -2,7 +2,10 @@
 
 use crate::results::{Format, Printer};
 use crate::{Exit, Global, block_on, output};
+use anyhow::bail;
 use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::{Duration, Instant};
 use tablestack_net::Access;
 use tablestack_sql::client::{self, Client, Error};
@@ -19,6 +22,9 @@ pub struct Args {
     /// Print a connection string for psql and other PostgreSQL clients. It holds a password
     #[arg(long, conflicts_with = "query")]
     url: bool,
+    /// Run psql, with the password in its environment and with the arguments that follow
+    #[arg(long, num_args = 0.., allow_hyphen_values = true, value_name = "ARGUMENT", conflicts_with_all = ["query", "url"])]
+    psql: Option<Vec<String>>,
 }
 
 struct Console {
@@ -32,9 +38,17 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let format = if global.json { Format::Json } else { args.format };
     let mut console = Console { access: global.access()?, patience: global.timeout, format, client: None };
     block_on(async {
+        let directions =
+            async || client::directions(&console.access, global.timeout).await.map_err(with_exit);
+        if let Some(arguments) = args.psql {
+            let (directions, mut psql) = (directions().await?, Command::new("psql"));
+            let error =
+                psql.arg(directions.url(false)).args(arguments).env("PGPASSWORD", directions.password).exec();
+            bail!("cannot run psql ({error}); install PostgreSQL's client, or leave out --psql");
+        }
         match args.query {
             _ if args.url => {
-                let url = client::url(&console.access, global.timeout).await.map_err(with_exit)?;
+                let url = directions().await?.url(true);
                 if global.json { output::json(&serde_json::json!({ "url": url })) } else { output::line(url) }
             }
             Some(query) => console.run_once(&query).await,

@@ -19,8 +19,8 @@ pub struct Args {
     /// This store's number, from 1
     #[arg(long, required_unless_present = "join", conflicts_with = "join")]
     pub node: Option<u32>,
-    /// Join a running cluster as a new store, which the others reach at this address. It needs the
-    /// access file too (--cluster). The same command starts the store again later
+    /// Join a running cluster as a new store, which the others reach at this address. If the founding
+    /// stores are gone, --cluster must name others. The same command starts the store again later
     #[arg(long, value_name = "HOST:PORT", value_parser = super::init::address, conflicts_with = "found")]
     pub join: Option<String>,
     /// The zone of a store that joins. A partition's replicas are kept apart by zone, and then by host
@@ -93,7 +93,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         true => tablestack_store::found(&settings),
         false => {
             let limits = args.tuning.sql_limits(settings.shards);
-            let start_sql = |map: &_| queries::start(&settings, map, args.sql_listen, limits);
+            let start_sql = |map: &_, gate: &_| queries::start(&settings, map, gate, args.sql_listen, limits);
             tablestack_store::serve(settings.clone(), start_sql)
         }
     };

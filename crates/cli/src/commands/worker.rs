@@ -3,14 +3,15 @@
 //! Each thread runs some of the workers on a runtime of its own, so a worker, its tasks and its
 //! connections never wake another thread.
 
-use crate::Global;
 use crate::global::{connect, seconds};
+use crate::{Exit, Global, OrExit};
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
+use tablestack_net::Right;
 use tablestack_worker::{Host, Settings, Worker};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -100,10 +101,14 @@ impl Args {
 /// A worker may well be started before the stores, so it does not give up on them.
 async fn wait_for_cluster(global: &Global) -> anyhow::Result<Client> {
     let access = global.access()?;
+    access.credential()?.role.require(Right::Work).or_exit(Exit::Usage)?;
     loop {
         match connect(&access, global.timeout).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Unreachable { .. })) => {
                 tracing::warn!("{error}")
+            }
+            Err(error) if error.downcast_ref().is_some_and(Error::is_barred) => {
+                return Err(Exit::Usage.because(error));
             }
             // The connections that fetched the map would never be used again.
             connected => return connected.map(|client| client.sibling()),

@@ -2,6 +2,7 @@
 
 use super::{LocalCluster, lock, ports};
 use crate::block_on;
+use crate::founding::WORKER_FILE;
 use crate::global::connect;
 use anyhow::Context;
 use std::collections::BTreeMap;
@@ -24,18 +25,21 @@ pub(super) fn load(folder: &Path) -> anyhow::Result<BTreeMap<u32, String>> {
 }
 
 impl LocalCluster {
-    /// Puts new stores in the map and in the access file. The next [`up`](LocalCluster::up) starts them.
+    /// Puts new stores in the map and in the access files. The next [`up`](LocalCluster::up) starts them.
     pub fn add_stores(&self, count: u32, timeout: Duration) -> anyhow::Result<()> {
         let _lock = lock(&self.folder)?;
-        let (mut access, mut joined) = (Access::load(&self.access_file())?, load(&self.folder)?);
+        let (access, mut joined) = (Access::load(&self.access_file())?, load(&self.folder)?);
         block_on(async {
             let client = connect(&access, timeout).await?;
             for address in ports::choose(count as usize, &self.folder)? {
                 let store = AddStore(Store::new(NodeId::default(), &address, ""));
                 joined.insert(client.call(PartitionId::MAP, store).await?.0, address.clone());
                 private::write(&self.folder.join(JOINED_FILE), &serde_json::to_vec_pretty(&joined)?)?;
-                access.stores.push(address);
-                access.save(&self.access_file())?;
+                for file in [self.access_file(), self.folder.join(WORKER_FILE)] {
+                    let mut access = Access::load(&file)?;
+                    access.stores.push(address.clone());
+                    access.save(&file)?;
+                }
             }
             Ok(())
         })

@@ -1,7 +1,8 @@
 //! A cluster on this machine, all in one folder.
 //!
 //! ```text
-//! access.toml, store.toml, authority.toml    credentials
+//! access.toml                                the administrator's credential
+//! store.toml, worker.toml, authority.toml    the nodes' credentials, and what issues more
 //! shape.json                                 its nodes, as they were first configured
 //! joined.json                                the stores that were added later
 //! sql-ports.json                             where its stores serve SQL
@@ -21,7 +22,7 @@ mod shape;
 pub use processes::{Node, Role};
 pub use shape::Shape;
 
-use crate::founding::{self, STORE_FILE, StoreFile};
+use crate::founding::{self, STORE_FILE, StoreFile, WORKER_FILE};
 use crate::global::ACCESS_FILE;
 use crate::survey::{Health, Survey};
 use crate::{Exit, block_on};
@@ -199,7 +200,7 @@ fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 2]) -> N
 
 fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {
     let name = format!("worker-{number}");
-    let naming = ["worker", "--cluster", &text(folder, ACCESS_FILE), "--name", &name].map(String::from);
+    let naming = ["worker", "--cluster", &text(folder, WORKER_FILE), "--name", &name].map(String::from);
     let arguments = vec![format!("--workers={workers}"), format!("--slots={}", shape.slots)];
     Node { is_small: workers == 1, ..Node::new(folder, name, Role::Worker, naming, arguments) }
 }

@@ -85,7 +85,7 @@ impl Cluster {
         for number in 1..=WORKER_PROCESSES {
             let name = format!("worker-{number}");
             let arguments = format!(
-                "worker --cluster access.toml --name {name} --workers {workers_in_a_process} --threads 1"
+                "worker --cluster worker.toml --name {name} --workers {workers_in_a_process} --threads 1"
             );
             cluster.workers.push(Node::new(programs, folder, &name, host(100 + number), &arguments)?);
         }

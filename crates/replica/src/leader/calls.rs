@@ -7,9 +7,8 @@ use super::streams::Delivery;
 use crate::context::{Asker, Context};
 use crate::entry::LoggedCall;
 use bytes::Bytes;
-use serde::Deserialize;
 use std::collections::VecDeque;
-use tablestack_protocol::procedures::{Call, CallId, Class, Invocation};
+use tablestack_protocol::procedures::{Call, CallName, Class, Invocation};
 use tablestack_protocol::{GrantId, Refusal, codec, limits};
 
 /// An entry must fit in a frame, or no follower could ever be sent it.
@@ -131,27 +130,14 @@ pub(super) fn join_attachments(batch: &[Queued]) -> Bytes {
     }
 }
 
-macro_rules! call_names {
-    ($($name:ident -> $output:ty,)*) => {
-        /// Decodes as the start of a `Call` does.
-        #[derive(Deserialize)]
-        enum CallName {
-            $($name,)*
-        }
-    };
-}
-tablestack_protocol::with_calls!(call_names);
-
 /// Looks only at the first few bytes. The kernel refuses whatever else is wrong.
 pub(super) fn check_from_client(invocation: &[u8], attachment: &[u8]) -> Result<(), Refusal> {
     if invocation.len() + attachment.len() > MAX_CALL_BYTES {
         return Err(Refusal::malformed(format!("a call may have at most {MAX_CALL_BYTES} bytes")));
     }
-    match codec::decode::<(Option<CallId>, CallName)>(invocation).map_err(Refusal::malformed)? {
-        (_, CallName::Deliver | CallName::Trim) => {
-            Err(Refusal::malformed("only stores may work the streams"))
-        }
-        (_, CallName::TendMap) => Err(Refusal::malformed("only stores may tend the map")),
+    match CallName::of(invocation)? {
+        CallName::Deliver | CallName::Trim => Err(Refusal::malformed("only stores may work the streams")),
+        CallName::TendMap => Err(Refusal::malformed("only stores may tend the map")),
         _ => Ok(()),
     }
 }

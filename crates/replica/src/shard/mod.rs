@@ -68,7 +68,14 @@ impl Shard {
             Ask::Call { orders_for: None, .. } if !self.repeats.is_new(from, request.id) => return,
             Ask::Call { partition, class, orders_for, invocation, attachment } => {
                 self.leader(partition).and_then(|(cx, leader)| {
-                    leader.take_call(cx, asker, class, orders_for, &invocation, attachment)
+                    leader.take_call(
+                        cx,
+                        asker,
+                        class,
+                        orders_for.map(|claim| claim.grant),
+                        &invocation,
+                        attachment,
+                    )
                 })
             }
             Ask::Read { partition, read, wait_ms } => {

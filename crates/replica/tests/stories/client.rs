@@ -5,6 +5,7 @@ use crate::cluster::Cluster;
 use bytes::Bytes;
 use tablestack_protocol::codec::{self, Encoded};
 use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::Claim;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::mail::{Body, Inbox, Receive, SendMail};
 use tablestack_protocol::procedures::{Answer, Call, CallId, Invocation, Read};
@@ -30,7 +31,11 @@ impl Cluster {
         attachment: &[u8],
     ) -> u64 {
         let (call, id) = (call.into(), CallId { at: self.stamp.time, nonce: (self.serial + 1).into() });
-        let orders_for = if let Call::Exchange(exchange) = &call { Some(exchange.grant) } else { None };
+        let orders_for = if let Call::Exchange(exchange) = &call {
+            Some(Claim { grant: exchange.grant, key: Default::default() })
+        } else {
+            None
+        };
         let (class, attachment) = (call.class(), Bytes::copy_from_slice(attachment));
         let invocation = Encoded::new(&Invocation { id: call.needs_id().then_some(id), call });
         self.ask(node, Ask::Call { partition, class, orders_for, invocation, attachment })

@@ -23,6 +23,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use settings::Settings;
 use std::sync::Arc;
+use tablestack_net::Role;
 use tokio::time::Instant;
 
 /// How often a query takes a new snapshot. Each failover costs it one.
@@ -33,6 +34,7 @@ pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 pub struct Session {
     engine: Arc<Engine>,
     cluster: Arc<Cluster>,
+    role: Role,
     settings: Settings,
     transaction: Transaction,
 }
@@ -62,8 +64,14 @@ pub enum Outcome {
 }
 
 impl Session {
-    pub fn new(engine: Arc<Engine>, cluster: Arc<Cluster>) -> Session {
-        Session { settings: Settings::new(cluster.limits), engine, cluster, transaction: Transaction::None }
+    pub fn new(engine: Arc<Engine>, cluster: Arc<Cluster>, role: Role) -> Session {
+        Session {
+            settings: Settings::new(cluster.limits),
+            engine,
+            cluster,
+            role,
+            transaction: Transaction::None,
+        }
     }
 
     pub fn transaction(&self) -> &Transaction {
@@ -135,7 +143,7 @@ impl Session {
             }
             _ if matches!(self.transaction, Transaction::Failed) => Err(Error::TransactionFailed),
             Statement::Set { name, value } => self.settings.set(name, value).map(|()| "SET"),
-            Statement::Call(call) => procedures::call(&self.cluster, call).await.map(|()| "CALL"),
+            Statement::Call(call) => procedures::call(&self.cluster, self.role, call).await.map(|()| "CALL"),
             Statement::Deallocate(_) => Ok("DEALLOCATE"),
             Statement::Query(_) | Statement::Show(_) => unreachable!("these are planned as queries"),
         }

@@ -8,17 +8,31 @@ use crate::tables::workers;
 use datafusion::sql::sqlparser::ast::{Function, FunctionArg, FunctionArgExpr, FunctionArguments};
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_net::Role;
 use tablestack_protocol::exchange::DrainWorker;
+use tablestack_protocol::procedures::CallName;
 
 /// How long a worker is given to act on its orders, before it is looked for again.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
-pub async fn call(cluster: &Arc<Cluster>, call: &Function) -> Result<()> {
+pub async fn call(cluster: &Arc<Cluster>, role: Role, call: &Function) -> Result<()> {
+    // The store makes the call with its own credential, so nobody else would check.
+    let allow =
+        |name: CallName| role.require(name.right()).map_err(|refusal| Error::Forbidden(refusal.to_string()));
     let jobs = cluster.client().await?.jobs();
     match (call.name.to_string().to_lowercase().as_str(), only_argument(call)) {
-        ("cancel_job", Some(job)) => Ok(jobs.cancel(jobs.get(&job).await?.id).await?),
-        ("retry_job", Some(job)) => Ok(jobs.retry(jobs.get(&job).await?.id).await?),
-        ("drain_worker", Some(worker)) => drain_worker(cluster, &worker).await,
+        ("cancel_job", Some(job)) => {
+            allow(CallName::StopJob)?;
+            Ok(jobs.cancel(jobs.get(&job).await?.id).await?)
+        }
+        ("retry_job", Some(job)) => {
+            allow(CallName::RetryJob)?;
+            Ok(jobs.retry(jobs.get(&job).await?.id).await?)
+        }
+        ("drain_worker", Some(worker)) => {
+            allow(CallName::DrainWorker)?;
+            drain_worker(cluster, &worker).await
+        }
         _ => Err(Error::Invalid(
             "the procedures are cancel_job('job'), retry_job('job') and drain_worker('worker')".into(),
         )),

@@ -23,31 +23,34 @@ use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use pgwire::tokio::TlsAcceptor;
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
+use std::fmt;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
-use tablestack_net::{Access, AccessError};
+use tablestack_net::{Access, AccessError, Credential, Gate, Lobby, Pass, Right, Seat};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::codec::Framed;
 
 /// Clients choose by this what to ask.
 pub const SERVER_VERSION: &str = "15.0 (Tablestack)";
 /// Connections that have logged in. More are refused.
 const SESSIONS: usize = 100;
-/// Connections that have not. More wait in the system's backlog.
-const LOGINS: usize = 256;
+const KEPT_FOR_ADMINISTRATORS: usize = 5;
+/// Connections that have not logged in.
+const LOGINS: usize = 512;
 const MAX_LOGIN_BYTES: usize = 16 << 10;
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 
 type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
+type Admission<'a> = (Pass, SemaphorePermit<'a>);
 
 pub struct Port {
     tls: TlsAcceptor,
     certificate: String,
-    password: Arc<OnePassword>,
+    gate: Gate,
     /// Finds the connection that a request to cancel means.
     connections: Arc<ConnectionManager>,
     sessions: Semaphore,
@@ -58,16 +61,14 @@ pub struct Port {
 impl Port {
     pub fn new(
         access: &Access,
-        password: &str,
+        gate: Gate,
         engine: Arc<Engine>,
         cluster: Arc<Cluster>,
     ) -> Result<Port, AccessError> {
-        let salt = rand::random::<[u8; 16]>();
-        let salted = gen_salted_password(password, &salt, SCRAM_ITERATIONS);
         Ok(Port {
             tls: tablestack_net::password_acceptor(access)?,
             certificate: access.certificate_pem().into(),
-            password: Arc::new(OnePassword(Password::new(Some(salt.into()), salted))),
+            gate,
             connections: Arc::default(),
             sessions: Semaphore::new(SESSIONS),
             engine,
@@ -76,27 +77,23 @@ impl Port {
     }
 
     pub async fn serve(self, listener: TcpListener) {
-        let (port, logins) = (Arc::new(self), Arc::new(Semaphore::new(LOGINS)));
-        while let Ok(login) = logins.clone().acquire_owned().await {
-            let (socket, port) = match listener.accept().await {
-                Ok((socket, _)) => (socket, port.clone()),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept an SQL connection");
-                    sleep(Duration::from_millis(100)).await;
-                    continue;
-                }
-            };
-            tokio::spawn(async move {
-                let admitted = timeout(LOGIN_WITHIN, port.admit(socket)).await;
-                drop(login);
-                if let Ok(Some((socket, _place))) = admitted {
-                    Conversation::hold(socket, Session::new(port.engine.clone(), port.cluster.clone())).await;
-                }
-            });
+        let (port, mut lobby) = (Arc::new(self), Lobby::new(listener, LOGINS));
+        loop {
+            match lobby.accept().await {
+                Ok((socket, seat)) => drop(tokio::spawn(port.clone().serve_one(socket, seat))),
+                Err(error) => tracing::warn!(%error, "cannot accept an SQL connection"),
+            }
         }
     }
 
-    async fn admit(&self, socket: TcpStream) -> Option<(Socket, SemaphorePermit<'_>)> {
+    async fn serve_one(self: Arc<Self>, socket: TcpStream, seat: Seat) -> Option<()> {
+        let (socket, (pass, _place)) =
+            seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
+        let session = Session::new(self.engine.clone(), self.cluster.clone(), pass.role());
+        pass.while_valid(Conversation::hold(socket, session)).await?
+    }
+
+    async fn admit(&self, socket: TcpStream) -> Option<(Socket, Admission<'_>)> {
         tablestack_net::keep_watch(&socket).ok()?;
         let mut socket = negotiate_tls(socket, Some(self.tls.clone())).await.ok()??;
         match self.log_in(&mut socket).await {
@@ -110,12 +107,10 @@ impl Port {
         }
     }
 
-    /// Returns a place among the sessions, unless the client wants none.
-    async fn log_in(&self, socket: &mut Socket) -> PgWireResult<Option<SemaphorePermit<'_>>> {
-        let refuse = |state: &str, why: &str| {
-            PgWireError::UserError(Box::new(ErrorInfo::new("FATAL".into(), state.into(), why.into())))
-        };
-        let login = self.login()?;
+    /// Returns nothing if the client wants no session.
+    async fn log_in(&self, socket: &mut Socket) -> PgWireResult<Option<Admission<'_>>> {
+        let challenge = Arc::new(Challenge { gate: self.gate.clone(), asked_of: OnceLock::new() });
+        let (login, mut admission) = (self.login(challenge.clone())?, None);
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             match next_small(socket).await.transpose()? {
                 None => return Ok(None),
@@ -127,20 +122,31 @@ impl Port {
                 Some(_) if !socket.is_secure() => {
                     return Err(refuse("28000", "this port needs TLS; use sslmode=require"));
                 }
-                Some(_) if self.sessions.available_permits() == 0 => {
-                    return Err(refuse("53300", "this store has too many SQL sessions"));
+                Some(message) => {
+                    // The answer to the proof ends the login, so whatever else could refuse comes before it.
+                    if let (Some(&credential), None) = (challenge.asked_of.get(), &admission) {
+                        admission = Some(self.find_place(credential)?);
+                    }
+                    login.on_startup(socket, message).await?
                 }
-                Some(message) => login.on_startup(socket, message).await?,
             }
         }
-        Ok(self.sessions.try_acquire().ok())
+        Ok(admission)
     }
 
-    fn login(&self) -> PgWireResult<impl StartupHandler> {
+    fn find_place(&self, credential: Credential) -> PgWireResult<Admission<'_>> {
+        let pass = credential.role.require(Right::Watch).and_then(|()| self.gate.admit(credential));
+        let pass = pass.map_err(|refusal| refuse("28000", refusal))?;
+        let kept = if pass.role().may(Right::Administer) { 0 } else { KEPT_FOR_ADMINISTRATORS };
+        let place = self.sessions.try_acquire().ok().filter(|_| self.sessions.available_permits() >= kept);
+        Ok((pass, place.ok_or_else(|| refuse("53300", "this store has too many SQL sessions"))?))
+    }
+
+    fn login(&self, challenge: Arc<Challenge>) -> PgWireResult<impl StartupHandler + use<>> {
         let mut parameters = DefaultServerParameterProvider::default();
         (parameters.server_version, parameters.time_zone) = (SERVER_VERSION.into(), "UTC".into());
         (parameters.is_superuser, parameters.default_transaction_read_only) = (false, true);
-        let mut scram = ScramAuth::new(self.password.clone());
+        let mut scram = ScramAuth::new(challenge);
         scram.configure_certificate(self.certificate.as_bytes())?;
         let handler = SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(scram);
         Ok(handler.with_connection_manager(self.connections.clone()))
@@ -156,15 +162,32 @@ async fn next_small(socket: &mut Socket) -> Option<PgWireResult<PgWireFrontendMe
     .await
 }
 
-/// The user's name does not matter.
-#[derive(Debug)]
-struct OnePassword(Password);
+/// The user's name is a credential's id. This remembers whose password the client has been asked for.
+struct Challenge {
+    gate: Gate,
+    asked_of: OnceLock<Credential>,
+}
 
 #[async_trait]
-impl AuthSource for OnePassword {
-    async fn get_password(&self, _: &LoginInfo) -> PgWireResult<Password> {
-        Ok(self.0.clone())
+impl AuthSource for Challenge {
+    async fn get_password(&self, login: &LoginInfo) -> PgWireResult<Password> {
+        let credential = login.user().and_then(|user| user.parse::<Credential>().ok());
+        let credential = credential.filter(|&credential| self.asked_of.set(credential).is_ok());
+        let unknown = || refuse("28P01", "authentication failed; `tablestack sql --url` has the user's name");
+        let (password, salt) =
+            (self.gate.password(credential.ok_or_else(unknown)?), rand::random::<[u8; 16]>());
+        Ok(Password::new(Some(salt.into()), gen_salted_password(&password, &salt, SCRAM_ITERATIONS)))
     }
+}
+
+impl fmt::Debug for Challenge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Challenge").field("asked_of", &self.asked_of).finish_non_exhaustive()
+    }
+}
+
+fn refuse(state: &str, why: impl ToString) -> PgWireError {
+    PgWireError::UserError(Box::new(ErrorInfo::new("FATAL".into(), state.into(), why.to_string())))
 }
 
 impl From<PgWireError> for Error {

@@ -39,12 +39,13 @@ async fn keep_open(node: Arc<Node>, peer: NodeId, outbox: Arc<Outbox>) {
     loop {
         outbox.wanted().await;
         match dial(&node, peer, Purpose::Link).await {
-            Ok(Connection { mut reader, mut writer, .. }) => {
+            Ok(Connection { peer, mut reader, mut writer, .. }) => {
                 last_error = None;
+                let Ok(pass) = node.gate.admit(peer) else { continue };
                 tokio::select! {
                     biased;
-                    () = outbox.drain_into(&mut writer) => {}
-                    // The peer never writes, so this returns only when it has gone.
+                    _ = pass.while_valid(outbox.drain_into(&mut writer)) => {}
+                    // The peer writes nothing more, so this returns only when it has gone.
                     _ = reader.receive_bytes() => {}
                 }
             }

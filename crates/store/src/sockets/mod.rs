@@ -20,15 +20,14 @@ use crate::node::Node;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-use tablestack_net::{Acceptor, Connection, Role, Service};
+use tablestack_net::{Acceptor, Connection, Lobby, Service};
 use tablestack_protocol::NodeId;
 use tablestack_replica::{ConnectionId, Mark};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::Semaphore;
 
-/// Connections that have not yet shown a certificate. More wait in the system's backlog.
-const HANDSHAKES: usize = 1024;
+/// Connections that have not yet shown a certificate. There is room for all of a large cluster's workers.
+const HANDSHAKES: usize = 4096;
 /// Room for every worker of a large cluster to come at once, after a failover.
 const BACKLOG: u32 = 8192;
 
@@ -56,41 +55,42 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) {
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+    let mut lobby = Lobby::new(listener, HANDSHAKES);
     for id in (0..).map(ConnectionId) {
-        let handshake = handshakes.clone().acquire_owned().await;
-        let (socket, from) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                continue;
-            }
+        let accepted = lobby.accept().await;
+        let Ok((socket, seat)) =
+            accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept a connection"))
+        else {
+            continue;
         };
         let (node, acceptor) = (node.clone(), acceptor.clone());
         tokio::spawn(async move {
-            let connection = acceptor.accept(socket).await;
-            drop(handshake);
-            match connection {
-                Ok(connection) => serve(node, id, connection).await,
-                Err(error) => tracing::debug!(%from, %error, "turned a connection away"),
+            match seat.during(acceptor.accept(socket)).await {
+                Some(Ok((connection, pass))) => {
+                    let arriving = pass.arriving.clone();
+                    pass.while_valid(serve(node, id, connection, arriving)).await;
+                }
+                Some(Err(error)) => tracing::debug!(%error, "turned a connection away"),
+                None => {}
             }
         });
     }
 }
 
-async fn serve(node: Arc<Node>, id: ConnectionId, connection: Connection) {
-    match (connection.service, connection.role) {
-        (Service::Requests, _) => clients::serve(node, id, connection).await,
-        (Service::Replication, Role::Store) => serve_store(node, id, connection).await,
-        (Service::Queries, Role::Store) | (Service::SqlLogin, Role::Admin) => {
-            node.queries.serve(connection, Images(node.clone())).await;
-        }
-        (service, role) => tracing::debug!(?service, ?role, "turned a connection away"),
+async fn serve(node: Arc<Node>, id: ConnectionId, connection: Connection, arriving: Arc<Semaphore>) {
+    match connection.service {
+        Service::Requests => clients::serve(node, id, connection, arriving).await,
+        Service::Replication => serve_store(node, id, connection, arriving).await,
+        Service::Queries | Service::SqlLogin => node.queries.serve(connection, Images(node.clone())).await,
     }
 }
 
-async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connection) {
+async fn serve_store(
+    node: Arc<Node>,
+    id: ConnectionId,
+    mut connection: Connection,
+    arriving: Arc<Semaphore>,
+) {
     match connection.reader.receive().await {
         Ok(Hello { from, to, .. }) if to != node.settings.node => {
             tracing::warn!("store {from} looks for store {to} at this address");
@@ -99,7 +99,7 @@ async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connecti
         Ok(Hello { from, purpose: Purpose::CatchUp(mark), .. }) => {
             catch_up::receive_checkpoint(&node, from, mark, connection);
         }
-        Ok(Hello { purpose: Purpose::Fetch, .. }) => clients::serve(node, id, connection).await,
+        Ok(Hello { purpose: Purpose::Fetch, .. }) => clients::serve(node, id, connection, arriving).await,
         Err(error) => tracing::debug!(%error, "a store's certificate was used without a greeting"),
     }
 }
@@ -110,6 +110,7 @@ async fn dial(node: &Node, to: NodeId, purpose: Purpose) -> Result<Connection, S
     let store = map.stores.get(&to).ok_or("it is not in the map")?;
     let connection = node.connector.connect_to(&store.address, Service::Replication).await;
     let mut connection = connection.map_err(|error| error.to_string())?;
+    node.gate.admit(connection.peer).map_err(|refusal| refusal.to_string())?;
     let hello = Hello { from: node.settings.node, to, purpose };
     connection.writer.send(&hello).await.map_err(|error| error.to_string())?;
     Ok(connection)

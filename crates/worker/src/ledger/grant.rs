@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 use tablestack_client::content::batch_len;
-use tablestack_protocol::exchange::{Assignment, Exchange, Opening, Orders, Outcome};
+use tablestack_protocol::exchange::{Assignment, Exchange, Opening, Orders, Outcome, WorkerKey};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::procedures::Class;
@@ -20,6 +20,7 @@ const LAST_WORDS: Duration = Duration::from_secs(20);
 /// `T` is a running task, which stops when it is dropped.
 pub struct Grant<T> {
     pub id: GrantId,
+    key: WorkerKey,
     pub partition: PartitionId,
     opening: Option<Opening>,
     lent: u64,
@@ -49,15 +50,23 @@ pub struct Grant<T> {
 pub struct Dispatch {
     pub partition: PartitionId,
     pub exchange: Exchange,
+    pub key: WorkerKey,
     pub attachment: Bytes,
     pub class: Class,
     pub receipts: Vec<Receipt>,
 }
 
 impl<T> Grant<T> {
-    pub fn new(id: GrantId, partition: PartitionId, opening: Opening, now: Instant) -> Grant<T> {
+    pub fn new(
+        id: GrantId,
+        key: WorkerKey,
+        partition: PartitionId,
+        opening: Opening,
+        now: Instant,
+    ) -> Grant<T> {
         Grant {
             id,
+            key,
             partition,
             opening: Some(opening),
             lent: 0,
@@ -209,6 +218,7 @@ impl<T> Grant<T> {
         Dispatch {
             partition: self.partition,
             exchange,
+            key: self.key,
             attachment: packed.attachment,
             class,
             receipts: packed.receipts,

@@ -19,8 +19,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
-use tablestack_protocol::exchange::{Assignment, Opening, Orders, Worker};
-use tablestack_protocol::{GrantId, Inode, Name, PartitionId, Time, WorkerId};
+use tablestack_protocol::exchange::{Assignment, Opening, Orders, Worker, WorkerKey};
+use tablestack_protocol::{GrantId, Inode, Name, PartitionId, Time};
 use tokio::time::Instant;
 
 /// How long a crowded worker holds a report back, for others to share its round trip.
@@ -44,6 +44,7 @@ pub struct Ledger<T> {
     random: SmallRng,
     /// The latest stay of the present life.
     last_stay: GrantId,
+    key: WorkerKey,
     /// Oldest first. Only the last can be current.
     grants: Vec<Grant<T>>,
     partitions: Vec<PartitionId>,
@@ -57,9 +58,11 @@ impl<T> Ledger<T> {
     /// The first stay is at the first of `partitions`.
     pub fn new(identity: Identity, partitions: Vec<PartitionId>, seed: u64) -> Ledger<T> {
         let mut random = SmallRng::seed_from_u64(seed);
+        let key = WorkerKey(random.random());
         Ledger {
             identity,
-            last_stay: GrantId { worker: WorkerId(random.random()), stay: 0 },
+            last_stay: GrantId { worker: key.worker(), stay: 0 },
+            key,
             random,
             grants: Vec::new(),
             destination: partitions.first().copied().unwrap_or(Inode::ROOT.maker()),
@@ -104,7 +107,8 @@ impl<T> Ledger<T> {
             }
             if id.worker == self.last_stay.worker {
                 self.grants.iter_mut().for_each(Grant::leave);
-                self.last_stay = GrantId { worker: WorkerId(self.random.random()), stay: 0 };
+                self.key = WorkerKey(self.random.random());
+                self.last_stay = GrantId { worker: self.key.worker(), stay: 0 };
             }
             if partition == self.destination {
                 let others = self.partitions.iter().copied().filter(|&other| other != partition);
@@ -198,7 +202,7 @@ impl<T> Ledger<T> {
         self.last_stay.stay += 1;
         let worker =
             Worker { name: self.name(), node: self.identity.node.clone(), slots: self.identity.slots };
-        self.grants.push(Grant::new(self.last_stay, self.destination, Opening { worker, at }, now));
+        self.grants.push(Grant::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now));
     }
 
     fn linger(&self) -> Duration {

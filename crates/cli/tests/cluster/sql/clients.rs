@@ -31,7 +31,7 @@ fn psql_lists_and_describes_tables_and_needs_tls_and_the_password() {
         assert!(text.contains(expected), "{command}\n{text}");
     }
     psql(&url, r"\d nothing").fails(1, "Did not find");
-    psql(&url.replacen("tablestack:", "tablestack:x", 1), "select 1").fails(2, "authentication failed");
+    psql(&url.replacen("@", "x@", 1), "select 1").fails(2, "authentication failed");
     psql(&format!("{}?sslmode=disable", url.split('?').next().unwrap()), "select 1").fails(2, "needs TLS");
     cluster.kill(&["store-1"]);
     psql(&url, "select 1").ok();

@@ -1,0 +1,170 @@
+//! `tablestack credentials`
+
+use crate::founding::{STORE_FILE, StoreFile};
+use crate::global::default_folder;
+use crate::issuer::Issuer;
+use crate::{Exit, Global, OrExit, block_on, output};
+use futures::future::join_all;
+use serde_json::json;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tablestack_client::Client;
+use tablestack_net::{Connector, Credential, Role};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::cluster::{ClusterMap, GetMap};
+use tablestack_protocol::roles::Revoke;
+
+/// How long a store is given to hear of a revocation, before the operator is told that it has not.
+const SPREADS_WITHIN: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Issue, list and revoke credentials
+///
+/// An observer reads files, jobs and tables. A submitter also writes files and mail, and submits and
+/// steers jobs. A worker runs tasks. An admin does all of that, and changes the cluster. A store holds
+/// the data.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder with authority.toml, which `up` or `init` made [default: that of the access file]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Write a new credential to NAME.toml in that folder. The cluster need not be running
+    Issue {
+        /// observer, submitter, worker, admin or store
+        role: Role,
+        /// Who or what it is for
+        #[arg(value_parser = name)]
+        name: String,
+    },
+    /// Show what has been issued, and what has been revoked
+    List,
+    /// Revoke a credential for good, and end its connections
+    Revoke {
+        /// Its name; or its id, which needs no authority.toml
+        credential: String,
+    },
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let beside_access = global.cluster.as_ref().map(|file| Path::new(".").join(file).with_file_name(""));
+    let folder = args.dir.or(beside_access).map_or_else(default_folder, Ok)?;
+    let global = &global.or_cluster_in(&folder);
+    match args.verb {
+        Verb::Issue { role, name } => issue(&folder, role, &name, global),
+        Verb::List => block_on(list(Issuer::load(&folder)?, global)),
+        Verb::Revoke { credential } => block_on(revoke(find(&folder, &credential)?, global)),
+    }
+}
+
+fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Result<()> {
+    let _alone = File::open(folder).and_then(|file| file.lock().map(|()| file));
+    let (mut issuer, file) = (Issuer::load(folder)?, format!("{name}.toml"));
+    let path = folder.join(&file);
+    if path.exists() || issuer.issued().any(|(other, _)| other == name) {
+        return Err(Exit::Usage.because(format!("the name {name} has been used; choose another")));
+    }
+    let access = if role == Role::Store {
+        let mut store = StoreFile::load(&folder.join(STORE_FILE)).or_exit(Exit::Usage)?;
+        store.access = issuer.authority.issue(role, store.access.stores)?;
+        issuer.record(&file, &store.access)?;
+        store.save(&path)?;
+        store.access
+    } else {
+        issuer.issue(role, &file, global.access()?.stores)?
+    };
+    match global.json {
+        true => output::json(&json!({ "name": name, "id": access.credential()?.to_string(), "file": path })),
+        false => output::line(path.display().to_string()),
+    }
+}
+
+async fn list(issuer: Issuer, global: &Global) -> anyhow::Result<()> {
+    let map = global.client().await?.read(PartitionId::MAP, GetMap).await?;
+    let rows = issuer.issued().map(|(name, credential)| {
+        let state = if map.revoked.contains(&credential) { "revoked" } else { "valid" };
+        [name.into(), credential.role.to_string(), credential.to_string(), state.into()]
+    });
+    let object = |[name, role, id, state]: [String; 4]| json!({ "name": name, "role": role, "id": id, "state": state });
+    match global.json {
+        true => output::json(&rows.map(object).collect::<Vec<_>>()),
+        false => output::table(["name", "role", "id", "state"], rows),
+    }
+}
+
+fn find(folder: &Path, name: &str) -> anyhow::Result<Credential> {
+    if let Ok(credential) = name.parse() {
+        return Ok(credential);
+    }
+    let issuer = Issuer::load(folder)?;
+    let found = issuer.issued().find(|(other, _)| *other == name).map(|(_, credential)| credential);
+    found.ok_or_else(|| {
+        Exit::Usage.because(format!("nothing is named {name}; see `tablestack credentials list`"))
+    })
+}
+
+async fn revoke(credential: Credential, global: &Global) -> anyhow::Result<()> {
+    let (access, client) = (global.access()?, global.client().await?);
+    if access.credential()? == credential {
+        return Err(
+            Exit::Usage.because("that is the credential in use; issue another admin, and revoke as that")
+        );
+    }
+    let map = client.read(PartitionId::MAP, GetMap).await?;
+    if credential.role == Role::Store {
+        require_unused(credential, &Connector::new(&access)?, &map).await?;
+    }
+    client.call(PartitionId::MAP, Revoke(credential)).await?;
+    let heard = join_all(map.members().map(|(_, store)| hears(&client, &store.address, credential))).await;
+    let unaware =
+        map.members().zip(heard).filter(|(_, heard)| !heard).map(|((_, store), _)| store.name.as_str());
+    let unaware: Vec<_> = unaware.collect();
+    if !unaware.is_empty() {
+        tracing::warn!("{} will refuse it only once back in touch with the others", unaware.join(", "));
+    }
+    match global.json {
+        true => output::json(&json!({ "id": credential.to_string(), "unaware": unaware })),
+        false => output::line(format!("Revoked {credential}.")),
+    }
+}
+
+/// The stores usually share one credential, so to revoke it would end the cluster for good.
+async fn require_unused(
+    credential: Credential,
+    connector: &Connector,
+    map: &ClusterMap,
+) -> anyhow::Result<()> {
+    let connections = join_all(map.members().map(|(_, store)| connector.connect(&store.address))).await;
+    for ((_, store), connection) in map.members().zip(connections) {
+        if connection.is_ok_and(|connection| connection.peer == credential) {
+            let advice = "restart it with another store credential, or remove it, first";
+            return Err(Exit::Usage.because(format!("{} runs with that credential; {advice}", store.name)));
+        }
+    }
+    Ok(())
+}
+
+async fn hears(client: &Client, address: &str, credential: Credential) -> bool {
+    let started = Instant::now();
+    while started.elapsed() < SPREADS_WITHIN {
+        if client.status(address).await.is_ok_and(|status| status.map.revoked.contains(&credential)) {
+            return true;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    false
+}
+
+fn name(text: &str) -> Result<String, &'static str> {
+    let is_plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_@".contains(&byte));
+    match is_plain && (1..=64).contains(&text.len()) {
+        true => Ok(text.into()),
+        false => Err("expected up to 64 letters, digits, -, _ or @"),
+    }
+}

@@ -1,0 +1,61 @@
+//! The folder with a cluster's authority, which also lists what that has issued.
+//!
+//! Stores keep no such list: they let in whatever the authority has signed, unless it has been revoked.
+
+use crate::Exit;
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use tablestack_net::{Access, Authority, Credential, Role, private};
+
+const AUTHORITY_FILE: &str = "authority.toml";
+
+#[derive(Serialize, Deserialize)]
+pub struct Issuer {
+    #[serde(skip)]
+    folder: PathBuf,
+    #[serde(flatten)]
+    pub authority: Authority,
+    /// The id of each credential, by the name of its file less the extension.
+    #[serde(default)]
+    issued: BTreeMap<String, String>,
+}
+
+impl Issuer {
+    pub fn new(folder: &Path, authority: Authority) -> Issuer {
+        Issuer { folder: folder.into(), authority, issued: BTreeMap::new() }
+    }
+
+    pub fn load(folder: &Path) -> anyhow::Result<Issuer> {
+        let path = folder.join(AUTHORITY_FILE);
+        let unusable = |why: &str| {
+            let advice = "name the folder that `up` or `init` made with --dir";
+            Exit::Usage.because(format!("cannot read {} ({why}); {advice}", path.display()))
+        };
+        let bytes = fs::read(&path).map_err(|error| unusable(&error.to_string()))?;
+        // The parser's full report quotes the file, and so might quote the key.
+        let issuer: Issuer = toml::from_slice(&bytes).map_err(|error| unusable(error.message()))?;
+        Ok(Issuer { folder: folder.into(), ..issuer })
+    }
+
+    pub fn issued(&self) -> impl Iterator<Item = (&str, Credential)> {
+        self.issued.iter().filter_map(|(name, id)| Some((name.as_str(), id.parse().ok()?)))
+    }
+
+    /// Writes a new access file into the folder.
+    pub fn issue(&mut self, role: Role, file: &str, stores: Vec<String>) -> anyhow::Result<Access> {
+        let access = self.authority.issue(role, stores)?;
+        self.record(file, &access)?;
+        access.save(&self.folder.join(file)).with_context(|| format!("cannot write {file}"))?;
+        Ok(access)
+    }
+
+    /// It comes before the file is written, so that no credential exists that is not listed.
+    pub fn record(&mut self, file: &str, access: &Access) -> anyhow::Result<()> {
+        self.issued.insert(file.trim_end_matches(".toml").into(), access.credential()?.to_string());
+        let written = private::write(&self.folder.join(AUTHORITY_FILE), toml::to_string(self)?.as_bytes());
+        written.with_context(|| format!("cannot write {AUTHORITY_FILE}"))
+    }
+}

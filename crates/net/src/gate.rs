@@ -1,0 +1,146 @@
+//! Who is let in, and for how long. All the ports of a store share one [`Gate`].
+//!
+//! A connection that has proved a credential, by a certificate or by a password, gets a [`Pass`]. Its
+//! port serves it [while that is valid](Pass::while_valid), so a revocation ends it at once. What a
+//! store spends on connections is counted by credential, so one that is abused crowds out no other.
+
+use crate::Access;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tablestack_protocol::Refusal;
+use tablestack_protocol::limits::MAX_FRAME_BYTES;
+use tablestack_protocol::roles::{Credential, Role};
+use tokio::sync::{Semaphore, oneshot};
+
+/// It is cheap to clone.
+#[derive(Clone)]
+pub struct Gate(Arc<Shared>);
+
+struct Shared {
+    /// Passwords are derived from this, so a store keeps no list of them.
+    secret: [u8; 32],
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    revoked: BTreeSet<Credential>,
+    holders: BTreeMap<Credential, Holder>,
+    passes_given: u64,
+}
+
+struct Holder {
+    /// To drop one of these is to end its connection.
+    passes: BTreeMap<u64, oneshot::Sender<()>>,
+    arriving: Arc<Semaphore>,
+}
+
+/// What one credential may have at one store.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    pub connections: usize,
+    pub frame_bytes: usize,
+    /// Of large frames that are still arriving, on all its connections together.
+    pub arriving_bytes: usize,
+}
+
+/// One connection's leave to be served.
+pub struct Pass {
+    pub credential: Credential,
+    /// The credential's [`Allowance::arriving_bytes`].
+    pub arriving: Arc<Semaphore>,
+    number: u64,
+    revoked: oneshot::Receiver<()>,
+    gate: Gate,
+}
+
+impl Allowance {
+    pub fn of(role: Role) -> Allowance {
+        let (connections, frame_bytes) = match role {
+            Role::Observer => (256, 4 << 20),
+            Role::Submitter => (crate::share_of_files(4, 4096), MAX_FRAME_BYTES),
+            // A whole cluster's workers may share one credential.
+            Role::Worker | Role::Admin => (crate::share_of_files(6, 65_536), MAX_FRAME_BYTES),
+            Role::Store => (usize::MAX, MAX_FRAME_BYTES),
+        };
+        Allowance { connections, frame_bytes, arriving_bytes: 4 * frame_bytes }
+    }
+}
+
+impl Gate {
+    /// Stores with the same credential accept the same passwords.
+    pub fn new(store: &Access) -> Gate {
+        let secret = blake3::derive_key("tablestack passwords", store.key.as_bytes());
+        Gate(Arc::new(Shared { secret, state: Mutex::default() }))
+    }
+
+    /// Lets in a credential that has been proved.
+    pub fn admit(&self, credential: Credential) -> Result<Pass, Refusal> {
+        let (allowance, mut state) = (Allowance::of(credential.role), self.state());
+        if state.revoked.contains(&credential) {
+            return Err(Refusal::Revoked(credential));
+        }
+        state.passes_given += 1;
+        let number = state.passes_given;
+        let holder = state.holders.entry(credential).or_insert_with(|| Holder {
+            passes: BTreeMap::new(),
+            arriving: Arc::new(Semaphore::new(allowance.arriving_bytes)),
+        });
+        if holder.passes.len() >= allowance.connections {
+            let limit = allowance.connections;
+            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
+        }
+        let (valid, revoked) = oneshot::channel();
+        holder.passes.insert(number, valid);
+        Ok(Pass { credential, arriving: holder.arriving.clone(), number, revoked, gate: self.clone() })
+    }
+
+    /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.
+    pub fn admit_password(&self, password: &str) -> Option<Pass> {
+        let credential = password.rsplit_once('-')?.0.parse().ok()?;
+        // Hashes are compared in constant time.
+        let is_right =
+            blake3::hash(password.as_bytes()) == blake3::hash(self.password(credential).as_bytes());
+        is_right.then(|| self.admit(credential).ok())?
+    }
+
+    /// What stands for a credential where no certificate can be shown: its id, and a signature of that.
+    pub fn password(&self, credential: Credential) -> String {
+        let id = credential.to_string();
+        format!("{id}-{}", &blake3::keyed_hash(&self.0.secret, id.as_bytes()).to_hex()[..32])
+    }
+
+    /// Ends these credentials' connections, and lets them in no more.
+    pub fn revoke(&self, credentials: &BTreeSet<Credential>) {
+        let mut state = self.state();
+        state.revoked.extend(credentials);
+        state.holders.retain(|credential, _| !credentials.contains(credential));
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Pass {
+    pub fn role(&self) -> Role {
+        self.credential.role
+    }
+
+    /// Does `work`, and drops it if the credential is revoked first.
+    pub async fn while_valid<T>(mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = &mut self.revoked => None,
+            outcome = work => Some(outcome),
+        }
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        if let Some(holder) = self.gate.state().holders.get_mut(&self.credential) {
+            holder.passes.remove(&self.number);
+        }
+    }
+}
