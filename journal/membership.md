@@ -38,11 +38,12 @@ to whoever has an older one. The price is that nothing moves while the map parti
 - A replica that is dropped and added again in one run of a store is an empty disk with an old life. Lives are
   now per replica.
 
-**A hole that is assumed away.** The founders {A, B, C} move to {C, D, E} while A is cut off. The drained B gets a new
-disk, and C is wiped. Both start from the founding map on A's side of the cut, are cleared among the three, and A serves
-stale reads. Only one of the present voters was harmed, but two of the founders, and nothing on that side can know of the
-move. So the rule on disks covers every generation: a former replica with a lost or old disk counts as harmed until it has
-learned the current map.
+**A hole that is half closed.** The founders {A, B, C} move to {C, D, E} while A is cut off. The drained B gets a new
+disk, and C is wiped. Both start from the founding map on A's side of the cut. Only one of the present voters was harmed,
+but two of the founders, and nothing on that side can know of the move. They do know that their disks are empty, so
+they [clear nobody](rejoining.md). If one of them has an old *copy* instead, the three see exactly what they would if there
+had been no move and one disk were lost, and then they must go on. So the rule on disks still covers every generation:
+a former replica with a lost or old disk counts as harmed until it has learned the current map.
 
 **What the simulator found.** A client with an old map asked a store that had dropped its replica and was now its
 learner again. That said "no bytes", and the client reported damage: 4 of the first 600 seeds. Only a voter

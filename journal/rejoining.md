@@ -32,6 +32,12 @@ credits a suspect with no more than is committed already.
   safe: the leader had sent that entry before it answered the new life, so its answer covers it.
 - *The best log can be lost.* After a power cut all wait for the longest log, committed or not. If that one
   disk is then wiped, they would wait for ever. So a replica that is behind and has no leader asks again.
+- *Answers prove nothing if a majority have lost their logs.* The first design assumed that away, and a bug of
+  our own then set every log aside at once: the partition went on from its checkpoints, and nobody was told. An old
+  disk cannot be seen, but a missing or damaged log can. Such a replica is *incomplete*, its new log says so until
+  it has caught up, and an inquiry that counts a majority of those clears nobody. Forcing lifts that until the partition
+  has next settled. Comparing the count of forcings instead would not do: an empty disk starts from the founding map,
+  and would take a forcing of long ago for its own.
 
 **Bugs that the stories found.**
 

@@ -6,11 +6,12 @@
 use crate::{Exit, OrExit};
 use futures::future::join_all;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 use tablestack_net::{Access, ConnectError, Connector};
 use tablestack_protocol::cluster::{
-    ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, StoreState, StoreStatus,
+    ClusterMap, Partition, PartitionKind, ReplicaRole, ReplicaStatus, StoreState, StoreStatus,
 };
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{PartitionId, Stamp, codec};
@@ -61,6 +62,8 @@ pub struct PartitionView {
     pub committed: u64,
     /// No majority vouches for these facts.
     pub stale: bool,
+    /// Why it cannot elect a leader, if that will not pass by itself.
+    pub stuck: Option<Stuck>,
     pub replicas: Vec<ReplicaView>,
 }
 
@@ -72,6 +75,16 @@ pub struct ReplicaView {
     pub lag: Option<u64>,
     /// The last entry that it knows to be committed.
     pub committed: Option<u64>,
+}
+
+/// Each names stores.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(tag = "why", rename_all = "snake_case")]
+pub enum Stuck {
+    /// They are a majority, so a saved write may have been on no other.
+    LogsLost { stores: Vec<String> },
+    /// Too few vote, and those that have restarted need an answer from all.
+    AwaitsStores { stores: Vec<String>, rejoining: Vec<String> },
 }
 
 /// Each store's answer, by its address.
@@ -123,7 +136,16 @@ impl Survey {
             }
             Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
             Health::Unavailable => {
-                format!("{} of {all} partitions have no leader", count(Health::Unavailable))
+                let mut reasons = BTreeMap::<_, Vec<_>>::new();
+                for partition in &self.partitions {
+                    if let Some(stuck) = &partition.stuck {
+                        reasons.entry(stuck).or_default().push(partition.partition_id.to_string());
+                    }
+                }
+                let reasons =
+                    reasons.iter().map(|(why, ids)| format!("\n  partition {}: {why}", ids.join(", ")));
+                let reasons: String = reasons.collect();
+                format!("{} of {all} partitions have no leader{reasons}", count(Health::Unavailable))
             }
         }
     }
@@ -177,6 +199,10 @@ impl PartitionView {
             all if backers > all / 2 => Health::Degraded,
             _ => Health::Unavailable,
         };
+        let voters =
+            partition.replicas.iter().map(|&node| (name(node), store(node).is_some(), replica(node)));
+        let stuck =
+            Stuck::of(partition, &voters.collect::<Vec<_>>()).filter(|_| health == Health::Unavailable);
         let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
         let view = |node| ReplicaView {
             node: name(node),
@@ -200,7 +226,48 @@ impl PartitionView {
             term: heard().map(|(_, it)| it.term).max().unwrap_or(0),
             committed,
             stale: health == Health::Unavailable,
+            stuck,
             replicas: partition.replicas.iter().copied().chain(partition.learner()).map(view).collect(),
+        }
+    }
+}
+
+impl Stuck {
+    /// Takes each voter's name, whether its store answers, and what that says of it.
+    fn of(partition: &Partition, voters: &[(String, bool, Option<&ReplicaStatus>)]) -> Option<Stuck> {
+        let those = |holds: fn(bool, Option<&ReplicaStatus>) -> bool| -> Vec<String> {
+            let those = voters.iter().filter(|&&(_, answers, replica)| holds(answers, replica));
+            Vec::from_iter(those.map(|(name, ..)| name.clone()).collect::<BTreeSet<_>>())
+        };
+        let incomplete = those(|_, replica| replica.is_some_and(|it| it.incomplete));
+        let rejoining = those(|_, replica| replica.is_some_and(|it| it.role == ReplicaRole::Rejoining));
+        let silent = those(|answers, _| !answers);
+        if partition.could_have_saved_on(incomplete.len()) && !partition.accepts_loss {
+            return Some(Stuck::LogsLost { stores: incomplete });
+        }
+        let voting = voters.len() - silent.len() - rejoining.len();
+        (!silent.is_empty() && voting <= voters.len() / 2)
+            .then_some(Stuck::AwaitsStores { stores: silent, rejoining })
+    }
+}
+
+impl fmt::Display for Stuck {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Stuck::LogsLost { stores } => write!(
+                out,
+                "the logs of {} are missing or damaged, so saved writes may be lost. Bring their folders \
+                 back, or see `tablestack node abandon`",
+                stores.join(" and ")
+            ),
+            Stuck::AwaitsStores { stores, rejoining } => {
+                write!(out, "it waits for {}", stores.join(" and "))?;
+                if !rejoining.is_empty() {
+                    let rejoining = rejoining.join(" and ");
+                    write!(out, ", without which {rejoining} cannot vote after a restart")?;
+                }
+                write!(out, ". Start what is down, or see `tablestack node abandon {}`", stores.join(" "))
+            }
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct Partition {
     pub moving: Option<Move>,
     /// How often it was [forced](crate::membership::Abandon) to go on without its majority.
     pub forced: u32,
+    /// It was forced and has not settled since, so its replicas go on with whatever they have.
+    pub accepts_loss: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,7 +122,15 @@ impl Store {
 
 impl Partition {
     pub fn new(kind: PartitionKind, replicas: Vec<NodeId>) -> Partition {
-        Partition { kind, replicas, generation: 0, settled: true, moving: None, forced: 0 }
+        Partition {
+            kind,
+            replicas,
+            generation: 0,
+            settled: true,
+            moving: None,
+            forced: 0,
+            accepts_loss: false,
+        }
     }
 
     /// The store that is catching up, and does not vote yet.
@@ -139,6 +149,13 @@ impl Partition {
 
     pub fn is_at_rest(&self) -> bool {
         self.settled && self.moving.is_none()
+    }
+
+    /// Whether a saved write could have been only on so many voters.
+    pub fn could_have_saved_on(&self, voters: usize) -> bool {
+        // Those that are left after a move may have gone on alone, and then lost the map that says so.
+        let staying = self.replicas.len() - usize::from(self.leaver().is_some());
+        voters > staying / 2
     }
 }
 
@@ -236,6 +253,8 @@ pub struct StoreStatus {
 pub struct ReplicaStatus {
     pub partition: PartitionId,
     pub role: ReplicaRole,
+    /// It started with its log or checkpoint missing or damaged, and has not caught up since.
+    pub incomplete: bool,
     pub leader: Option<NodeId>,
     pub term: u64,
     pub committed: u64,

@@ -16,8 +16,8 @@ pub struct SetStoreState {
     pub state: StoreState,
 }
 
-/// Gives up stores for good, and has partitions that lost their majority with them go on with the
-/// replicas that are left. **What only those stores had is lost.**
+/// Gives up stores for good, and has partitions that lost their majority, with those stores or with
+/// their logs, go on with what is left. **What only the lost replicas had is lost.**
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Abandon {
     pub stores: Vec<NodeId>,
@@ -87,10 +87,11 @@ impl Abandon {
                 )));
             }
             if partition.replicas.len() < voters {
-                partition.generation += LEAP;
-                (partition.moving, partition.settled) = (None, false);
-                partition.forced += 1;
+                partition.moving = None;
             }
+            partition.generation += LEAP;
+            partition.forced = partition.forced.saturating_add(1);
+            (partition.settled, partition.accepts_loss) = (false, true);
         }
         Ok(map)
     }

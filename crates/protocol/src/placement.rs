@@ -35,7 +35,7 @@ impl ClusterMap {
         if partition.generation != report.generation {
             return false;
         }
-        partition.settled = true;
+        (partition.settled, partition.accepts_loss) = (true, false);
         match partition.moving {
             Some(Move { from, to }) if partition.learner() == Some(to) && report.caught_up == Some(to) => {
                 // The newcomer takes the rank of the one that it replaces, which goes last.

@@ -26,6 +26,8 @@ pub struct LogState {
     pub(crate) term: u64,
     pub(crate) vote: u64,
     pub(crate) committed: u64,
+    /// It took the place of a log that was lost, and may still lack what that one had.
+    pub(crate) incomplete: bool,
     /// The entry before the first that is held.
     base: Position,
     last: u64,
@@ -99,8 +101,8 @@ impl Log {
 
     /// Drops all entries, to go on from a checkpoint that they do not lead to.
     pub fn restart_after(&mut self, base: Position) {
-        let (term, vote) = (self.state.term, self.state.vote);
-        let state = LogState { term, vote, committed: base.index, base, last: base.index, terms: Vec::new() };
+        let state =
+            LogState { committed: base.index, base, last: base.index, terms: Vec::new(), ..self.state };
         *self = Log { must_clear: true, must_write: true, ..Log::new(state, self.members.clone()) };
     }
 

@@ -71,6 +71,7 @@ pub(crate) struct Testimony {
     pub generation: u64,
     pub term: u64,
     pub last: Position,
+    pub incomplete: bool,
 }
 
 /// A stretch of the stream from partition `source`.
@@ -116,6 +117,8 @@ pub(crate) struct RaftMessage {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub suspect: bool,
+    /// Its disk says that it may [lack what it once had](crate::rejoin).
+    pub incomplete: bool,
     /// It has received a checkpoint, and is writing it.
     pub installing: bool,
     pub applied: u64,

@@ -15,11 +15,16 @@
 //! The inquiry goes in rounds, and ends when two in a row are answered by the same lives. With one
 //! round, an entry could slip through: on its way to a follower when that one answers, and lost from
 //! the leader's disk by the time that the leader does.
+//!
+//! A log that is missing or damaged, unlike an old one, is a loss that the replica can see. It is then
+//! *incomplete*, and its disk says so until it has caught up. If a majority are, a saved write may have
+//! been on those alone, so the answers prove nothing and clear nobody until an operator accepts the loss.
 
 use crate::log::Position;
 use crate::peer::Testimony;
 use std::collections::BTreeMap;
 use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::Partition;
 
 #[derive(Default)]
 pub(crate) struct Rejoin {
@@ -27,10 +32,11 @@ pub(crate) struct Rejoin {
     /// The newest log that the last inquiry heard of, until this replica's is as new.
     best: Option<Position>,
     round: u64,
-    /// Who has answered in this round, in which life, and where its log ended.
-    answers: BTreeMap<NodeId, (u64, Position)>,
+    /// Who has answered in this round, in which life, and what.
+    answers: BTreeMap<NodeId, (u64, Testimony)>,
     /// The lives that answered the round before.
     lives: Vec<u64>,
+    has_found_loss: bool,
 }
 
 /// What follows from weighing the answers.
@@ -38,6 +44,8 @@ pub(crate) enum Inquiry {
     Idle,
     NextRound,
     Cleared,
+    /// Too many logs are incomplete. It is said once.
+    FoundLoss,
 }
 
 impl Rejoin {
@@ -73,27 +81,30 @@ impl Rejoin {
 
     pub fn hear(&mut self, from: NodeId, life: u64, testimony: Testimony) {
         if testimony.round == self.round {
-            self.answers.insert(from, (life, testimony.last));
+            self.answers.insert(from, (life, testimony));
         }
     }
 
-    /// Ends the round, if all the `others` have answered. `term` is the highest that anyone has named.
-    pub fn weigh(&mut self, others: usize, term: u64) -> Inquiry {
-        if self.answers.len() < others {
+    /// Ends the round, if all the other voters have answered. `term` is the highest that anyone has
+    /// named, and `incomplete` is about this replica.
+    pub fn weigh(&mut self, members: &Partition, term: u64, incomplete: bool) -> Inquiry {
+        if self.answers.len() + 1 < members.replicas.len() {
             return Inquiry::Idle;
         }
-        let (lives, logs): (Vec<u64>, Vec<Position>) =
+        let (lives, answers): (Vec<u64>, Vec<Testimony>) =
             std::mem::take(&mut self.answers).into_values().unzip();
         self.round += 1;
         if lives != self.lives {
             self.lives = lives;
             return Inquiry::NextRound;
         }
-        // Only founding leaves term 0, so these are all empty disks.
-        if term == 0 {
-            return Inquiry::Idle;
+        let incomplete = usize::from(incomplete) + answers.iter().filter(|answer| answer.incomplete).count();
+        // Only founding leaves term 0, so there all disks are empty.
+        if (term == 0 || members.could_have_saved_on(incomplete)) && !members.accepts_loss {
+            let is_known = std::mem::replace(&mut self.has_found_loss, true);
+            return if is_known { Inquiry::Idle } else { Inquiry::FoundLoss };
         }
-        self.best = logs.into_iter().max();
+        self.best = answers.iter().map(|answer| answer.last).max();
         if std::mem::take(&mut self.suspect) { Inquiry::Cleared } else { Inquiry::Idle }
     }
 

@@ -184,6 +184,23 @@ fn partitions_are_forced_back_from_a_replica_that_lagged() {
     cluster.run(&["verify", &again, "--name=again"]).ok();
 }
 
+/// The restarted store might have come back as an old copy, without what only it and the dead one had.
+#[test]
+fn a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_forced() {
+    let cluster = Cluster::start(&[]);
+    put_files(&cluster);
+    cluster.kill(&["store-2", "store-3"]);
+    let (config, data) = (cluster.path("store.toml"), cluster.path("store-2"));
+    let _restarted =
+        start(&cluster, &["store", "--config", &config, "--node=2", "--data", &data, "--disk-reserve=16M"]);
+
+    let why = "it waits for store-3, without which store-2 cannot vote after a restart";
+    eventually("status says why", || cluster.run(&["status"]).stderr.contains(why));
+    cluster.run(&["fs", "ls", "/", "--timeout=3"]).fails(3, "");
+    cluster.run(&["node", "abandon", "store-3", "--accept-data-loss"]).ok();
+    check_files(&cluster);
+}
+
 #[test]
 fn one_partition_is_forced_back_while_the_map_serves_and_regains_its_replicas() {
     let cluster = Cluster::start(&["--stores=5"]);

@@ -153,3 +153,36 @@ fn a_write_that_fails_stops_the_store_and_loses_nothing() {
     rebuild_from(&cluster, "store-1");
     check_files(&cluster, 1);
 }
+
+#[test]
+fn when_every_log_is_damaged_the_cluster_says_so_and_waits_to_be_forced() {
+    let cluster = Cluster::start(&[CHECKPOINT_OFTEN]);
+    cluster.run(&["node", "abandon"]).fails(2, "no partition has lost its logs");
+    put_files(&cluster, 0);
+    cluster.kill_all();
+    STORES.iter().for_each(|store| assert!(damage(&cluster.node(store).data, "raftlog") > 0));
+    // The second start finds new logs, and no damage.
+    for _ in 0..2 {
+        cluster.kill_all();
+        cluster.up_with(&[]).ok();
+        let lost = || {
+            let partitions = cluster.status()["partitions"].as_array().unwrap().clone();
+            let is_lost = |it: &serde_json::Value| it["stuck"]["stores"][2] == "store-3";
+            !partitions.is_empty()
+                && partitions.iter().all(|it| it["stuck"]["why"] == "logs_lost" && is_lost(it))
+        };
+        eventually("every partition has found its loss", lost);
+        cluster.run(&["fs", "ls", "/", "--timeout=2"]).fails(3, "");
+        cluster
+            .run(&["status"])
+            .fails(3, "the logs of store-1 and store-2 and store-3 are missing or damaged");
+    }
+
+    cluster.run(&["node", "abandon"]).fails(2, "This can lose data");
+    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.heal();
+    cluster.run_with_input(&["fs", "put", "-", "/after"], &noise(1, 5_000_000)).ok();
+    cluster.kill_all();
+    cluster.heal();
+    assert!(cluster.run(&["fs", "get", "/after", "-"]).ok().stdout == noise(1, 5_000_000));
+}

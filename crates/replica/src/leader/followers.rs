@@ -167,9 +167,11 @@ impl Followers {
         alive.filter_map(|follower| follower.standing.shortage).chain(cx.shortage).max()
     }
 
-    /// Whether a follower is trusted, and has applied what was committed a moment ago.
+    /// Whether a follower is trusted and complete, and has applied what was committed a moment ago.
     pub(super) fn keeps_up(&self, cx: &Context, node: NodeId) -> bool {
-        self.all.get(&node).is_some_and(|it| it.trusted && it.is_alive(cx) && it.applied >= self.checks.0[0])
+        self.all.get(&node).is_some_and(|it| {
+            it.trusted && !it.standing.incomplete && it.is_alive(cx) && it.applied >= self.checks.0[0]
+        })
     }
 
     /// Every follower has the log up to here.

@@ -27,7 +27,8 @@ impl Generation {
         let (log, members) = (&raft.raft_log, &raft.store().members);
         if !self.settled && log.committed >= self.first_index {
             let has_it = followers.fit(cx).filter(|(_, it)| {
-                it.standing.generation == members.generation && it.acknowledged >= self.first_index
+                let is_whole = !it.standing.incomplete && it.acknowledged >= self.first_index;
+                is_whole && it.standing.generation == members.generation
             });
             // Nothing is committed that the leader's own disk lacks.
             self.settled = 1 + has_it.count() > members.replicas.len() / 2;

@@ -28,6 +28,7 @@ struct Unfinished {
     number: u64,
     last: Option<Position>,
     bytes: usize,
+    incomplete: bool,
     promises: Vec<(NodeId, RaftMessage)>,
 }
 
@@ -124,6 +125,7 @@ impl Replica {
     fn standing(&self, cx: &Context) -> Standing {
         Standing {
             suspect: self.rejoin.is_suspect(),
+            incomplete: self.incomplete,
             installing: self.checkpoints.is_installing(),
             applied: self.applied(),
             everywhere: self.everywhere,
@@ -181,6 +183,7 @@ impl Replica {
             cx.last_write += 1;
             let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
             let (clear, state) = (mem::take(&mut log.must_clear), log.state.clone());
+            let incomplete = state.incomplete;
             cx.effects.push(Effect::Write(Write {
                 number,
                 partition: self.partition,
@@ -188,7 +191,13 @@ impl Replica {
                 entries,
                 state,
             }));
-            self.writes.under_way.push_back(Unfinished { number, last, bytes, promises: Vec::new() });
+            self.writes.under_way.push_back(Unfinished {
+                number,
+                last,
+                bytes,
+                incomplete,
+                promises: Vec::new(),
+            });
             self.writes.bytes += bytes;
         }
         if let Some(last) = last {
@@ -208,6 +217,7 @@ impl Replica {
         let written = if Bug::AcknowledgeBeforeSync.is_planted() { cx.last_write } else { cx.written };
         while let Some(write) = self.writes.under_way.pop_front_if(|write| write.number <= written) {
             self.writes.bytes -= write.bytes;
+            self.incomplete = write.incomplete;
             if let Some(last) = write.last {
                 self.raft.on_persist_entries(last.index, last.term);
             }

@@ -126,9 +126,19 @@ impl Replica {
         }
     }
 
+    /// Once the log has all that an earlier life can have promised, the disk must say so too.
+    pub(super) fn finish_rejoining(&mut self) {
+        if self.rejoin.is_under_way() {
+            let index = self.raft.raft_log.persisted;
+            self.rejoin.reached(Position { term: self.raft.raft_log.term(index).unwrap_or(0), index });
+        }
+        if !self.rejoin.is_under_way() {
+            let log = self.raft.mut_store();
+            log.must_write |= std::mem::take(&mut log.state.incomplete);
+        }
+    }
+
     fn keep_rejoining(&mut self, cx: &mut Context) {
-        let index = self.raft.raft_log.persisted;
-        self.rejoin.reached(Position { term: self.raft.raft_log.term(index).unwrap_or(0), index });
         // A learner is cleared by an entry that names it, or else once it is a voter.
         if !self.is_voter(cx.node) {
             return;
@@ -151,7 +161,7 @@ impl Replica {
 
     pub(super) fn testify(&self, cx: &mut Context, to: NodeId, to_life: u64, round: u64) {
         let (generation, term, last) = (self.members().generation, self.raft.term, self.last_position());
-        let testimony = Testimony { to_life, round, generation, term, last };
+        let testimony = Testimony { to_life, round, generation, term, last, incomplete: self.incomplete };
         cx.send(to, self.partition, Says::Testimony(testimony));
     }
 
@@ -169,13 +179,20 @@ impl Replica {
     }
 
     fn weigh_testimony(&mut self, cx: &mut Context) {
-        match self.rejoin.weigh(self.members().replicas.len().saturating_sub(1), self.raft.term) {
+        match self.rejoin.weigh(&self.raft.store().members, self.raft.term, self.incomplete) {
             Inquiry::Idle => {}
             Inquiry::NextRound => self.inquire(cx),
             Inquiry::Cleared => {
                 tracing::debug!(partition = %self.partition, "rejoined by asking all the others");
+                if self.raft.term == 0 {
+                    self.raft.become_follower(1, raft::INVALID_ID);
+                }
                 self.forgo_vote();
             }
+            Inquiry::FoundLoss => tracing::error!(
+                partition = %self.partition,
+                "a majority of the replicas lack their logs, so it will not serve; see `tablestack status`"
+            ),
         }
     }
 

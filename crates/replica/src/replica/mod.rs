@@ -28,6 +28,8 @@ pub(crate) struct Replica {
     pub kernel: Kernel,
     pub leader: Option<Box<Leader>>,
     rejoin: Rejoin,
+    /// Whether a restart might find its log marked as incomplete.
+    incomplete: bool,
     /// The end of the last attachment that was applied.
     tape: Address,
     /// This life has seen its log agree up to this index with that of this term's leader.
@@ -48,7 +50,11 @@ impl Replica {
             Start::Restart { log, checkpoint } => (log, checkpoint, Rejoin::suspect()),
         };
         let Checkpoint { mark, kernel } = checkpoint.unwrap_or_else(|| beginning(cx, partition));
+        // A log is of no use without the checkpoint that it goes on from.
+        let incomplete = rejoin.is_suspect()
+            && state.as_ref().is_none_or(|log| log.incomplete || log.range().start > mark.index + 1);
         let mut raft = open_raft(cx, state, &mark);
+        raft.mut_store().state.incomplete = incomplete;
         if !rejoin.is_suspect() {
             raft.become_follower(1, raft::INVALID_ID);
         }
@@ -59,6 +65,7 @@ impl Replica {
             kernel: Arc::unwrap_or_clone(kernel),
             leader: None,
             rejoin,
+            incomplete,
             tape: mark.tape,
             matched: Position::default(),
             everywhere: 0,
@@ -81,6 +88,7 @@ impl Replica {
         }
         self.settle(cx);
         self.tend_checkpoints(cx);
+        self.finish_rejoining();
         self.write(cx);
     }
 
@@ -132,13 +140,14 @@ impl Replica {
     pub fn status(&self) -> ReplicaStatus {
         let role = match self.raft.state {
             StateRole::Leader => ReplicaRole::Leader,
-            _ if self.rejoin.is_under_way() => ReplicaRole::Rejoining,
+            _ if self.rejoin.is_under_way() || self.incomplete => ReplicaRole::Rejoining,
             StateRole::Follower => ReplicaRole::Follower,
             StateRole::Candidate | StateRole::PreCandidate => ReplicaRole::Candidate,
         };
         ReplicaStatus {
             partition: self.partition,
             role,
+            incomplete: self.incomplete,
             leader: self.known_leader(),
             term: self.raft.term,
             committed: self.raft.raft_log.committed,

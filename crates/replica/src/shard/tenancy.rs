@@ -5,7 +5,7 @@
 
 use super::Shard;
 use crate::replica::Replica;
-use crate::{Effect, Start};
+use crate::{Effect, LogState, Start};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::PartitionId;
@@ -27,9 +27,11 @@ impl Shard {
         if !cx.map.holds(cx.node, partition) {
             return self.vacate(partition);
         }
-        // Only a founding voter can know that it has promised nothing.
+        // Only a founding voter can know that it has promised nothing. Still, no other has lost a log.
         let start = match start {
-            Start::Founding if cx.map.version > cx.founding.version => Start::EMPTY,
+            Start::Founding if cx.map.version > cx.founding.version => {
+                Start::Restart { log: Some(LogState::default()), checkpoint: None }
+            }
             start => start,
         };
         self.replicas.insert(partition, Replica::start(cx, partition, start));

@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod disk;
 mod elections;
+mod loss;
 mod mayhem;
 mod moving;
 mod orders;

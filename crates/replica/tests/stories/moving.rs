@@ -18,20 +18,20 @@ impl Cluster {
     }
 
     /// Has `new` join, and `old` begin to drain.
-    fn replace(&mut self, old: NodeId, new: NodeId) {
+    pub fn replace(&mut self, old: NodeId, new: NodeId) {
         self.stores.insert(new, Store::default());
         self.administer(AddStore(cluster::Store::new(new, &format!("host:1{new}"), "")));
         self.administer(SetStoreState { store: old, state: StoreState::Draining });
         self.restart(new);
     }
 
-    fn newest_map(&self) -> &ClusterMap {
+    pub fn newest_map(&self) -> &ClusterMap {
         let maps = self.stores.values().filter_map(|store| store.map.as_deref());
         maps.max_by_key(|map| map.version).unwrap_or(&self.map)
     }
 
     #[track_caller]
-    fn await_drained(&mut self, node: NodeId) {
+    pub fn await_drained(&mut self, node: NodeId) {
         self.run_until(|cluster| {
             cluster.newest_map().is_at_rest() && cluster.newest_map().held_by(node).count() == 0
         });

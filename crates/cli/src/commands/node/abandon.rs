@@ -3,8 +3,7 @@
 //! It works from what the living stores say, since the map partition may be among those without a
 //! majority. If it is, the new map is imposed on the stores directly.
 
-use super::Stores;
-use crate::survey::{Health, PartitionView, Survey};
+use crate::survey::{PartitionView, Stuck, Survey};
 use crate::{Exit, Global, output};
 use std::time::Instant;
 use tablestack_protocol::cluster::Store;
@@ -15,6 +14,7 @@ const RISKS: &str = "\
 This can lose data that was acknowledged as saved, and nobody can tell how much.
   - Each of those partitions goes back to what its remaining replicas have. Whatever only the
     abandoned stores had is lost: usually the last moments, but more if those replicas lagged.
+    A replica that has lost its log has only its last checkpoint, which may be minutes old.
   - Every running job is cancelled. Remove it and submit it again. A job that had only just
     finished may lack results or files; verify it.
   - Files that were changed in that time may be missing, be back as they were, or fail to read.
@@ -25,8 +25,9 @@ If any of them can be started again, even from an old copy of its folder, do tha
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    pub stores: Stores,
+    /// By name, such as store-4, or by number. Name none if stores have only lost their logs
+    #[arg(value_name = "STORE", value_parser = super::store)]
+    pub stores: Vec<NodeId>,
     /// Do it. Without this, it only says what would happen
     #[arg(long)]
     pub accept_data_loss: bool,
@@ -34,7 +35,7 @@ pub struct Args {
 
 pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let survey = Survey::take(&global.access()?, global.timeout).await?;
-    let abandon = plan(&survey, args.stores.stores)?;
+    let abandon = plan(&survey, args.stores)?;
     let map = abandon.applied_to(&survey.map)?;
     describe(&survey, &abandon);
     if !args.accept_data_loss {
@@ -67,9 +68,16 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
             Exit::Usage.because(format!("{} answers; use `node remove` for a living store", alive.node))
         );
     }
-    let stuck =
-        survey.partitions.iter().filter(|it| is_stuck(it) && it.replicas.iter().any(|it| is_named(&it.node)));
+    let loses_replica = |partition: &PartitionView| partition.replicas.iter().any(|it| is_named(&it.node));
+    let stuck = survey.partitions.iter().filter(|partition| match partition.stuck {
+        Some(Stuck::LogsLost { .. }) => true,
+        Some(Stuck::AwaitsStores { .. }) => loses_replica(partition),
+        None => false,
+    });
     let stuck: Vec<_> = stuck.collect();
+    if stuck.is_empty() && stores.is_empty() {
+        return Err(Exit::Usage.because("no partition has lost its logs; name the stores to give up"));
+    }
     if stuck.is_empty() {
         return Err(
             Exit::Usage.because("no partition is waiting for those stores; `node remove` loses nothing")
@@ -81,7 +89,7 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
             Exit::Usage.because(format!("{} does not answer either; start it, or name it too", silent.node))
         );
     }
-    if let Some(empty) = stuck.iter().find(|partition| partition.term == 0) {
+    if let Some(empty) = stuck.iter().find(|partition| partition.term == 0 && loses_replica(partition)) {
         let id = empty.partition_id;
         return Err(Exit::Failed.because(format!(
             "no living store has anything of partition {id}; start one of its stores, from a backup if need be"
@@ -90,15 +98,8 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
     Ok(Abandon { stores, partitions: stuck.iter().map(|partition| partition.partition_id).collect() })
 }
 
-/// A partition that is merely between leaders has a majority that votes.
-fn is_stuck(partition: &PartitionView) -> bool {
-    let voters = || partition.replicas.iter().filter(|replica| replica.role != "learner");
-    let voting = voters().filter(|replica| !["unreachable", "rejoining"].contains(&replica.role));
-    partition.health == Health::Unavailable && voting.count() <= voters().count() / 2
-}
-
 fn describe(survey: &Survey, abandon: &Abandon) {
-    eprintln!("These partitions have lost their majority, and would go on with the replicas that are left:");
+    eprintln!("These partitions have lost their majority, and would go on with what is left:");
     for partition in survey.partitions.iter().filter(|it| abandon.partitions.contains(&it.partition_id)) {
         let left = partition.replicas.iter().filter(|replica| replica.role != "learner");
         let left = left.filter_map(|it| Some(format!("{} (at entry {})", it.node, it.committed?)));

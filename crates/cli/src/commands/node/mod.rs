@@ -31,7 +31,7 @@ pub enum Verb {
     Remove(Stores),
     /// Wait until every partition has all its replicas on stores that are up, and none is moving
     Settle,
-    /// Give up dead stores, and force the partitions that lost their majority with them to go on
+    /// Give up dead stores or lost logs, and force the partitions that lost their majority with them to go on
     Abandon(abandon::Args),
 }
 
