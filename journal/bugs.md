@@ -24,3 +24,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A garbled report ended a `collect` task at an early step, and its unread mail stayed behind for ever. A result now consumes all of a task's mail. | the simulator's mutants, in 3 of 68,000 seeds | seeds 34979, 40393 and 41800 |
 | When a majority of a partition's replicas had lost their logs or checkpoints, they cleared each other and went on from what was left, and `status` was content. A replica now remembers its loss until it has caught up, and a majority of those wait to be forced. | reading, after the power cuts above | `replica`: `a_majority_that_has_lost_its_logs_waits_until_the_loss_is_accepted`; `cli`: `when_every_log_is_damaged_the_cluster_says_so_and_waits_to_be_forced` |
 | Former voters with empty disks could revive their generation, with one that had missed the move. The same rule stops them. | review | `replica`: `former_voters_with_empty_disks_do_not_revive_their_generation` |
+| `node remove` hung, and nothing said why. The harness had killed a store for good 0.2 s after restarting another, which harms two replicas of three, so [the wait was right](rejoining.md). `status` now names the store that is awaited, and the harness demands that, and recovery once it is back. | the fault harness: seed 1021 | `cli`: `a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_forced` |

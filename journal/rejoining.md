@@ -16,6 +16,16 @@ check of terms, so an old disk with an overwritten tail silently applies stale e
 **Choice.** 4. The first proof works while a minority is down, and the second after a power cut. The price:
 with two of three down and only one back, the partition waits for the other.
 
+The harness met that price: of {A, B, C}, B restarted, and C was killed for good 0.2 s later. No rule that reads only disks and
+messages can go on there. Had C led, committed a write with B alone and been cut off, and had B come back as a copy from just
+before that write, A and B would hold the same bytes and hear the same messages, and must not go on. Two ways round it were
+weighed, by reasoning alone, and left:
+
+- *Clocks.* If A led, and heard B's old life less than an election ago, nobody else can have led. That makes safety rest on
+  the rates of clocks, and does nothing for the partitions that B or C led.
+- *A witness off the disk*, such as the number of the last write in shared memory. It tells a crashed process from a restored folder,
+  but not after a reboot, and it is fooled by a store that has run on another machine meanwhile.
+
 Raft has no member that takes entries and does not count. Making a suspect a learner shrinks the quorum:
 with two suspects of three, the leader would commit alone. So the leader keeps acknowledgements back, and
 credits a suspect with no more than is committed already.

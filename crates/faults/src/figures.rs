@@ -46,6 +46,7 @@ impl Figures {
                     self.time("reassignment, leader dead too", event)
                 }
                 What::Recovery { .. } => self.time("recovery after a fault", event),
+                What::AwaitedDeadStore => self.count("waits for a store killed before another rejoined", 1),
                 What::Hiccup => self.time("the machine itself was slow", event),
                 _ => {}
             }

@@ -100,6 +100,8 @@ pub enum What {
     Recovery {
         healthy: bool,
     },
+    /// A store was killed before another had rejoined, and `status` said that a partition waited for it.
+    AwaitedDeadStore,
     /// A node ended, though nothing was done to it that explains that.
     Died {
         node: String,

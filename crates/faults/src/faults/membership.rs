@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Harm;
 use crate::cluster::describe;
 use crate::cluster::node::Node;
+use crate::record::What;
 use crate::trial::sleep_ms;
 
 const CHANGE_LIMIT: Duration = Duration::from_secs(120);
+/// Half a second apart.
+const STUCK_LOOKS: u32 = 3;
 
 impl Harm<'_> {
     /// A store joins and takes replicas, the leader gives up all of its own, and then all is undone.
@@ -19,12 +22,13 @@ impl Harm<'_> {
         let newcomer = self.cluster.newcomer().await?;
         newcomer.start()?;
         let (name, leader) = (self.await_name(&newcomer).await?, &self.store(0).name);
-        self.amid_crash("node settle", &newcomer).await?;
-        self.amid_crash(&format!("node drain {leader}"), &newcomer).await?;
+        let restarted = [
+            self.amid_crash("node settle", &newcomer).await?,
+            self.amid_crash(&format!("node drain {leader}"), &newcomer).await?,
+        ];
         self.change(&format!("node undrain {leader}")).await?;
         if self.random.random() {
-            newcomer.kill().await;
-            self.change(&format!("node remove {name}")).await?;
+            self.kill_and_remove(&newcomer, &name, &restarted).await?;
         } else {
             self.amid_crash(&format!("node remove {name}"), self.store(2)).await?;
         }
@@ -45,8 +49,46 @@ impl Harm<'_> {
         self.change("node settle").await
     }
 
-    /// Kills the leader, another store or `third` while the command runs, and starts it again at once.
-    async fn amid_crash(&mut self, command: &str, third: &Node) -> Result<()> {
+    /// If a store that has just `restarted` has not rejoined yet, this harms two replicas of three. Their
+    /// partition must then have no leader, say just that, and recover by itself when the newcomer is back.
+    async fn kill_and_remove(&self, newcomer: &Node, name: &str, restarted: &[String]) -> Result<()> {
+        let remove = format!("node remove {name}");
+        newcomer.kill().await;
+        let began = self.trial.recorder.now();
+        tokio::select! {
+            removed = self.change(&remove) => return removed,
+            stuck = self.await_stuck(name, restarted) => stuck?,
+        }
+        self.trial.recorder.add(began, What::AwaitedDeadStore);
+        newcomer.start()?;
+        ensure!(super::recover(self.trial).await?, "the cluster did not recover when {name} came back");
+        newcomer.kill().await;
+        self.change(&remove).await
+    }
+
+    /// Ends when `status` keeps saying that a partition waits for `dead` alone, for the sake of `restarted`.
+    async fn await_stuck(&self, dead: &str, restarted: &[String]) -> Result<()> {
+        let is_stuck = |partition: &Value| {
+            let rejoining = partition["stuck"]["rejoining"].as_array().map_or(&[][..], Vec::as_slice);
+            partition["leader"].is_null()
+                && partition["stuck"]["stores"] == json!([dead])
+                && !rejoining.is_empty()
+                && rejoining.iter().all(|store| restarted.iter().any(|name| store == name))
+        };
+        let mut looks = 0;
+        while looks < STUCK_LOOKS {
+            sleep_ms(500).await;
+            let status = self.cluster.run("status --json").await?;
+            let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            let stuck = status["partitions"].as_array().into_iter().flatten().any(is_stuck);
+            looks = if stuck { looks + 1 } else { 0 };
+        }
+        Ok(())
+    }
+
+    /// Kills the leader, another store or `third` while the command runs, starts it again at once, and
+    /// returns its name.
+    async fn amid_crash(&mut self, command: &str, third: &Node) -> Result<String> {
         let victim = [self.store(0), self.store(1), third][self.random.random_range(0..3)];
         let delay_ms = self.random.random_range(0..1500);
         let crash = async {
@@ -55,7 +97,7 @@ impl Harm<'_> {
             victim.start()
         };
         tokio::try_join!(self.change(command), crash)?;
-        Ok(())
+        Ok(victim.name.clone())
     }
 
     async fn change(&self, command: &str) -> Result<()> {
