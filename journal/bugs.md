@@ -21,7 +21,8 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A read of a file that had only been moved failed with "the file has changed". An outage had failed the fetch, and the client asked the old path why. Only bytes that no replica has are now explained that way. | the fault harness: seed 3001 | `sim`: `a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one` |
 | Acknowledged files were lost after real power cuts of all stores. The log engine never synced the header of an empty file, wrote an older kind of header in its place, and our own check for damage then took the records after it for a changed header. Every replica set a healthy log aside. The check now knows both kinds, and the engine's files are synced once it has opened them. | power cuts on separate machines: 50 of 10,634 files | `store`: `a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file` |
 | Forty outages of the whole cluster in a row failed sound tasks, as if they had killed their workers. A worker that is lost together with its partition's leader no longer counts against a task. | the fault harness | `scripts/faults --volumes --only power-cut,kill-everything --seed 5001 --trials 7` |
-| A garbled report ended a `collect` task at an early step, and its unread mail stayed behind for ever. A result now consumes all of a task's mail. | the simulator's mutants, in 3 of 68,000 seeds | seeds 34979, 40393 and 41800 |
+| A garbled report ended a `collect` task at an early step, and its unread mail stayed behind for ever. A result now consumes all of a task's mail. | the simulator's mutants, in 3 of 68,000 seeds | `kernel`: `a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind` |
 | When a majority of a partition's replicas had lost their logs or checkpoints, they cleared each other and went on from what was left, and `status` was content. A replica now remembers its loss until it has caught up, and a majority of those wait to be forced. | reading, after the power cuts above | `replica`: `a_majority_that_has_lost_its_logs_waits_until_the_loss_is_accepted`; `cli`: `when_every_log_is_damaged_the_cluster_says_so_and_waits_to_be_forced` |
 | Former voters with empty disks could revive their generation, with one that had missed the move. The same rule stops them. | review | `replica`: `former_voters_with_empty_disks_do_not_revive_their_generation` |
 | `node remove` hung, and nothing said why. The harness had killed a store for good 0.2 s after restarting another, which harms two replicas of three, so [the wait was right](rejoining.md). `status` now names the store that is awaited, and the harness demands that, and recovery once it is back. | the fault harness: seed 1021 | `cli`: `a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_forced` |
+| Once outages were excused, a task that took down its machine, with its partition's leader on it, ran again for ever. The two cannot be told apart, so an outage now counts as a tenth of a lost worker. | reading | `kernel`: `an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts` |

@@ -21,6 +21,9 @@ pub const SELF_FENCE: Duration = Duration::from_millis(4_700);
 pub const SUSPECT_LOSSES: u8 = 3;
 /// A task fails when this many workers have died under it.
 pub const MAX_LOSSES: u8 = 6;
+/// So many workers that die together with their partition's leader count as one. That is nearly always an
+/// outage, but the task may be what takes their machine down.
+pub const OUTAGES_IN_A_LOSS: u8 = 10;
 
 pub const MAX_ID_BYTES: usize = 200;
 pub const MAX_PATH_BYTES: usize = 4096;

@@ -17,7 +17,7 @@ use tablestack_protocol::exchange::{Effects, Outcome};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::jobs::Digest;
-use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_LOSSES, SUSPECT_LOSSES};
+use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_LOSSES, OUTAGES_IN_A_LOSS, SUSPECT_LOSSES};
 use tablestack_protocol::mail::{Message, Receiver};
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{GrantId, JobId, Name, TaskNumber, TaskRef, Ticket};
@@ -95,13 +95,19 @@ impl Kernel {
         self.run_again(lease.job, lease.task);
     }
 
-    /// The lease's worker has died.
-    pub(super) fn lose(&mut self, grant: GrantId, ticket: Ticket) {
-        let Some(Lease { job, task, .. }) = self.end_lease(grant, ticket) else { return };
+    /// The lease's worker has died, and in an `outage` the partition's leader too.
+    pub(super) fn lose(&mut self, grant: GrantId, ticket: Ticket, outage: bool) {
+        let Some(lease @ Lease { job, task, .. }) = self.end_lease(grant, ticket) else { return };
         let Some(history) = self.scheduler.part(job).and_then(|part| part.tasks.edit(task).history_mut())
         else {
             return;
         };
+        if outage {
+            history.outages = (history.outages + 1) % OUTAGES_IN_A_LOSS;
+            if history.outages > 0 {
+                return self.repeat_attempt(&lease, "its worker and its partition's leader were lost");
+            }
+        }
         history.losses = history.losses.saturating_add(1);
         if history.losses >= MAX_LOSSES {
             let error = format_smolstr!("{MAX_LOSSES} workers died while they ran it");
@@ -232,7 +238,7 @@ impl Kernel {
             return;
         };
         let Some(history) = task.history_mut() else { return };
-        (history.state, history.stepped, history.losses) = (state, true, 0);
+        (history.state, history.stepped, history.losses, history.outages) = (state, true, 0, 0);
         task.state = TaskState::Waiting;
         self.reconsider(lease.job, lease.task);
     }

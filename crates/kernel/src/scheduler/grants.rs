@@ -217,15 +217,8 @@ impl Kernel {
         let late = if Bug::ExpireLate.is_planted() { LEASE_TICKS + GRACE_TICKS } else { 0 };
         for id in self.scheduler.grants_where(|grant| grant.deadline + late <= self.ticks) {
             let Some(grant) = self.scheduler.grants.get(&id) else { continue };
-            // A worker that fell silent together with the leader was not killed by a task.
             let (tickets, outage) = (grant.tickets.clone(), grant.heard_in != self.header.term);
-            for &ticket in &tickets {
-                if outage {
-                    self.abandon(id, ticket, "its worker and its partition's leader were lost")
-                } else {
-                    self.lose(id, ticket)
-                }
-            }
+            tickets.iter().for_each(|&ticket| self.lose(id, ticket, outage));
             self.scheduler.close(id, self.header.stamp.time);
             if let Some(visitor) = self.scheduler.visitors.get_mut(&id.worker) {
                 if visitor.stay == id.stay {

@@ -128,7 +128,7 @@ impl Kernel {
             let task = part.tasks.edit(number);
             (task.state, task.ready_at, task.finished_at) = (TaskState::Waiting, now, Default::default());
             if let Some(history) = task.history_mut() {
-                (history.failures, history.losses, history.error) = (0, 0, None);
+                (history.failures, history.losses, history.outages, history.error) = (0, 0, 0, None);
             }
         }
         stale.into_iter().for_each(|number| self.reconsider(job, number));

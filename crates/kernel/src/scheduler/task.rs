@@ -55,6 +55,8 @@ pub struct History {
     pub stepped: bool,
     pub failures: u32,
     pub losses: u8,
+    /// Workers that were lost in an outage, and do not add up to a loss yet.
+    pub outages: u8,
     pub error: Option<Name>,
     /// The round in which it became unable to start, and the failed task that is to blame.
     pub doomed: Option<(u32, Name)>,

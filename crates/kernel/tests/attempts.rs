@@ -1,0 +1,99 @@
+//! Attempts that end as they should not: with their worker, or at the wrong step.
+
+use tablestack_kernel::{Header, Kernel};
+use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_protocol::exchange::{Assignment, Effects, Exchange, Opening, Outcome, Report, Worker};
+use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS};
+use tablestack_protocol::mail::{Body, Outgoing, Receiver};
+use tablestack_protocol::procedures::{Call, Invocation};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+use tablestack_protocol::{GrantId, JobId, NodeId, PartitionId, TaskRef, Time, WorkerId, codec};
+
+const HERE: PartitionId = PartitionId(1);
+const JOB: JobId = JobId(1);
+
+/// One partition, and one worker of one slot at a time.
+struct Story {
+    kernel: Kernel,
+    term: u64,
+    grant: GrantId,
+}
+
+impl Story {
+    fn of(specs: Vec<Spec>) -> Story {
+        let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, 1, 0);
+        let grant = GrantId { worker: WorkerId(0), stay: 1 };
+        let mut story = Story { kernel: Kernel::new(HERE, map), term: 1, grant };
+        let task = |(number, spec)| NewTask { number, id: format!("task-{number}").into(), slots: 1, spec };
+        let tasks = (0..).zip(specs).map(task).collect();
+        story.entry(0, Some(Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }.into()));
+        story
+    }
+
+    /// Returns the lease that the worker is given, if any.
+    fn entry(&mut self, ticks: u8, call: Option<Call>) -> Option<Assignment> {
+        self.kernel.begin(Header { term: self.term, ticks, ..Header::default() });
+        if let Some(call) = call {
+            self.kernel.call(&codec::encode(&Invocation { id: None, call }), None).unwrap();
+        }
+        let notices = self.kernel.finish();
+        let orders = notices.into_iter().flat_map(|(grant, from)| self.kernel.orders(grant, from));
+        orders.flat_map(|orders| orders.assignments).last()
+    }
+
+    fn exchange(&mut self, opening: Option<Opening>, reports: Vec<Report>) -> Option<Assignment> {
+        let grant = self.grant;
+        let exchange = Exchange { grant, opening, lent: 1, leaving: false, resend_from: None, reports };
+        self.entry(0, Some(exchange.into()))
+    }
+
+    fn hire(&mut self) -> Option<Assignment> {
+        self.grant.worker.0 += 1;
+        let name = format!("worker-{}", self.grant.worker.0);
+        let worker = Worker { name: name.as_str().into(), node: name.into(), slots: 1 };
+        self.exchange(Some(Opening { worker, at: Time(1) }), Vec::new())
+    }
+
+    fn finish(&mut self, lease: Assignment, effects: Effects) -> Option<Assignment> {
+        let outcome = Some(Outcome::Done { result: [0; 32] });
+        self.exchange(None, vec![Report { ticket: lease.ticket, part: 0, effects, outcome }])
+    }
+
+    /// Kills each worker that is given the task, up to 255 of them, and returns how many that was.
+    fn count_victims(mut self, with_leader: bool) -> u8 {
+        let mut victims = 0;
+        while victims < u8::MAX && self.hire().is_some() {
+            victims += 1;
+            self.term += u64::from(with_leader);
+            // Its leases expire, and then a suspect's turn comes.
+            self.entry(u8::MAX, None);
+            self.entry(u8::MAX, None);
+        }
+        assert_eq!(self.kernel.scheduler.parts.get(&JOB).unwrap().progress.failed, 1);
+        victims
+    }
+}
+
+#[test]
+fn an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts() {
+    let victims = |with_leader| Story::of(vec![Spec::default()]).count_victims(with_leader);
+    assert_eq!(victims(false), MAX_LOSSES);
+    assert_eq!(victims(true), MAX_LOSSES * OUTAGES_IN_A_LOSS);
+}
+
+#[test]
+fn a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind() {
+    const MESSAGES: u32 = 5000;
+    let collector = TaskRef { partition: HERE, number: 1 };
+    let sender = Spec { receivers: (0..MESSAGES).map(|_| collector).collect(), ..Spec::default() };
+    let mut story = Story::of(vec![sender, Spec { messages: MESSAGES, in_steps: true, ..Spec::default() }]);
+    let lease = story.hire().unwrap();
+    let send = |_| Outgoing { to: Receiver::Task(collector), body: Body::Inline(vec![0; 100].into()) };
+    let effects = Effects { files: Vec::new(), sends: (0..MESSAGES).map(send).collect() };
+    let step = story.finish(lease, effects).or_else(|| story.entry(0, None)).unwrap();
+    assert!(step.step.as_ref().is_some_and(|step| !step.last));
+
+    story.finish(step, Effects::default());
+    let part = story.kernel.scheduler.parts.get(&JOB).unwrap();
+    assert_eq!((part.progress.done, part.unconsumed), (2, 0));
+}
