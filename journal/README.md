@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Rejoining: every start is suspect](rejoining.md)
 - [Membership: the map is the configuration](membership.md)
 - [Leadership leaves a slow store](slow-stores.md)
+- [Streams go round a partial cut](partial-cuts.md)
 - [Forcing a partition back](forcing.md)
 - [Mending damage](damage.md)
 - [SQL: send the bottom of the physical plan to the images](sql-push-down.md)

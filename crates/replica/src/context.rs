@@ -1,7 +1,7 @@
 //! What the replicas of a shard share: who they are, the time, and the way out.
 
 use crate::pace::Pace;
-use crate::peer::Says;
+use crate::peer::{Route, Says, StreamNews};
 use crate::{Config, ConnectionId, Effect, PeerMessage, Shortage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -105,6 +105,13 @@ impl Context {
             (self.node, self.stamp(), self.life(partition), self.map.version);
         let message = PeerMessage { from, partition, stamp, life, map_version, says };
         self.effects.push(Effect::Send { to, message });
+    }
+
+    pub fn send_along(&mut self, route: Route, partition: PartitionId, news: StreamNews) {
+        match route.via {
+            None => self.send(route.node, partition, Says::Stream { origin: None, news }),
+            Some(via) => self.send(via, partition, Says::PassOn { to: route.node, news }),
+        }
     }
 
     /// Tells all replicas of the map partition, so that nobody need know which of them leads.

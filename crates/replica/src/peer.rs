@@ -28,7 +28,8 @@ impl PeerMessage {
     pub fn size(&self) -> usize {
         64 + match &self.says {
             Says::Raft(message) => message.entries.iter().map(|entry| entry.size() + 16).sum(),
-            Says::Parcels(parcels) => parcels.deliver.len(),
+            Says::Stream { news: StreamNews::Parcels(parcels), .. }
+            | Says::PassOn { news: StreamNews::Parcels(parcels), .. } => parcels.deliver.len(),
             _ => 0,
         }
     }
@@ -42,13 +43,15 @@ pub(crate) enum Says {
         round: u64,
     },
     Testimony(Testimony),
-    Parcels(Parcels),
-    Receipt(Receipt),
-    /// Parcels came to a replica that does not lead partition `of`.
-    Redirect {
-        of: PartitionId,
-        attempt: u64,
-        leader: Option<NodeId>,
+    Stream {
+        /// The store that said it, if the sender only passes it on.
+        origin: Option<NodeId>,
+        news: StreamNews,
+    },
+    /// For a store that the sender cannot reach.
+    PassOn {
+        to: NodeId,
+        news: StreamNews,
     },
     Map(Arc<ClusterMap>),
     /// The map partition has a leader, which may have news.
@@ -60,6 +63,25 @@ pub(crate) enum Says {
     /// It is echoed at once, with the sender's time in it.
     Ping(Duration),
     Echo(Duration),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StreamNews {
+    Parcels(Parcels),
+    Receipt(Receipt),
+    /// Parcels came to a replica that does not lead partition `of`.
+    Redirect {
+        of: PartitionId,
+        attempt: u64,
+        leader: Option<NodeId>,
+    },
+}
+
+/// The way to the other end of a stream. Answers go back the way that parcels came.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub node: NodeId,
+    pub via: Option<NodeId>,
 }
 
 /// The answer to an inquiry.

@@ -17,7 +17,7 @@ pub(crate) use followers::APPENDS_IN_FLIGHT;
 use crate::context::{Asker, Context};
 use crate::entry::Body;
 use crate::log::Raft;
-use crate::peer::{Parcels, Readiness};
+use crate::peer::{Parcels, Readiness, Route};
 use crate::{ConnectionId, Entry, Kernel};
 use bytes::Bytes;
 use calls::{Caller, Queued, Queues};
@@ -136,7 +136,7 @@ impl Leader {
         Ok(())
     }
 
-    pub fn take_parcels(&mut self, cx: &Context, from: NodeId, parcels: Parcels) {
+    pub fn take_parcels(&mut self, cx: &Context, from: Route, parcels: Parcels) {
         let caller = Caller::Stream(streams::Delivery::new(from, &parcels));
         // If the queue is full, the sender will try again.
         let _ = self.queues.push(cx, Class::Vital, Queued::bare(caller, parcels.deliver));

@@ -4,13 +4,16 @@
 //! costs one commit at the receiver. Receipts are in no hurry: they only open the window and let the
 //! outbox be trimmed, so they are gathered for a beat. The receiving kernel drops repeats and whatever
 //! follows a gap, which is why a sender in any doubt can simply go back to its last receipt.
+//!
+//! Two leaders may each have their majority, and be cut off from each other. A sender then goes by way of
+//! a third store, until a ping shows that the direct way is open again.
 
 use super::calls::invocation;
 use crate::Kernel;
 use crate::context::Context;
-use crate::peer::{Parcels, Receipt, Says};
+use crate::peer::{Parcels, Receipt, Route, Says, StreamNews};
 use bytes::Bytes;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 use tablestack_kernel::Outbox;
@@ -20,6 +23,8 @@ use tablestack_protocol::{NodeId, PartitionId, codec};
 
 /// A window is sent in at least this many messages, and a receipt is due after each such part.
 const PARTS_OF_WINDOW: usize = 4;
+/// After so many tries without a receipt, it may be that no replica of the receiver is in reach.
+const MISSES_BEFORE_DETOURS: u32 = 3;
 
 pub(crate) struct Senders {
     source: PartitionId,
@@ -36,9 +41,12 @@ struct Sender {
     in_flight: VecDeque<(u64, usize)>,
     bytes: usize,
     /// Where those went, and since when they have waited for a receipt.
-    node: NodeId,
+    route: Route,
     since: Duration,
     attempt: u64,
+    /// The stores that have let parcels go unanswered since the last receipt, and how often that was.
+    silent: BTreeSet<NodeId>,
+    misses: u32,
     pace: Pace,
 }
 
@@ -73,12 +81,15 @@ impl Senders {
             }
             while sender.next() < outbox.end() && sender.has_room(cx) {
                 let Some(node) = cx.likely_leader(to) else { break };
-                if node != sender.node {
+                if node != sender.route.node {
                     sender.go_back(if sender.in_flight.is_empty() { sender.pace } else { Pace::Probing });
-                    sender.node = node;
+                    sender.route = Route { node, via: sender.route.via.filter(|&via| via != node) };
                 }
                 let parcels = sender.pack(cx, self.source, outbox);
-                cx.send(node, to, Says::Parcels(parcels));
+                cx.send_along(sender.route, to, StreamNews::Parcels(parcels));
+            }
+            if cx.tick && sender.route.via.is_some() {
+                cx.send(sender.route.node, self.source, Says::Ping(cx.now));
             }
         }
     }
@@ -89,6 +100,7 @@ impl Senders {
         if receipt.next > sender.received {
             cx.leaders.insert(receipt.of, from);
             (sender.received, sender.since, sender.pace) = (receipt.next, cx.now, Pace::Flowing);
+            (sender.silent, sender.misses) = Default::default();
             while let Some((_, bytes)) = sender.in_flight.pop_front_if(|(end, _)| *end <= receipt.next) {
                 sender.bytes -= bytes;
             }
@@ -104,7 +116,11 @@ impl Senders {
         };
         match leader {
             Some(leader) => drop(cx.leaders.insert(of, leader)),
-            None => cx.doubt_leader(of, sender.node),
+            None => cx.doubt_leader(of, sender.route.node),
+        }
+        // This replica hears a leader that the sender does not.
+        if leader.is_some_and(|leader| sender.silent.contains(&leader)) && sender.route.node != cx.node {
+            sender.route.via.get_or_insert(sender.route.node);
         }
         // During an election, replicas may point at each other.
         sender.go_back(if sender.pace == Pace::Flowing { Pace::Probing } else { Pace::Resting });
@@ -113,8 +129,20 @@ impl Senders {
 
     /// What was on its way to this store is probably lost.
     pub fn peer_lost(&mut self, peer: NodeId) {
-        for sender in self.streams.values_mut().filter(|sender| sender.node == peer) {
+        for sender in
+            self.streams.values_mut().filter(|sender| sender.route.via.unwrap_or(sender.route.node) == peer)
+        {
             sender.since = Duration::ZERO;
+        }
+    }
+
+    /// This store has answered directly.
+    pub fn peer_found(&mut self, peer: NodeId) {
+        for sender in self.streams.values_mut().filter(|sender| sender.route.node == peer) {
+            if sender.route.via.take().is_some() {
+                sender.go_back(sender.pace);
+                self.awake = true;
+            }
         }
     }
 
@@ -150,9 +178,20 @@ impl Sender {
             self.pace = Pace::Probing;
         } else if !self.in_flight.is_empty() && cx.since(self.since) >= cx.config.resend {
             tracing::debug!(%to, "sending parcels again");
-            cx.doubt_leader(to, self.node);
+            cx.doubt_leader(to, self.route.node);
+            self.silent.insert(self.route.node);
+            self.misses = self.misses.saturating_add(1);
+            self.route.via = self.choose_detour(cx);
             self.go_back(Pace::Probing);
         }
+    }
+
+    /// Any store may be the one in reach of both ends. Taking them in turn could fall into step with the
+    /// turns of the receiver's replicas, and never try some pair.
+    fn choose_detour(&self, cx: &Context) -> Option<NodeId> {
+        let lot = codec::checksum(&self.attempt.to_le_bytes()) as usize;
+        let (via, _) = cx.map.members().nth(lot % cx.map.members().count().max(1))?;
+        (self.misses >= MISSES_BEFORE_DETOURS && via != cx.node).then_some(via)
     }
 
     fn pack(&mut self, cx: &Context, source: PartitionId, outbox: &Outbox) -> Parcels {
@@ -181,7 +220,7 @@ impl Sender {
 
 /// What the receiver remembers of a message of parcels while it is being committed.
 pub(super) struct Delivery {
-    node: NodeId,
+    from: Route,
     source: PartitionId,
     attempt: u64,
     end: u64,
@@ -190,16 +229,16 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(node: NodeId, parcels: &Parcels) -> Delivery {
+    pub fn new(from: Route, parcels: &Parcels) -> Delivery {
         let Parcels { source, attempt, end, urgent, .. } = *parcels;
-        Delivery { node, source, attempt, end, urgent, bytes: parcels.deliver.len() }
+        Delivery { from, source, attempt, end, urgent, bytes: parcels.deliver.len() }
     }
 }
 
 pub(super) struct Receipts {
     of: PartitionId,
     /// For each stream: who sent last, the receipt that it is owed, and for how many bytes.
-    owed: BTreeMap<PartitionId, (NodeId, Receipt, usize)>,
+    owed: BTreeMap<PartitionId, (Route, Receipt, usize)>,
 }
 
 impl Receipts {
@@ -213,24 +252,21 @@ impl Receipts {
         let bytes = delivery.bytes + self.owed.remove(&delivery.source).map_or(0, |(_, _, bytes)| bytes);
         if delivery.urgent || next != delivery.end || bytes >= cx.config.stream_window_bytes / PARTS_OF_WINDOW
         {
-            cx.send(delivery.node, delivery.source, Says::Receipt(receipt));
+            cx.send_along(delivery.from, delivery.source, StreamNews::Receipt(receipt));
         } else {
-            self.owed.insert(delivery.source, (delivery.node, receipt, bytes));
+            self.owed.insert(delivery.source, (delivery.from, receipt, bytes));
         }
     }
 
     pub fn redirect(&self, cx: &mut Context, delivery: Delivery, leader: Option<NodeId>) {
-        cx.send(
-            delivery.node,
-            delivery.source,
-            Says::Redirect { of: self.of, attempt: delivery.attempt, leader },
-        );
+        let redirect = StreamNews::Redirect { of: self.of, attempt: delivery.attempt, leader };
+        cx.send_along(delivery.from, delivery.source, redirect);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
         if cx.beat {
-            for (source, (node, receipt, _)) in mem::take(&mut self.owed) {
-                cx.send(node, source, Says::Receipt(receipt));
+            for (source, (route, receipt, _)) in mem::take(&mut self.owed) {
+                cx.send_along(route, source, StreamNews::Receipt(receipt));
             }
         }
     }

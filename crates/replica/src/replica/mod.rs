@@ -12,7 +12,7 @@ mod members;
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::log::{Log, Position, Raft};
-use crate::peer::{self, Says};
+use crate::peer::{self, Route, Says, StreamNews};
 use crate::rejoin::Rejoin;
 use crate::{Checkpoint, Entry, Kernel, LogRead, LogState, Mark, PeerMessage, Start};
 use raft::StateRole;
@@ -98,20 +98,32 @@ impl Replica {
             (Says::Raft(message), _) => self.receive_raft(cx, from, life, message),
             (Says::Inquiry { round }, _) => self.testify(cx, from, life, round),
             (Says::Testimony(testimony), _) => self.hear_testimony(cx, from, life, testimony),
-            (Says::Parcels(parcels), Some(leader)) => leader.take_parcels(cx, from, parcels),
-            (Says::Parcels(parcels), None) => {
-                let (of, attempt, leader) = (self.partition, parcels.attempt, self.known_leader());
-                cx.send(from, parcels.source, Says::Redirect { of, attempt, leader });
-            }
-            (Says::Receipt(receipt), Some(leader)) => leader.senders.take_receipt(cx, from, receipt),
-            (Says::Redirect { of, attempt, leader: hint }, Some(leader)) => {
-                leader.senders.redirect(cx, of, attempt, hint);
+            (Says::Stream { origin, news }, _) => {
+                self.hear_stream(cx, Route { node: origin.unwrap_or(from), via: origin.map(|_| from) }, news);
             }
             (Says::Alive, Some(leader)) => leader.warden.hear_from(from),
             (Says::Moved(report), Some(leader)) => leader.warden.hear_report(report),
             // These are for a leader, or for the shard as a whole.
-            (Says::Receipt(_) | Says::Redirect { .. } | Says::Alive | Says::Moved(_), None)
-            | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_), _) => {}
+            (Says::Alive | Says::Moved(_), None)
+            | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
+            }
+        }
+    }
+
+    fn hear_stream(&mut self, cx: &mut Context, from: Route, news: StreamNews) {
+        match (news, &mut self.leader) {
+            (StreamNews::Parcels(parcels), Some(leader)) => leader.take_parcels(cx, from, parcels),
+            (StreamNews::Parcels(parcels), None) => {
+                let (of, attempt, leader) = (self.partition, parcels.attempt, self.known_leader());
+                cx.send_along(from, parcels.source, StreamNews::Redirect { of, attempt, leader });
+            }
+            (StreamNews::Receipt(receipt), Some(leader)) => {
+                leader.senders.take_receipt(cx, from.node, receipt)
+            }
+            (StreamNews::Redirect { of, attempt, leader: hint }, Some(leader)) => {
+                leader.senders.redirect(cx, of, attempt, hint);
+            }
+            (StreamNews::Receipt(_) | StreamNews::Redirect { .. }, None) => {}
         }
     }
 

@@ -114,7 +114,16 @@ impl Shard {
                 news.iter().for_each(|map| self.gossip.offer(cx, map));
             }
             &Says::Ping(sent_at) => cx.send(from, partition, Says::Echo(sent_at)),
-            &Says::Echo(sent_at) => cx.pace.hear_echo(now, from, sent_at),
+            &Says::Echo(sent_at) => {
+                cx.pace.hear_echo(now, from, sent_at);
+                if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+                    leader.senders.peer_found(from);
+                }
+            }
+            Says::PassOn { to, news } if cx.map.stores.contains_key(to) => {
+                cx.send(*to, partition, Says::Stream { origin: Some(from), news: news.clone() });
+            }
+            Says::Stream { origin: Some(origin), .. } if cx.map.is_removed(*origin) => {}
             _ => {
                 if let Some(replica) = self.replicas.get_mut(&partition) {
                     replica.receive(cx, message);

@@ -1,5 +1,5 @@
 use crate::cluster::{Cluster, STEP, seconds};
-use crate::{A, AWAY, B, C, HOME};
+use crate::{A, AWAY, B, C, D, E, HOME};
 use bytes::Bytes;
 use tablestack_protocol::mail::{Body, Inbox, Receive, Step};
 use tablestack_protocol::{Name, NodeId, PartitionId, codec};
@@ -85,4 +85,40 @@ fn the_senders_next_leader_goes_on_from_the_outbox() {
     (5..10).for_each(|number| send(&mut cluster, A, number));
     cluster.kill(A);
     all_arrive(&mut cluster, C, 10);
+}
+
+#[test]
+fn a_stream_goes_round_a_cut_between_two_leaders_and_returns_to_the_direct_way() {
+    for cuts in [&[(A, B)][..], &[(B, A)], &[(A, B), (B, A)]] {
+        let mut cluster = two_homes(Config::default());
+        cluster.cuts.extend(cuts);
+        (0..5).for_each(|number| send(&mut cluster, A, number));
+        assert!(cluster.run_until(|cluster| arrived(cluster, C).len() == 5) < seconds(1.5));
+        all_arrive(&mut cluster, C, 5);
+        assert_eq!((cluster.leader(), cluster.leader_of(AWAY)), (Some(A), Some(B)));
+
+        cluster.heal();
+        (5..50).for_each(|number| send(&mut cluster, A, number));
+        all_arrive(&mut cluster, C, 50);
+        send(&mut cluster, A, 50);
+        assert!(cluster.run_until(|cluster| arrived(cluster, B).len() == 51) <= 4 * STEP);
+    }
+}
+
+#[test]
+fn a_stream_finds_a_way_though_no_replica_of_its_receiver_is_in_reach() {
+    const F: NodeId = NodeId(6);
+    let mut cluster = Cluster::unborn(6, Config::default());
+    (cluster.map.mailbox_partitions, cluster.map.copies) = (2, 3);
+    for (id, replicas) in [(HOME, [A, C, D]), (AWAY, [B, E, F])] {
+        cluster.map.partitions.get_mut(&id).unwrap().replicas = replicas.into();
+    }
+    // Without a leader of the map, no replica moves.
+    cluster.map.partitions.get_mut(&PartitionId::MAP).unwrap().replicas = vec![A, B];
+    for near in [A, C] {
+        [B, E, F].into_iter().for_each(|far| cluster.cut(near, far));
+    }
+    cluster.found();
+    (0..5).for_each(|number| send(&mut cluster, A, number));
+    cluster.run_until(|cluster| arrived(cluster, B) == [0, 1, 2, 3, 4]);
 }
