@@ -27,3 +27,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | `node remove` hung, and nothing said why. The harness had killed a store for good 0.2 s after restarting another, which harms two replicas of three, so [the wait was right](rejoining.md). `status` now names the store that is awaited, and the harness demands that, and recovery once it is back. | the fault harness: seed 1021 | `cli`: `a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_forced` |
 | Once outages were excused, a task that took down its machine, with its partition's leader on it, ran again for ever. The two cannot be told apart, so an outage now counts as a tenth of a lost worker. | reading | `kernel`: `an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts` |
 | Two leaders that each had their majority, and were cut off from each other, passed no parcels for as long as the cut lasted. A stream now [goes by way of a third store](partial-cuts.md). | reading | `replica`: `a_stream_goes_round_a_cut_between_two_leaders_and_returns_to_the_direct_way`, `a_stream_finds_a_way_though_no_replica_of_its_receiver_is_in_reach` |
+| The harness passed a trial in which a store had set a healthy log aside, since the other replicas made that good. It now reads the stores' logs, and knows which disks it has damaged. | reading the logs of seed 1006 | `faults`: `only_damage_to_the_present_folder_excuses_setting_it_aside` |

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tablestack_faults::checks;
 use tablestack_faults::cluster::node::Programs;
 use tablestack_faults::figures::Figures;
-use tablestack_faults::record::{self, Event};
+use tablestack_faults::record::{self, Event, What};
 use tablestack_faults::trial::{Settings, Trial};
 use tokio::runtime::Runtime;
 
@@ -135,6 +135,9 @@ impl Run {
         let trial = Trial::start(&self.arguments.settings, &self.programs, folder, seed).await?;
         let ending = trial.run().await;
         trial.cluster.kill_all().await;
+        for line in trial.cluster.needless_losses()? {
+            trial.recorder.add(trial.recorder.now(), What::SetAsideUndamaged { line });
+        }
         Ok((trial.recorder.take(), ending))
     }
 }

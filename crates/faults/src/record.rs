@@ -107,6 +107,10 @@ pub enum What {
         node: String,
         status: String,
     },
+    /// A store said in this line of its log that it gave up files, on a disk that nobody had damaged.
+    SetAsideUndamaged {
+        line: String,
+    },
     /// The harness's own sleep and fsync took this long, so the machine was slow for everyone.
     Hiccup,
 }

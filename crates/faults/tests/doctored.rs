@@ -160,6 +160,8 @@ fn lies_about_jobs_and_the_cluster_are_caught() {
     honest().lasting("reassignment", 11).breaks(Promise::ReassignedInTime);
     honest().lasting("pulse", 9).breaks(Promise::RecoversByItself);
     honest().with("recovery", What::Recovery { healthy: false }).breaks(Promise::RecoversByItself);
+    let set_aside = What::SetAsideUndamaged { line: "logs/0 is damaged; setting it aside".into() };
+    honest().with("recovery", set_aside).breaks(Promise::OnlyDamageIsSetAside);
 }
 
 fn file(call: FileCall, answer: Answer<Seen>) -> What {

@@ -42,6 +42,7 @@ pub fn check(record: &[Event], findings: &mut Findings) {
             What::Died { node, status } => {
                 findings.add(Promise::RecoversByItself, event, format!("{node} ended with {status}"));
             }
+            What::SetAsideUndamaged { line } => findings.add(Promise::OnlyDamageIsSetAside, event, line),
             _ => {}
         }
     }

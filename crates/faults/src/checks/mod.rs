@@ -29,6 +29,7 @@ pub enum Promise {
     SerializableSnapshots,
     MinorityRefuses,
     RecoversByItself,
+    OnlyDamageIsSetAside,
     /// Every answer is a right one, or says that the cluster is unavailable.
     NeverAWrongAnswer,
 }

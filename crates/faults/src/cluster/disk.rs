@@ -1,5 +1,6 @@
 //! What can happen to a store's data folder: it is lost, put back as it once was, or damaged.
 
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -12,21 +13,60 @@ use tokio::process::Command;
 
 use super::volume::Volume;
 
+/// What a store says when it gives up a log or a checkpoint, or its whole folder.
+const SETTING_ASIDE: [&str; 2] = ["setting it aside", "setting everything aside"];
+
 pub struct Disk {
     /// Without one, the data is in an ordinary folder.
     pub volume: Option<Volume>,
     data: PathBuf,
     backup: PathBuf,
+    backup_is_damaged: Cell<bool>,
+    /// What its store prints.
+    log: PathBuf,
+    /// From which length of that log on the folder was damaged, or whole again.
+    states: RefCell<Vec<(u64, bool)>>,
 }
 
 impl Disk {
     pub fn new(folder: &Path, store: &str, own_volume: bool) -> Result<Disk> {
         let home = folder.join(store);
         let volume = own_volume.then(|| Volume::create(&home)).transpose()?;
-        Ok(Disk { volume, data: home.join("data"), backup: home.with_extension("backup") })
+        Ok(Disk {
+            volume,
+            data: home.join("data"),
+            backup: home.with_extension("backup"),
+            backup_is_damaged: Cell::new(false),
+            log: home.with_extension("log"),
+            states: RefCell::default(),
+        })
+    }
+
+    /// The lines in which its store set something aside, though nothing had been damaged. Damage may lie
+    /// unnoticed, so it excuses the store until the folder is replaced.
+    pub fn needless_losses(&self) -> Result<Vec<String>> {
+        let (log, mut offset, mut lines) = (fs::read(&self.log)?, 0, Vec::new());
+        for line in log.split_inclusive(|&byte| byte == b'\n') {
+            let text = String::from_utf8_lossy(line);
+            if SETTING_ASIDE.iter().any(|words| text.contains(words)) && !self.was_damaged_at(offset) {
+                lines.push(text.trim().into());
+            }
+            offset += line.len() as u64;
+        }
+        Ok(lines)
+    }
+
+    fn was_damaged_at(&self, offset: u64) -> bool {
+        self.states.borrow().iter().rfind(|(from, _)| *from <= offset).is_some_and(|&(_, damaged)| damaged)
+    }
+
+    fn set_damaged(&self, damaged: bool) -> Result<()> {
+        self.states.borrow_mut().push((self.log.metadata()?.len(), damaged));
+        Ok(())
     }
 
     pub fn wipe(&self) -> Result<()> {
+        self.set_damaged(false)?;
         remove(&self.data)
     }
 
@@ -36,17 +76,20 @@ impl Disk {
 
     /// The store must be paused or dead, so that the copy is of one moment.
     pub async fn back_up(&self) -> Result<()> {
+        self.backup_is_damaged.set(self.was_damaged_at(u64::MAX));
         remove(&self.backup)?;
         copy(&self.data, &self.backup).await
     }
 
     pub async fn restore(&self) -> Result<()> {
         self.wipe()?;
+        self.set_damaged(self.backup_is_damaged.get())?;
         copy(&self.backup, &self.data).await
     }
 
     /// Spoils one file whose path has `part` in it, and says how. Without such a file, any will do.
     pub fn damage(&self, part: &str, random: &mut SmallRng) -> Result<String> {
+        self.set_damaged(true)?;
         let mut files = Vec::new();
         find_files(&self.data, &mut files)?;
         files.sort();
@@ -93,4 +136,32 @@ async fn copy(from: &Path, to: &Path) -> Result<()> {
     let status = Command::new("cp").arg("-a").arg(from).arg(to).status().await?;
     ensure!(status.success(), "cannot copy {}", from.display());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+    use std::io::Write;
+
+    #[tokio::test]
+    async fn only_damage_to_the_present_folder_excuses_setting_it_aside() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let disk = Disk::new(folder.path(), "store", false)?;
+        let log = File::create(&disk.log)?;
+        let set_aside = |what: &str| writeln!(&log, "{what}; setting it aside");
+        fs::create_dir_all(&disk.data)?;
+        fs::write(disk.data.join("file"), "bytes")?;
+
+        set_aside("healthy")?;
+        disk.damage("file", &mut SmallRng::seed_from_u64(0))?;
+        set_aside("damaged")?;
+        disk.back_up().await?;
+        disk.wipe()?;
+        set_aside("emptied")?;
+        disk.restore().await?;
+        set_aside("a damaged copy")?;
+        assert_eq!(disk.needless_losses()?, ["healthy; setting it aside", "emptied; setting it aside"]);
+        Ok(())
+    }
 }

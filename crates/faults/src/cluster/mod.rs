@@ -97,13 +97,22 @@ impl Cluster {
     pub async fn newcomer(&self) -> Result<Node> {
         let number = self.newcomers.replace(self.newcomers.get() + 1);
         let [first, second, third, _] = self.stores[0].host.octets();
-        let (name, host) = (format!("newcomer-{number}"), Ipv4Addr::new(first, second, third, 110 + number));
+        let (name, host) = (newcomer_name(number), Ipv4Addr::new(first, second, third, 110 + number));
         self.network.proxy(host, ADVERTISED_PORT, LISTENING_PORT).await?;
         let arguments = format!(
             "store --config store.toml --cluster access.toml --data {name} {TUNING}
              --join {host}:{ADVERTISED_PORT} --listen {host}:{LISTENING_PORT}"
         );
         Node::new(&self.programs, &self.folder, &name, host, &arguments)
+    }
+
+    /// The lines in which any store set aside what nobody had damaged.
+    pub fn needless_losses(&self) -> Result<Vec<String>> {
+        let newcomers =
+            (0..self.newcomers.get()).map(|it| Disk::new(&self.folder, &newcomer_name(it), false));
+        let newcomers = newcomers.collect::<Result<Vec<_>>>()?;
+        let lines = self.disks.iter().chain(&newcomers).map(Disk::needless_losses);
+        Ok(lines.collect::<Result<Vec<_>>>()?.concat())
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -163,6 +172,10 @@ impl Cluster {
         let options = Options { timeout: Duration::from_secs(30), seed: SmallRng::from_os_rng().random() };
         Ok(Client::connect(network(Connector::new(&access)?), &addresses, options).await?)
     }
+}
+
+fn newcomer_name(number: u8) -> String {
+    format!("newcomer-{number}")
 }
 
 /// How a command ended, and what it said last.
