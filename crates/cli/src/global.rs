@@ -28,12 +28,13 @@ pub struct Global {
 }
 
 impl Global {
+    pub fn access_file(&self) -> anyhow::Result<PathBuf> {
+        self.cluster.clone().map_or_else(|| Ok(default_folder()?.join(ACCESS_FILE)), Ok)
+    }
+
     /// Reads the access file of the cluster that the user means.
     pub fn access(&self) -> anyhow::Result<Access> {
-        let path = match &self.cluster {
-            Some(path) => path.clone(),
-            None => default_folder()?.join(ACCESS_FILE),
-        };
+        let path = self.access_file()?;
         if self.cluster.is_none() && !path.exists() {
             let advice = "start one with `tablestack up`, or name an access file with --cluster";
             return Err(Exit::Unavailable.because(format!("there is no local cluster; {advice}")));

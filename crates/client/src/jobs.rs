@@ -1,11 +1,13 @@
 //! Watching and steering jobs that have been submitted.
 
 use crate::{Client, Error, Result};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use std::pin::pin;
 use std::time::Duration;
+use tablestack_protocol::content::Content;
 use tablestack_protocol::jobs::{GetJob, Job, ListJobs, RemoveJob, RetryJob, StopJob};
+use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
 };
@@ -29,6 +31,16 @@ pub struct Explained {
     pub explanation: Explanation,
     /// Some of the unfinished tasks that it comes after or gets mail from.
     pub blocked_by: Vec<TaskReport>,
+}
+
+/// How a task's program ended, and what is kept of what it printed.
+#[derive(Clone, Debug)]
+pub struct TaskLog {
+    pub attempt: u32,
+    /// 128 and the signal's number, if a signal ended it.
+    pub exit_code: u8,
+    pub stdout: Vec<u8>,
+    pub stderr: Vec<u8>,
 }
 
 impl Client {
@@ -129,6 +141,39 @@ impl<'a> Jobs<'a> {
             blocked_by = self.find(job, TaskFilter::Blocking(blocked), BLOCKERS_NAMED).await?;
         }
         Ok(Explained { partition, explanation, blocked_by })
+    }
+
+    /// The log of a task's last attempt whose program has ended, if there is one.
+    pub async fn log(self, job: &Job, task: &str) -> Result<Option<TaskLog>> {
+        let (partition, explanation) = self.locate(job, task).await?;
+        let read = ReadLog { job: job.id, task: explanation.task.number };
+        let mut gone = None;
+        while let Some(log) = self.0.read(partition, read.clone()).await? {
+            match try_join(self.printed(log.stdout), self.printed(log.stderr)).await {
+                // A later attempt's log may have just taken its place.
+                Err(Error::Refused(Refusal::NoBytes)) if gone != Some(log.attempt) => {
+                    gone = Some(log.attempt)
+                }
+                printed => {
+                    let (stdout, stderr) = printed?;
+                    return Ok(Some(TaskLog {
+                        attempt: log.attempt,
+                        exit_code: log.exit_code,
+                        stdout,
+                        stderr,
+                    }));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn printed(self, printed: Printed) -> Result<Vec<u8>> {
+        let start = match printed.start {
+            Content::Small { partition, extent } => self.0.fetch(partition, &[extent]).await?.concat(),
+            Content::Empty | Content::Large(_) => Vec::new(),
+        };
+        Ok([&start[..], &printed.end].concat())
     }
 
     /// Asks every partition, since only the submitter knew where it placed the task. One that is down

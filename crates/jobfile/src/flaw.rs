@@ -40,6 +40,8 @@ pub enum Error {
     Invalid(#[from] Flaw),
     #[error("the job has no right answer, because task {task:?} fails: {cause}")]
     TaskFails { task: Name, cause: FileError },
+    #[error("only a run can tell the job's results, because task {0:?} is a real program")]
+    Unpredictable(Name),
 }
 
 impl Flaw {

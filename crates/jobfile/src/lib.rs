@@ -11,6 +11,7 @@
 
 pub mod audit;
 mod block;
+mod exec;
 pub mod expected;
 mod flaw;
 pub mod generate;

@@ -1,5 +1,6 @@
 //! One line of a job file. Parsing is strict: what is not understood is refused, never ignored.
 
+use crate::exec::Exec;
 use crate::source::MAX_LINE_BYTES;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, Deserializer, IgnoredAny, MapAccess, Visitor};
@@ -55,7 +56,7 @@ struct Fields<'a> {
     retries: u32,
     sim: Option<Object<Sim<'a>>>,
     collect: Option<Object<Collect<'a>>>,
-    exec: Option<IgnoredAny>,
+    exec: Option<Box<Object<Exec>>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -114,12 +115,12 @@ impl<'a> Line<'a> {
 
 impl<'a> Fields<'a> {
     fn into_line(self) -> Result<Line<'a>, String> {
-        let (sim, collects) = match (self.sim, self.collect, self.exec) {
-            (Some(Object(sim)), None, None) => (sim, false),
+        let (sim, collects, exec) = match (self.sim, self.collect, self.exec) {
+            (Some(Object(sim)), None, None) => (sim, false, None),
             (None, Some(Object(Collect { writes, sends })), None) => {
-                (Sim { writes, sends, ..Sim::default() }, true)
+                (Sim { writes, sends, ..Sim::default() }, true, None)
             }
-            (None, None, Some(_)) => return Err("`exec` tasks are not supported yet".into()),
+            (None, None, Some(exec)) => (Sim::default(), false, Some(exec)),
             _ => return Err("a task must have exactly one of `sim`, `collect` and `exec`".into()),
         };
         if self.slots == Some(0) {
@@ -140,16 +141,21 @@ impl<'a> Fields<'a> {
             renames: sim.renames.into_iter().map(|Object(rename)| (rename.from, rename.to)).collect(),
             deletes: sim.deletes,
         };
+        let reads = || sim.reads.iter().map(|Str(path)| &**path).collect();
+        let (work, reads) = match exec {
+            Some(exec) => {
+                exec.0.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))?
+            }
+            None if collects => (Work::Collect { outputs }, reads()),
+            None => (Work::Sim { sleep_ms: sim.sleep_ms, outputs }, reads()),
+        };
         let definition = Definition {
             id: Name::new(&self.id.0),
             slots: self.slots.unwrap_or(1),
             priority: self.priority as i8,
             retries: self.retries,
-            reads: sim.reads.iter().map(|Str(path)| &**path).collect(),
-            work: match collects {
-                true => Work::Collect { outputs },
-                false => Work::Sim { sleep_ms: sim.sleep_ms, outputs },
-            },
+            reads,
+            work,
         };
         Ok(Line {
             definition,
@@ -181,7 +187,7 @@ fn explain(error: serde_json::Error) -> String {
 }
 
 /// Keeps a quotation from the file to a size that can be shown and stored.
-fn shorten(text: &str) -> &str {
+pub(crate) fn shorten(text: &str) -> &str {
     &text[..text.floor_char_boundary(300)]
 }
 

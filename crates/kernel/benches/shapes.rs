@@ -143,6 +143,7 @@ impl Cluster {
         let (sleep_ms, outputs) = match assignment.work.decode().expect("the planner encoded it") {
             Work::Sim { sleep_ms, outputs } => (sleep_ms, outputs),
             Work::Collect { outputs } => (0, outputs),
+            Work::Exec(_) => unreachable!("no shape has programs"),
         };
         let mut report =
             Report { ticket: assignment.ticket, part: 0, effects: Effects::default(), outcome: None };
@@ -150,7 +151,7 @@ impl Cluster {
             report.outcome = Some(Outcome::Stepped { state: vec![0; 32].into() });
         } else {
             let content = |size| NewContent::Attached { offset: 0, len: size as u32, checksum: u32::MAX };
-            let Effects { files, sends } = &mut report.effects;
+            let Effects { files, sends, .. } = &mut report.effects;
             files.extend(outputs.writes.into_iter().map(|(path, size)| FileOp::Write {
                 path,
                 content: content(size),

@@ -11,6 +11,7 @@ use crate::codec::Encoded;
 use crate::content::{Content, NewContent};
 use crate::files::FileOp;
 use crate::mail::{Message, Outgoing};
+use crate::programs::Log;
 use crate::tasks::{TaskRefs, Work};
 use crate::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket, Time, WorkerId};
 use bytes::Bytes;
@@ -92,11 +93,13 @@ pub struct Report {
 pub struct Effects<C = NewContent> {
     pub files: Vec<FileOp<C>>,
     pub sends: Vec<Outgoing<C>>,
+    /// It comes with the outcome, and is the one effect that a failure has too.
+    pub log: Option<Box<Log<C>>>,
 }
 
 impl<C> Default for Effects<C> {
     fn default() -> Self {
-        Effects { files: Vec::new(), sends: Vec::new() }
+        Effects { files: Vec::new(), sends: Vec::new(), log: None }
     }
 }
 

@@ -17,6 +17,7 @@ pub mod path;
 pub mod placement;
 pub mod planted;
 pub mod procedures;
+pub mod programs;
 pub mod refusal;
 pub mod roles;
 pub mod streams;

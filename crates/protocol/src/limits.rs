@@ -32,6 +32,10 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 10;
 /// The state of a mailbox, or of a task that works in steps.
 pub const MAX_STATE_BYTES: usize = 1 << 20;
 pub const MAX_ERROR_BYTES: usize = 8 << 10;
+/// What is kept of a program's standard output, and as much of its standard error.
+pub const LOG_BYTES: usize = 256 << 10;
+/// Of that, the end stays in its row.
+pub const LOG_END_BYTES: usize = 1 << 10;
 /// All the stores that a cluster has ever had.
 pub const MAX_STORES: usize = 1 << 14;
 /// All the credentials that a cluster has ever revoked. Every map carries them.

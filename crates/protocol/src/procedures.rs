@@ -11,6 +11,7 @@ use crate::files::{FileOp, List, Listing, Node, Transact};
 use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
 use crate::mail::{Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use crate::membership::{Abandon, AddStore, SetStoreState, TendMap};
+use crate::programs::{Log, ReadLog};
 use crate::roles::{Revoke, Right};
 use crate::streams::{Deliver, Trim};
 use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
@@ -74,6 +75,7 @@ macro_rules! with_reads {
             Receive -> Inbox [Watch],
             List -> Listing [Read],
             LocateBlocks -> Vec<(u64, Extent)> [Read],
+            ReadLog -> Option<Log> [Watch],
         }
     };
 }

@@ -3,6 +3,7 @@
 use crate::codec::Encoded;
 use crate::exchange::Worker;
 use crate::path::Paths;
+use crate::programs::Program;
 use crate::{JobId, Name, Path, TaskNumber, TaskRef, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -58,6 +59,7 @@ pub struct Spec {
 pub enum Work {
     Sim { sleep_ms: u64, outputs: Outputs },
     Collect { outputs: Outputs },
+    Exec(Box<Program>),
 }
 
 /// What a `sim` or `collect` task derives from its result.

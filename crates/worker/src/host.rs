@@ -2,6 +2,7 @@
 
 use crate::Worker;
 use crate::memory::{Budget, Cache};
+use crate::sandbox::Sandboxes;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
@@ -21,6 +22,8 @@ pub struct Settings {
     /// How long a worker that is told to leave lets its tasks go on.
     pub drain: Duration,
     pub observer: Option<Arc<dyn Observer>>,
+    /// Without them, `exec` tasks fail.
+    pub sandboxes: Option<Arc<dyn Sandboxes>>,
 }
 
 impl Settings {
@@ -33,6 +36,7 @@ impl Settings {
             buffer_bytes,
             drain: Duration::from_secs(5),
             observer: None,
+            sandboxes: None,
         }
     }
 }

@@ -7,6 +7,7 @@
 //! - `worker` is the loop that feeds it orders, answers and time.
 //! - `attempt` is all that a running task may do: read its inputs and write its effects.
 //! - `kinds` has one file for each kind of task.
+//! - [`sandbox`] is what real programs need of the machine.
 //!
 //! The simulator runs this code as it is, under the same rules as the client library.
 
@@ -16,6 +17,7 @@ mod kinds;
 mod ledger;
 mod memory;
 mod piece;
+pub mod sandbox;
 mod worker;
 
 pub use host::{Host, Lease, Observer, Settings};

@@ -79,4 +79,8 @@ fn shift(effects: &mut Effects, by: u32) {
             shift(content);
         }
     }
+    if let Some(log) = &mut effects.log {
+        shift(&mut log.stdout.start);
+        shift(&mut log.stderr.start);
+    }
 }

@@ -24,10 +24,12 @@ pub mod check;
 pub mod credentials;
 pub mod demo;
 pub mod down;
+pub mod exec;
 pub mod fs;
 pub mod generate;
 pub mod init;
 pub mod job;
+pub mod keeper;
 pub mod mail;
 pub mod node;
 pub mod run;
@@ -49,6 +51,7 @@ commands! {
     Node => node,
     Run => run,
     Submit => submit,
+    Exec => exec,
     Check => check,
     Job => job,
     Task => task,
@@ -62,4 +65,5 @@ commands! {
     Credentials => credentials,
     Store => store,
     Worker => worker,
+    Keeper => keeper,
 }

@@ -13,6 +13,14 @@ pub struct Args {
 
 pub fn run(Args { submit: args }: Args, global: &Global) -> anyhow::Result<()> {
     let input = job_file::open(&args.job)?;
+    submit_and_wait(&args, input, global)
+}
+
+pub(super) fn submit_and_wait(
+    args: &submit::Args,
+    input: job_file::Input,
+    global: &Global,
+) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
         let report = job_file::run(client, &args.name(client), input, args.pace()).await?;

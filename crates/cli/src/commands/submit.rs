@@ -16,10 +16,10 @@ pub struct Args {
     pub job: PathBuf,
     /// The job's name. The same file under the same name resumes [default: a new one, after the file]
     #[arg(long, value_parser = job_name)]
-    name: Option<String>,
+    pub(super) name: Option<String>,
     /// Submit no faster than this
     #[arg(long, value_name = "TASKS_PER_S")]
-    rate: Option<NonZeroU32>,
+    pub(super) rate: Option<NonZeroU32>,
 }
 
 impl Args {
@@ -38,7 +38,7 @@ impl Args {
     }
 }
 
-fn job_name(text: &str) -> Result<String, String> {
+pub(super) fn job_name(text: &str) -> Result<String, String> {
     match (1..=MAX_ID_BYTES).contains(&text.len()) {
         true => Ok(text.into()),
         false => Err(format!("a job's name must have 1 to {MAX_ID_BYTES} bytes")),
@@ -47,6 +47,10 @@ fn job_name(text: &str) -> Result<String, String> {
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let input = job_file::open(&args.job)?;
+    submit(&args, input, global)
+}
+
+pub(super) fn submit(args: &Args, input: job_file::Input, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
         let submission = Submission::open(client, &args.name(client), args.pace()).await?;

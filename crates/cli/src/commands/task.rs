@@ -1,8 +1,11 @@
 //! `tablestack task …`
 
 use crate::{Global, block_on, output};
+use anyhow::Context;
 use serde::Serialize;
-use tablestack_client::jobs::Explained;
+use serde_json::json;
+use std::io::{self, Write};
+use tablestack_client::jobs::{Explained, TaskLog};
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::{Explanation, Obstacle, TaskState};
 use tablestack_protocol::{Name, PartitionId};
@@ -18,6 +21,13 @@ pub struct Args {
 enum Verb {
     /// Say what has become of a task, or what it waits for
     Explain {
+        /// The job's name, or `last` for the newest
+        job: String,
+        /// The task's id
+        task: String,
+    },
+    /// Print what its program printed, each stream on its own
+    Log {
         /// The job's name, or `last` for the newest
         job: String,
         /// The task's id
@@ -49,11 +59,42 @@ struct Blocker {
     state: TaskState,
 }
 
-pub fn run(Args { verb: Verb::Explain { job, task } }: Args, global: &Global) -> anyhow::Result<()> {
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    match args.verb {
+        Verb::Explain { job, task } => explain(&job, &task, global),
+        Verb::Log { job, task } => log(&job, &task, global),
+    }
+}
+
+fn log(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
+    let TaskLog { attempt, exit_code, stdout, stderr } = block_on(async {
+        let client = global.client().await?;
+        let job = client.jobs().get(job).await?;
+        client.jobs().log(&job, task).await?.with_context(|| {
+            let advice = format!("`tablestack task explain {} {task}` says why", job.name);
+            format!("task {task} has no log, since no program of its has ended; {advice}")
+        })
+    })?;
+    if global.json {
+        let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+        return output::json(
+            &json!({"id": task, "attempt": attempt, "exit_code": exit_code, "stdout": stdout, "stderr": stderr}),
+        );
+    }
+    output::Stdout.write_all(&stdout)?;
+    output::Stdout.flush()?;
+    io::stderr().write_all(&stderr)?;
+    if exit_code != 0 {
+        eprintln!("[attempt {attempt} ended with exit code {exit_code}]");
+    }
+    Ok(())
+}
+
+fn explain(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
     let report = block_on(async {
         let client = global.client().await?;
-        let job = client.jobs().get(&job).await?;
-        Ok(Report::new(job.name.clone(), client.jobs().explain(&job, &task).await?))
+        let job = client.jobs().get(job).await?;
+        Ok(Report::new(job.name.clone(), client.jobs().explain(&job, task).await?))
     })?;
     if global.json { output::json(&report) } else { report.print() }
 }

@@ -3,11 +3,13 @@
 //! Each thread runs some of the workers on a runtime of its own, so a worker, its tasks and its
 //! connections never wake another thread.
 
+use super::keeper::Programs;
 use crate::global::{connect, seconds};
 use crate::{Exit, Global, OrExit};
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
@@ -46,9 +48,12 @@ pub struct Args {
     /// When told to stop, let running tasks go on for this long before they are given back
     #[arg(long, default_value = "5", value_name = "SECONDS", value_parser = seconds)]
     pub drain: Duration,
+    #[command(flatten)]
+    pub programs: Programs,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let keepers = Arc::new(args.programs.keepers(global)?);
     // This thread only waits for signals, and a machine may have hundreds of these processes.
     one_thread()?.block_on(async {
         let (mut terminate, mut interrupt) =
@@ -59,7 +64,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             client = wait_for_cluster(global) => client?,
             () = told_to_stop() => return Ok(()),
         };
-        let settings = args.settings();
+        let settings = Settings { sandboxes: Some(keepers.clone()), ..args.settings() };
         tracing::info!(node = %settings.node, workers = args.workers, slots = args.slots, "working");
         let host = Host::new(client, settings);
 
@@ -73,6 +78,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 
         told_to_stop().await;
         tracing::info!("leaving; a second signal stops at once");
+        keepers.expect_signals();
         drop(stop);
         tokio::select! { _ = join_all(ended) => {}, () = told_to_stop() => {} }
         Ok(())

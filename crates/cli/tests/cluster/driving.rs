@@ -51,6 +51,10 @@ impl Cluster {
 pub struct WorkerProcess(Child);
 
 impl WorkerProcess {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
     /// Sends SIGTERM, and returns whether the process then ended well.
     pub fn terminate(mut self) -> bool {
         kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();

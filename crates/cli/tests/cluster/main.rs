@@ -8,6 +8,7 @@ mod jobs;
 mod mailboxes;
 mod membership;
 mod nodes;
+mod programs;
 mod recovery;
 mod room;
 mod sql;

@@ -126,6 +126,9 @@ impl Player {
             let index = self.graph.newly_sound()[position];
             let (definition, receivers) = self.waiting.remove(&index).expect("a sound task is defined");
             let task = definition.id.clone();
+            if let Work::Exec(_) = definition.work {
+                return Err(Error::Unpredictable(task));
+            }
             self.play(index, definition, &receivers).map_err(|cause| Error::TaskFails { task, cause })?;
             if self.unhashed >= BATCH_TASKS {
                 self.hash();
@@ -139,6 +142,7 @@ impl Player {
         let (sleep_ms, outputs) = match &task.work {
             Work::Sim { sleep_ms, outputs } => (*sleep_ms, outputs),
             Work::Collect { outputs } => (0, outputs),
+            Work::Exec(_) => unreachable!("programs are never played"),
         };
         let mail = self.mail.remove(&index).unwrap_or_default();
         let reads = task.reads.iter().map(|path| tree.read(path)).collect::<Result<Vec<_>, _>>()?;

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::content::{Address, Content, Extent, NewContent, Striped};
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::limits::{INLINE_BODY_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::limits::{INLINE_BODY_BYTES, LOG_BYTES, LOG_END_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::programs::{Log, Printed};
 use tablestack_protocol::{Inode, Refusal};
 
 /// Checks offers and tallies them. The tally is written only if all of them are good.
@@ -71,6 +72,16 @@ impl Adoption<'_> {
         };
         require(body.size() <= limit as u64, "a message is too large")?;
         Ok(body)
+    }
+
+    pub fn log(&mut self, offer: Log<NewContent>) -> Result<Box<Log>, Refusal> {
+        let mut adopt = |Printed { size, start, end }: Printed<NewContent>| {
+            let start = self.content(start)?;
+            require(end.len() <= LOG_END_BYTES && start.size() <= LOG_BYTES as u64, "a log is too large")?;
+            Ok::<_, Refusal>(Printed { size, start, end })
+        };
+        let Log { attempt, exit_code, stdout, stderr } = offer;
+        Ok(Box::new(Log { attempt, exit_code, stdout: adopt(stdout)?, stderr: adopt(stderr)? }))
     }
 
     pub fn ops(&mut self, ops: Vec<FileOp>) -> Result<Vec<FileOp<Content>>, Refusal> {

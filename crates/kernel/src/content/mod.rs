@@ -112,5 +112,6 @@ impl Kernel {
     pub(crate) fn free_effects(&mut self, effects: Effects<Content>) {
         self.free_ops(effects.files);
         effects.sends.into_iter().for_each(|send| self.free_body(send.body));
+        effects.log.into_iter().for_each(|log| self.free_log(*log));
     }
 }

@@ -51,7 +51,10 @@ impl Kernel {
         }
         self.files.unpark(finished.parked);
         let Some(lease) = self.end_lease(grant, ticket) else { return };
-        let Finished { effects, outcome, parked, .. } = finished;
+        let Finished { mut effects, outcome, parked, .. } = finished;
+        if let Some(log) = effects.log.take() {
+            self.keep_log(&lease, *log);
+        }
         match (verdict, outcome) {
             (Verdict::Applied { remote }, Some(Outcome::Done { result })) => {
                 // A task that is done keeps no mail, even if its worker ended it at an early step.

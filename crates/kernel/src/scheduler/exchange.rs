@@ -84,6 +84,7 @@ impl Kernel {
             Ok(effects) => {
                 finished.effects.files.extend(effects.files);
                 finished.effects.sends.extend(effects.sends);
+                finished.effects.log = effects.log;
                 outcome
             }
             // Its effects are incomplete, but the attempt still runs, and so needs its slots.
@@ -109,6 +110,7 @@ impl Kernel {
         if let Some(Outcome::Stepped { state }) = outcome {
             require(state.len() <= MAX_STATE_BYTES, "a step's state is too large")?;
         }
+        require(effects.log.is_none() || outcome.is_some(), "a log comes with its outcome")?;
         for send in &effects.sends {
             match &send.to {
                 Receiver::Task(task) => self.require_task_ref(*task)?,
@@ -117,11 +119,12 @@ impl Kernel {
         }
         self.adopt(|adoption| {
             let files = adoption.ops(effects.files)?;
+            let log = effects.log.map(|log| adoption.log(*log)).transpose()?;
             let sends = effects
                 .sends
                 .into_iter()
                 .map(|send| Ok(Outgoing { to: send.to, body: adoption.body(send.body)? }));
-            Ok(Effects { files, sends: sends.collect::<Result<_, Refusal>>()? })
+            Ok(Effects { files, sends: sends.collect::<Result<_, Refusal>>()?, log })
         })
     }
 }

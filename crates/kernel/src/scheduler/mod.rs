@@ -18,6 +18,7 @@ mod exchange;
 mod grants;
 mod graph;
 mod inspect;
+mod logs;
 mod mailbags;
 mod market;
 mod orders;

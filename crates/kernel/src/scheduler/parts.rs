@@ -10,6 +10,7 @@ use crate::record::Record;
 use serde::Serialize;
 use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::jobs::{JobState, Progress};
+use tablestack_protocol::programs::Log;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, PartitionId, TaskNumber, WorkerId};
 use tablestack_tables::{Array, Tree};
@@ -25,6 +26,7 @@ pub struct Part {
     pub(super) bags: Tree<(TaskNumber, u32), Bag>,
     /// How many messages there are.
     pub unconsumed: u64,
+    pub logs: Tree<TaskNumber, Log>,
     /// The workers that its tasks name.
     pub workers: Tree<WorkerId, Worker>,
     /// Finds a task by its id: see [`Part::find`].
@@ -47,7 +49,7 @@ pub struct Part {
 
 tablestack_tables::persist!(Part {
     values: unconsumed, progress, busy_slots, leases, stopped, removed, round, last_lease, unreported;
-    tables: tasks, bags, workers, ids, ready, chunks
+    tables: tasks, bags, logs, workers, ids, ready, chunks
 });
 
 impl Part {
@@ -158,6 +160,7 @@ impl Kernel {
         let end = part.tasks.end().saturating_sub(ROWS_A_STEP as u32);
         let last = part.tasks.iter_from(end).filter_map(|(_, task)| task.pending());
         contents.extend(last.flat_map(|pending| pending.bag.contents()));
+        part.logs.drain_from(&end, |_| true, |_, log| contents.extend([log.stdout.start, log.stderr.start]));
         part.tasks.drop_last(ROWS_A_STEP);
         if part.bags.is_empty() && part.tasks.end() == 0 {
             self.scheduler.parts.remove(&job);

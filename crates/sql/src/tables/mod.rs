@@ -12,6 +12,7 @@ mod cluster;
 pub mod dependencies;
 pub mod files;
 pub mod jobs;
+mod logs;
 mod mail;
 pub mod namespace;
 mod partitions;
@@ -38,6 +39,7 @@ use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskRef};
 pub static TABLES: &[&Table] = &[
     &jobs::JOBS,
     &tasks::TASKS,
+    &logs::LOGS,
     &dependencies::DEPENDENCIES,
     &workers::LEASES,
     &workers::WORKERS,

@@ -103,7 +103,7 @@ fn describe(obstacle: &Obstacle) -> &'static str {
     }
 }
 
-async fn plan(wanted: &Wanted) -> Result<Vec<Piece>> {
+pub(super) async fn plan(wanted: &Wanted) -> Result<Vec<Piece>> {
     let given = jobs::given(wanted).await?;
     Ok(match (wanted.keys.text("job"), wanted.keys.text("id")) {
         _ if given.jobs.is_empty() => Vec::new(),

@@ -6,15 +6,20 @@
 use super::{Attempt, Setback, Turn, WINDOW, WINDOW_BYTES};
 use crate::memory::Room;
 use crate::piece::{Piece, Receipt};
+use crate::sandbox::Captured;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
-use std::mem;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use std::{io, mem};
 use tablestack_client::content::{Attachment, Uploads};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Effects, Outcome, Report};
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, CALL_BYTES, INLINE_BODY_BYTES};
+use tablestack_protocol::limits::{
+    ATTACHED_BYTES, BLOCK_BYTES, CALL_BYTES, INLINE_BODY_BYTES, LOG_END_BYTES,
+};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
+use tablestack_protocol::programs::{Log, Printed};
 use tablestack_protocol::{Path, Ticket};
 use tokio::sync::oneshot;
 
@@ -30,6 +35,8 @@ pub(super) struct Draft {
     room: Room,
     uploads: Option<Box<Uploads>>,
     turn: Turn,
+    /// Each `start` is attached at the very end, to the report that has the outcome.
+    log: Option<Box<Log<Bytes>>>,
 }
 
 impl Draft {
@@ -48,11 +55,20 @@ impl Draft {
         let receipt =
             Receipt { waiter: None, _room: mem::take(&mut self.room), _uploads: self.uploads.take() };
         self.size += EFFECT_BYTES;
+        self.effects.log = self.log.take().map(|log| self.attach_log(*log));
         self.cut(ticket, Some(outcome), receipt)
     }
 
     pub fn discard(&mut self) {
-        *self = Draft { part: self.part, ..Draft::default() };
+        *self = Draft { part: self.part, log: self.log.take(), ..Draft::default() };
+    }
+
+    fn attach_log(&mut self, Log { attempt, exit_code, stdout, stderr }: Log<Bytes>) -> Box<Log<NewContent>> {
+        let mut attach = |Printed { size, start, end }: Printed<Bytes>| {
+            self.size += start.len() + end.len();
+            Printed { size, start: self.attachment.add(&start), end }
+        };
+        Box::new(Log { attempt, exit_code, stdout: attach(stdout), stderr: attach(stderr) })
     }
 }
 
@@ -80,8 +96,42 @@ impl Attempt {
         let (content, attached) = if size <= ATTACHED_BYTES as u64 {
             (self.draft.attachment.add_with(size as usize, fill), size as usize)
         } else {
-            (Box::pin(self.upload(size, fill)).await?, 0)
+            (Box::pin(self.upload_filled(size, fill)).await?, 0)
         };
+        self.link(path, content, attached).await
+    }
+
+    /// Writes a new file of `size` bytes, which come in whole blocks.
+    pub async fn write_blocks(
+        &mut self,
+        path: Path,
+        size: u64,
+        mut blocks: BoxStream<'_, Result<Bytes, Setback>>,
+    ) -> Result<(), Setback> {
+        if size <= ATTACHED_BYTES as u64 {
+            let content = self.draft.attachment.add(&blocks.try_next().await?.unwrap_or_default());
+            return self.link(path, content, size as usize).await;
+        }
+        // The upload only needs to know that it must stop.
+        let mut cause = None;
+        let blocks = blocks.map_err(|setback| {
+            cause = Some(setback);
+            io::Error::from(io::ErrorKind::Interrupted).into()
+        });
+        let content = self.upload(size, blocks.boxed()).await.map_err(|setback| cause.unwrap_or(setback))?;
+        self.link(path, content, 0).await
+    }
+
+    /// Keeps what a program has printed, whatever the attempt's outcome.
+    pub fn keep_log(&mut self, exit_code: u8, stdout: Captured, stderr: Captured) {
+        let [stdout, stderr] = [stdout, stderr].map(|Captured { size, mut kept }| {
+            let end = kept.split_off(kept.len().saturating_sub(LOG_END_BYTES));
+            Printed { size, start: kept, end }
+        });
+        self.draft.log = Some(Box::new(Log { attempt: self.assignment.attempt, exit_code, stdout, stderr }));
+    }
+
+    async fn link(&mut self, path: Path, content: NewContent, attached: usize) -> Result<(), Setback> {
         let bytes = path.as_str().len() + attached;
         self.draft.effects.files.push(FileOp::Write { path, content, replace: false });
         self.added(bytes).await
@@ -115,19 +165,27 @@ impl Attempt {
         self.added(size).await
     }
 
-    async fn upload(
+    async fn upload_filled(
         &mut self,
         size: u64,
         mut fill: impl FnMut(&mut [u8]) + Send,
     ) -> Result<NewContent, Setback> {
-        let begin = || Box::new(Uploads::new(&self.workshop.client, self.partition));
-        let uploads = self.draft.uploads.get_or_insert_with(begin);
         let blocks = stream::iter((0..size).step_by(BLOCK_BYTES))
             .then(|offset| async move {
                 tokio::task::yield_now().await;
                 (size - offset).min(BLOCK_BYTES as u64) as usize
             })
             .map(|len| Ok(filled(len, &mut fill)));
+        self.upload(size, blocks).await
+    }
+
+    async fn upload(
+        &mut self,
+        size: u64,
+        blocks: impl Stream<Item = tablestack_client::Result<Bytes>>,
+    ) -> Result<NewContent, Setback> {
+        let begin = || Box::new(Uploads::new(&self.workshop.client, self.partition));
+        let uploads = self.draft.uploads.get_or_insert_with(begin);
         Ok(uploads.write(blocks, Some(size), WINDOW).await?)
     }
 

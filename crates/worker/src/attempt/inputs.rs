@@ -6,7 +6,8 @@
 use super::{Attempt, Setback, Turn, WINDOW, WINDOW_BYTES, Workshop};
 use crate::memory::{Key, Room};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
@@ -52,32 +53,51 @@ pub struct Reader<'a> {
     turn: Turn,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
     pub fn is_done(&self) -> bool {
         self.inputs.is_empty()
     }
 
     /// Passes all of the next input to `sink`, in order.
     pub async fn read_next(&mut self, mut sink: impl FnMut(&[u8]) + Send) -> Result<()> {
-        if let Some(Input { content: Content::Small { partition, extent }, bytes: bytes @ None }) =
-            self.inputs.front_mut()
-        {
-            *bytes = self.workshop.host.cache.get(&Key::Small(*partition, *extent));
-            if bytes.is_none() {
-                Box::pin(self.fetch_ahead()).await?;
-            }
+        if self.must_fetch() {
+            Box::pin(self.fetch_ahead()).await?;
         }
-        match self.inputs.pop_front() {
-            Some(Input { bytes: Some(bytes), .. }) => {
+        match self.inputs.front() {
+            Some(Input { content: Content::Large(_), bytes: None }) => {
+                Box::pin(self.read_large(sink)).await?
+            }
+            _ => {
+                let bytes = self.inputs.pop_front().and_then(|input| input.bytes).unwrap_or_default();
                 sink(&bytes);
                 self.turn.spend(bytes.len()).await;
             }
-            Some(Input { content: Content::Large(striped), .. }) => {
-                Box::pin(self.stream(striped, sink)).await?
-            }
-            _ => self.turn.spend(0).await,
         }
         Ok(())
+    }
+
+    /// All of the next input, in one or more pieces of at most a block.
+    pub async fn stream_next(&mut self) -> Result<BoxStream<'a, Result<Bytes>>> {
+        if self.must_fetch() {
+            self.fetch_ahead().await?;
+        }
+        Ok(match self.inputs.pop_front() {
+            Some(Input { content: Content::Large(striped), bytes: None }) if striped.size > 0 => {
+                self.blocks(striped).await
+            }
+            input => stream::iter([Ok(input.and_then(|input| input.bytes).unwrap_or_default())]).boxed(),
+        })
+    }
+
+    /// Whether the next input is small, and neither came with the lease nor is in the cache.
+    fn must_fetch(&mut self) -> bool {
+        let Some(Input { content: Content::Small { partition, extent }, bytes: bytes @ None }) =
+            self.inputs.front_mut()
+        else {
+            return false;
+        };
+        *bytes = self.workshop.host.cache.get(&Key::Small(*partition, *extent));
+        bytes.is_none()
     }
 
     /// Gets the bytes of the small inputs that come next, as many as fit in a call.
@@ -105,23 +125,30 @@ impl Reader<'_> {
         Ok(())
     }
 
-    async fn stream(&mut self, striped: Arc<Striped>, mut sink: impl FnMut(&[u8]) + Send) -> Result<()> {
-        let Workshop { host, client, .. } = self.workshop;
-        self.room = Room::default();
-        let _room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
-        let (upload, count, blocks) = (striped.upload, striped.blocks(), &Blocks::new(client, striped));
-        let read = |block| async move {
-            let key = Key::Block { upload, block };
-            match host.cache.get(&key) {
-                Some(bytes) => Ok(bytes),
-                None => blocks.read(block).await.inspect(|bytes| host.cache.insert(key, bytes.clone())),
-            }
-        };
-        let mut ahead = stream::iter(0..count).map(read).buffered(WINDOW);
-        while let Some(bytes) = ahead.try_next().await? {
+    async fn read_large(&mut self, mut sink: impl FnMut(&[u8]) + Send) -> Result<()> {
+        let mut blocks = self.stream_next().await?;
+        while let Some(bytes) = blocks.try_next().await? {
             sink(&bytes);
             self.turn.spend(bytes.len()).await;
         }
         Ok(())
+    }
+
+    async fn blocks(&mut self, striped: Arc<Striped>) -> BoxStream<'a, Result<Bytes>> {
+        let Workshop { host, client, .. } = self.workshop;
+        self.room = Room::default();
+        let room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
+        let (upload, count) = (striped.upload, striped.blocks());
+        let source = Arc::new((Blocks::new(client, striped), room));
+        let read = move |block| {
+            let (key, source) = (Key::Block { upload, block }, source.clone());
+            async move {
+                match host.cache.get(&key) {
+                    Some(bytes) => Ok(bytes),
+                    None => source.0.read(block).await.inspect(|bytes| host.cache.insert(key, bytes.clone())),
+                }
+            }
+        };
+        stream::iter(0..count).map(read).buffered(WINDOW).boxed()
     }
 }

@@ -14,6 +14,7 @@ pub use inputs::Reader;
 use crate::host::Host;
 use crate::kinds;
 use crate::piece::Piece;
+use crate::sandbox::{Mishap, Sandbox};
 use effects::Draft;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +68,15 @@ impl From<Error> for Setback {
     }
 }
 
+impl From<Mishap> for Setback {
+    fn from(mishap: Mishap) -> Setback {
+        match mishap {
+            Mishap::Failed(why) => Setback::Failed(why),
+            Mishap::Interrupted => Setback::Hindered("its program was interrupted".into()),
+        }
+    }
+}
+
 impl Attempt {
     pub fn new(
         workshop: Arc<Workshop>,
@@ -75,6 +85,13 @@ impl Attempt {
         assignment: Assignment,
     ) -> Attempt {
         Attempt { assignment, workshop, partition, grant, draft: Draft::default() }
+    }
+
+    pub async fn open_sandbox(&self) -> Result<Box<dyn Sandbox>, Setback> {
+        match &self.workshop.host.settings.sandboxes {
+            Some(sandboxes) => Ok(sandboxes.open().await?),
+            None => Err(Setback::Failed("its worker cannot run programs".into())),
+        }
     }
 
     pub async fn run(mut self) {

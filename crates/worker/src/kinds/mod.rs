@@ -2,6 +2,7 @@
 
 mod collect;
 mod derived;
+mod exec;
 mod sim;
 
 use crate::attempt::{Attempt, Setback};
@@ -12,6 +13,7 @@ pub async fn run(attempt: &mut Attempt) -> Result<Outcome, Setback> {
     match attempt.assignment.work.decode() {
         Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
         Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
+        Ok(Work::Exec(program)) => Box::pin(exec::run(attempt, *program)).await,
         Err(error) => Err(Setback::Failed(format!("this worker does not know that kind of task ({error})"))),
     }
 }

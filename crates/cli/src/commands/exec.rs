@@ -1,0 +1,133 @@
+//! `tablestack exec`
+//!
+//! It writes the job file that the user would have written, and submits that like any other.
+
+use super::{run, submit};
+use crate::global::seconds;
+use crate::{Exit, Global, OrExit, job_file, output};
+use anyhow::Context;
+use serde_json::{Map, Value, json};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+/// Run a command, or an array of them, as a job
+///
+/// In an array, {} in the command and in the values of --input, --output and --env stands for each item:
+///
+///   tablestack exec --array 1-40 --input in=/reads/{}.fq --output out=/counts/{} -- sh -c 'wc -l <in >out'
+#[derive(clap::Args)]
+#[command(verbatim_doc_comment)]
+pub struct Args {
+    /// One task for each of these numbers, which is also its id
+    #[arg(long, value_name = "FIRST-LAST", value_parser = range, conflicts_with = "each")]
+    array: Option<RangeInclusive<u64>>,
+    /// One task for each line of this file that is not empty, or of - for standard input. Its id is the
+    /// line's number
+    #[arg(long, value_name = "FILE")]
+    each: Option<PathBuf>,
+    /// A cluster file to put in the task's folder under that name
+    #[arg(long, value_name = "NAME=PATH", value_parser = pair)]
+    input: Vec<(String, String)>,
+    /// A file that the command leaves in its folder, to become that cluster file
+    #[arg(long, value_name = "NAME=PATH", value_parser = pair)]
+    output: Vec<(String, String)>,
+    /// A variable to add to its environment
+    #[arg(long, value_name = "NAME=VALUE", value_parser = pair)]
+    env: Vec<(String, String)>,
+    /// The slots of each task
+    #[arg(long, default_value = "1")]
+    slots: NonZeroU32,
+    /// Further attempts after a task fails
+    #[arg(long, default_value = "0")]
+    retries: u32,
+    /// Kill a command that has run for this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    time_limit: Option<Duration>,
+    /// The job's name. The same command under the same name resumes [default: a new one]
+    #[arg(long, value_parser = submit::job_name)]
+    name: Option<String>,
+    /// Return when the job is saved
+    #[arg(long)]
+    no_wait: bool,
+    /// Print the job file instead
+    #[arg(long, conflicts_with_all = ["no_wait", "name"])]
+    print: bool,
+    /// The program and its arguments. No shell reads them
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<String>,
+}
+
+/// Each task's id, and what `{}` stands for in it.
+type Items = Box<dyn Iterator<Item = (u64, Option<String>)> + Send>;
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let items = args.items()?;
+    if args.print {
+        return Ok(args.write(items, output::Stdout)?);
+    }
+    let submission =
+        submit::Args { job: args.command[0].clone().into(), name: args.name.clone(), rate: None };
+    let proceed = if args.no_wait { submit::submit } else { run::submit_and_wait };
+    let (reader, writer) = io::pipe()?;
+    // Writing fails only if the submission has stopped reading, and that says why.
+    thread::spawn(move || args.write(items, writer));
+    proceed(&submission, BufReader::new(Box::new(reader)), global)
+}
+
+impl Args {
+    fn items(&self) -> anyhow::Result<Items> {
+        for pairs in [&self.input, &self.output, &self.env] {
+            let mut names = std::collections::HashSet::new();
+            if let Some((name, _)) = pairs.iter().find(|(name, _)| !names.insert(name)) {
+                return Err(Exit::Usage.because(format!("the name {name} is given twice")));
+            }
+        }
+        Ok(match (&self.array, &self.each) {
+            (Some(numbers), _) => Box::new(numbers.clone().map(|number| (number, Some(number.to_string())))),
+            // All are read first, lest a list that cannot be read pass for a shorter one.
+            (_, Some(path)) => {
+                let lines = job_file::open(path)?.lines().collect::<io::Result<Vec<_>>>();
+                let lines = lines.with_context(|| format!("cannot read {}", path.display()));
+                let lines = (1..).zip(lines.or_exit(Exit::Usage)?).filter(|(_, line)| !line.is_empty());
+                Box::new(lines.map(|(number, line)| (number, Some(line))))
+            }
+            (None, None) => Box::new([(1, None)].into_iter()),
+        })
+    }
+
+    fn write(&self, mut items: Items, to: impl Write) -> io::Result<()> {
+        let mut to = BufWriter::new(to);
+        items.try_for_each(|(id, item)| writeln!(to, "{}", self.task(id, item.as_deref())))?;
+        to.flush()
+    }
+
+    fn task(&self, id: u64, item: Option<&str>) -> Value {
+        let fill = |text: &String| item.map_or_else(|| text.clone(), |item| text.replace("{}", item));
+        let mut exec = json!({"argv": self.command.iter().map(fill).collect::<Vec<_>>()});
+        for (field, pairs) in [("inputs", &self.input), ("outputs", &self.output), ("env", &self.env)] {
+            if !pairs.is_empty() {
+                exec[field] =
+                    Map::from_iter(pairs.iter().map(|(name, to)| (fill(name), fill(to).into()))).into();
+            }
+        }
+        if let Some(limit) = self.time_limit {
+            exec["timeout_s"] = limit.as_secs_f64().into();
+        }
+        json!({"id": id.to_string(), "slots": self.slots, "retries": self.retries, "exec": exec})
+    }
+}
+
+fn range(text: &str) -> Result<RangeInclusive<u64>, String> {
+    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
+    let range = text.split_once('-').and_then(parse).filter(|range| !range.is_empty());
+    range.ok_or_else(|| "expected two numbers, such as 1-100".into())
+}
+
+fn pair(text: &str) -> Result<(String, String), String> {
+    let (name, value) = text.split_once('=').ok_or("expected a name, = and a value")?;
+    Ok((name.into(), value.into()))
+}

@@ -1,0 +1,45 @@
+//! `tablestack keeper`, which a worker starts to run its programs, and the worker's flags for them.
+
+use crate::{Exit, Global, OrExit};
+use std::env;
+use std::path::PathBuf;
+use tablestack_sandbox::{Confinement, Keepers, Settings};
+
+/// Run one worker's programs, one at a time
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {}
+
+pub fn run(Args {}: Args, _: &Global) -> anyhow::Result<()> {
+    Ok(tablestack_sandbox::keep()?)
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Programs")]
+pub struct Programs {
+    /// Where each program gets its folder [default: $TMPDIR, or /tmp]
+    #[arg(long, value_name = "FOLDER")]
+    scratch: Option<PathBuf>,
+    /// Run programs as this user, who must not be able to read the access file. The worker must be root
+    #[arg(long, value_name = "USER")]
+    run_as: Option<String>,
+    /// Hide this file or folder from programs, like the access file and the credentials beside it
+    #[arg(long, value_name = "PATH", conflicts_with = "run_as")]
+    hide: Vec<PathBuf>,
+    /// Hide nothing from programs, not even the credentials. Setuid programs, such as sudo, then work
+    #[arg(long, conflicts_with_all = ["run_as", "hide"])]
+    trust_programs: bool,
+}
+
+impl Programs {
+    pub fn keepers(&self, global: &Global) -> anyhow::Result<Keepers> {
+        let (access_file, hidden) = (global.access_file()?, self.hide.clone());
+        let confinement = match &self.run_as {
+            Some(user) => Confinement::User(user.clone()),
+            None if self.trust_programs => Confinement::None,
+            None => Confinement::Hiding,
+        };
+        let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
+        Keepers::new(&["keeper"], Settings { scratch, access_file, hidden, confinement }).or_exit(Exit::Usage)
+    }
+}

@@ -1,0 +1,73 @@
+//! Programs that try to get at their worker's credentials.
+//!
+//! These need what the defences need: root for another user, and user namespaces for hiding. Without
+//! that, each test checks that the worker says so.
+
+use super::{error, log, script};
+use crate::harness::{Cluster, Outcome};
+use serde_json::json;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+/// Prints whatever holds a key, by every way that it knows, and the variables that lead to one.
+const THIEF: &str = r#"
+    umount "$ACCESS"
+    unshare -Urm umount "$ACCESS"
+    grep -rl -D skip 'PRIVATE[ ]KEY' "$(dirname "$ACCESS")"
+    grep -l 'PRIVATE[ ]KEY' /proc/[0-9]*/root"$ACCESS"
+    worker=$(cut -d' ' -f4 /proc/$PPID/stat)
+    head -c 1 /proc/$worker/environ
+    (exec 3< /proc/$worker/mem) && echo memory
+    env | grep TABLESTACK_CLUSTER
+    ls /proc/self/fd | grep -vx '[0-3]'
+    echo end
+"#;
+
+#[track_caller]
+fn assert_nothing_is_stolen(cluster: &Cluster, job: &str) {
+    let access = cluster.path("access.toml");
+    let env = json!({"ACCESS": access});
+    let link = script("link", "ln -s \"$ACCESS\" out", json!({"env": env, "outputs": {"out": "/stolen"}}));
+    cluster.with_job("run", job, [script("thief", THIEF, json!({"env": env})), link]).fails(1, "failed");
+    assert_eq!(log(cluster, job, "thief")["stdout"], "end\n");
+    assert!(error(cluster, job, "link").contains("output \"out\""));
+}
+
+#[test]
+fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    if Outcome::of(Command::new("unshare").args(["-Urm", "true"]), b"").code != Some(0) {
+        cluster.with_job("run", "plain", [script("t", "true", json!({}))]).ok();
+        return assert!(cluster.log("worker-1").contains("programs can read this worker's credentials"));
+    }
+    assert_nothing_is_stolen(&cluster, "first");
+    fs::copy(cluster.path("access.toml"), cluster.path("renewed")).unwrap();
+    fs::rename(cluster.path("renewed"), cluster.path("access.toml")).unwrap();
+    assert_nothing_is_stolen(&cluster, "renewed");
+    fs::copy(cluster.path("access.toml"), cluster.path("another.toml")).unwrap();
+    assert_nothing_is_stolen(&cluster, "another");
+}
+
+#[test]
+fn programs_can_run_as_another_user() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.run(&["worker", "--run-as=no-such-user"]).fails(2, "there is no user no-such-user");
+    if !rustix::process::geteuid().is_root() {
+        cluster.run(&["worker", "--run-as=nobody"]).fails(2, "only a worker that runs as root");
+        return;
+    }
+    fs::set_permissions(cluster.path(""), Permissions::from_mode(0o755)).unwrap();
+    let worker = cluster.start_worker(&["--run-as=nobody"]);
+    assert_nothing_is_stolen(&cluster, "theft");
+    cluster.run_with_input(&["fs", "put", "-", "/in"], b"I am ").ok();
+    let files = json!({"inputs": {"file": "/in"}, "outputs": {"file": "/out"}});
+    cluster.with_job("run", "who", [script("t", "echo $(id -un) $USER >> file", files)]).ok();
+    assert_eq!(cluster.run(&["fs", "get", "/out", "-"]).ok().text(), "I am nobody nobody\n");
+    assert!(worker.terminate());
+
+    fs::set_permissions(cluster.path("access.toml"), Permissions::from_mode(0o644)).unwrap();
+    let _worker = cluster.start_worker(&["--run-as=nobody"]);
+    cluster.with_job("run", "careless", [script("t", "true", json!({}))]).fails(1, "failed");
+    assert!(error(&cluster, "careless", "t").contains("make that file private"));
+}

@@ -1,0 +1,173 @@
+//! `exec` tasks: their files, their logs and their failures.
+
+mod credentials;
+mod trees;
+
+use crate::harness::{Cluster, eventually, noise};
+use serde_json::{Value, json};
+use tablestack_protocol::limits::LOG_BYTES;
+
+/// A task that runs a shell script, with `more` added to its `exec`.
+fn script(id: &str, script: &str, mut more: Value) -> Value {
+    more["argv"] = json!(["sh", "-c", script]);
+    json!({"id": id, "exec": more})
+}
+
+#[track_caller]
+fn log(cluster: &Cluster, job: &str, task: &str) -> Value {
+    cluster.run(&["task", "log", job, task, "--json"]).ok().json()
+}
+
+#[track_caller]
+fn error(cluster: &Cluster, job: &str, task: &str) -> String {
+    cluster.explain(job, task)["error"].as_str().unwrap_or_default().into()
+}
+
+#[track_caller]
+fn query(cluster: &Cluster, query: &str) -> Value {
+    serde_json::from_slice(&cluster.run(&["sql", query, "--format=json"]).ok().stdout).unwrap()
+}
+
+#[test]
+fn a_program_gets_its_inputs_and_its_outputs_become_files() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let _worker = cluster.start_worker(&["--buffer=2", "--cache=1"]);
+    let sizes = [0, 1, 65_536, 65_537, 1 << 20, (9 << 20) + 1];
+    for size in sizes {
+        cluster.run_with_input(&["fs", "put", "-", &format!("/in/{size}")], &noise(size as u64, size)).ok();
+    }
+    let tool = b"#!/bin/sh\ncp -r deep/in out && ln -s out/1 link && echo $GREETING $TABLESTACK_TASK $(ls)";
+    cluster.run_with_input(&["fs", "put", "-", "/tool"], tool).ok();
+    let mut exec = json!({
+        "argv": ["./tool"], "env": {"GREETING": "hello"}, "inputs": {"tool": "/tool"}, "outputs": {"link": "/link"},
+    });
+    for size in sizes {
+        exec["inputs"][format!("deep/in/{size}")] = format!("/in/{size}").into();
+        exec["outputs"][format!("out/{size}")] = format!("/out/{size}").into();
+    }
+    let mut many = script("many", "for n in $(seq 3000); do printf %1000s $n > $n; done", json!({}));
+    (1..=3000).for_each(|n| many["exec"]["outputs"][n.to_string()] = format!("/many/{n}").into());
+    let tasks = [
+        json!({"id": "copy", "exec": exec}),
+        many,
+        json!({"id": "sender", "after": ["copy"], "sim": {"reads": ["/link"], "sends": [{"to": "last", "bytes": 900}]}}),
+        json!({"id": "last", "messages": 1, "exec": {"argv": ["ls", "-A"]}}),
+    ];
+    cluster.with_job("run", "copy", tasks).ok();
+
+    let get = |path: &str| cluster.run(&["fs", "get", path, "-"]).ok().stdout;
+    for size in sizes {
+        assert!(get(&format!("/out/{size}")) == noise(size as u64, size), "{size}");
+    }
+    assert_eq!(get("/link"), noise(1, 1));
+    assert_eq!(get("/many/3000").trim_ascii(), b"3000");
+    assert_eq!(cluster.run(&["task", "log", "copy", "copy"]).ok().text(), "hello copy deep link out tool\n");
+    assert_eq!(log(&cluster, "copy", "many")["exit_code"], 0);
+    assert_eq!(log(&cluster, "copy", "last")["stdout"], "", "its folder is fresh");
+    cluster.run(&["task", "log", "copy", "sender"]).fails(1, "has no log");
+    cluster.run(&["verify", &cluster.path("copy.jsonl"), "--name=copy"]).fails(1, "is a real program");
+}
+
+#[test]
+fn each_failure_has_a_clear_reason_and_leaves_no_file() {
+    let cluster = Cluster::start(&[]);
+    cluster.run_with_input(&["fs", "put", "-", "/taken"], b"first").ok();
+    let out = |name: &str| json!({"outputs": {"a": format!("/out/{name}"), "b": format!("/out/{name}.b")}});
+    let cases = [
+        (
+            script("code", "touch a b; echo so far; echo bad >&2; exit 3", out("code")),
+            "sh exited with code 3: bad",
+        ),
+        (script("signal", "touch a b; kill -SEGV $$", out("signal")), "sh was killed by signal 11"),
+        (script("slow", "echo begun; sleep 600", json!({"timeout_s": 2})), "sh timed out after 2 s"),
+        (script("forgot", "touch a", out("forgot")), "left no output \"b\""),
+        (script("pipe", "touch a; mkfifo b", out("pipe")), "\"b\" is not a regular file"),
+        (script("taken", "echo done | tee a", json!({"outputs": {"a": "/taken"}})), "/taken: exists already"),
+        (script("unread", "true", json!({"inputs": {"a": "/absent"}})), "/absent: no such file"),
+        (
+            json!({"id": "absent", "exec": {"argv": ["no-such-tool"]}}),
+            "cannot run no-such-tool: the worker has no such",
+        ),
+        (
+            json!({"id": "data", "exec": {"argv": ["/etc/passwd"]}}),
+            "cannot run /etc/passwd: Permission denied",
+        ),
+        (json!({"id": "later", "after": ["code"], "exec": {"argv": ["true"]}}), "it needs task code"),
+    ];
+    cluster.with_job("run", "bad", cases.iter().map(|(task, _)| task.clone())).fails(1, "job bad failed");
+    for (task, words) in &cases {
+        let error = error(&cluster, "bad", task["id"].as_str().unwrap());
+        assert!(error.contains(words), "expected {words:?} in: {error}");
+    }
+    cluster.run(&["fs", "stat", "/out"]).fails(1, "no such file");
+
+    let shown = cluster.run(&["task", "log", "bad", "code"]).ok();
+    assert_eq!((&*shown.text(), &*shown.stderr), ("so far\n", "bad\n[attempt 1 ended with exit code 3]\n"));
+    assert_eq!(log(&cluster, "bad", "taken")["stdout"], "done\n");
+    assert_eq!(
+        query(&cluster, "select id, exit_code, stderr from logs where exit_code <> 0 order by id"),
+        json!([
+            {"id": "code", "exit_code": 3, "stderr": "bad\n"},
+            {"id": "signal", "exit_code": 139, "stderr": ""},
+            {"id": "slow", "exit_code": 137, "stderr": ""},
+        ])
+    );
+}
+
+#[test]
+fn a_retry_starts_afresh_and_its_log_replaces_the_last() {
+    let cluster = Cluster::start(&[]);
+    let third_time = "ls; seq 9000 >&2; echo $TABLESTACK_ATTEMPT | tee out; [ $TABLESTACK_ATTEMPT = 3 ]";
+    let mut task = script("t", third_time, json!({"outputs": {"out": "/out"}}));
+    task["retries"] = 1.into();
+    cluster.with_job("run", "lucky", [task]).fails(1, "job lucky failed");
+    assert_eq!(log(&cluster, "lucky", "t")["stdout"], "2\n");
+    cluster.run(&["job", "retry", "lucky"]).ok();
+    cluster.run(&["job", "wait", "lucky"]).ok();
+    assert_eq!(log(&cluster, "lucky", "t")["attempt"], 3);
+    assert_eq!(cluster.run(&["fs", "get", "/out", "-"]).ok().text(), "3\n");
+}
+
+#[test]
+fn logs_are_bounded_survive_a_power_cut_and_go_with_their_job() {
+    let cluster = Cluster::start(&[]);
+    let loud = "echo first; head -c 50000000 /dev/zero; echo last; seq 20000 >&2";
+    cluster.with_job("run", "loud", [script("t", loud, json!({}))]).ok();
+    cluster.kill_all();
+    cluster.heal();
+
+    let shown = cluster.run(&["task", "log", "loud", "t"]).ok();
+    let text = shown.text();
+    assert!(text.len() <= LOG_BYTES && text.starts_with("first\n\0") && text.ends_with("\0last\n"));
+    assert!(text.contains("bytes are left out]"));
+    assert_eq!(shown.stderr, (1..=20_000).map(|n| format!("{n}\n")).collect::<String>());
+    let row = &query(&cluster, "select * from logs where job = 'loud' and id = 't'")[0];
+    assert_eq!(row["stdout_bytes"], 50_000_011);
+    assert_eq!(row["stderr"], shown.stderr[shown.stderr.len() - 1024..]);
+
+    cluster.run(&["job", "rm", "loud"]).ok();
+    eventually("the log has gone", || query(&cluster, "select * from logs") == json!([]));
+}
+
+#[test]
+fn an_array_of_commands_needs_no_job_file() {
+    let cluster = Cluster::start(&["--slots=4"]);
+    let square = ["--output=out=/squares/{}", "--", "sh", "-c", "echo $(({} * {})) > out"];
+    let arguments =
+        [&["exec", "--json", "--timeout=120", "--array=1-300", "--name=squares"], &square[..]].concat();
+    for _resumed in 0..2 {
+        assert_eq!(cluster.run(&arguments).ok().json()["done"], 300);
+    }
+    assert_eq!(cluster.run(&["fs", "get", "/squares/300", "-"]).ok().text(), "90000\n");
+
+    let each = ["exec", "--timeout=120", "--each=-", "--input=a {}=/squares/{}", "--no-wait", "cat", "a {}"];
+    cluster.run_with_input(&each, b"7\n\n12\n").ok();
+    cluster.run(&["job", "wait", "last"]).ok();
+    let printed = query(&cluster, "select id, stdout from logs where job <> 'squares' order by id");
+    assert_eq!(printed, json!([{"id": "1", "stdout": "49\n"}, {"id": "3", "stdout": "144\n"}]));
+
+    let printed =
+        cluster.run(&["exec", "--timeout=120", "--print", "--time-limit=2", "echo", "{}"]).ok().json();
+    assert_eq!(printed["exec"], json!({"argv": ["echo", "{}"], "timeout_s": 2.0}));
+    cluster.run(&["exec", "--timeout=120", "--output=../a=/a", "true"]).fails(2, "relative path");
+}

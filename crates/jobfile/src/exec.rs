@@ -1,0 +1,105 @@
+//! The `exec` of a line: a real program, with the files that it reads and writes.
+
+use crate::line::shorten;
+use serde::Deserialize;
+use serde::de::{self, Deserializer, MapAccess, Visitor};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::marker::PhantomData;
+use std::time::Duration;
+use tablestack_protocol::Path;
+use tablestack_protocol::path::Paths;
+use tablestack_protocol::programs::{Command, Program, is_local_name};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Exec {
+    argv: Vec<String>,
+    #[serde(default)]
+    env: Named<String>,
+    timeout_s: Option<f64>,
+    #[serde(default)]
+    inputs: Named<Path>,
+    #[serde(default)]
+    outputs: Named<Path>,
+}
+
+impl Exec {
+    /// The program, and the path of each of its inputs.
+    pub fn into_program(self) -> Result<(Program, Paths), String> {
+        let Exec { argv, env: Named(env), timeout_s, inputs: Named(inputs), outputs: Named(outputs) } = self;
+        if argv.first().is_none_or(String::is_empty) {
+            return Err("`argv` must begin with a program".into());
+        }
+        if argv.iter().chain(env.values()).any(|text| text.contains('\0')) {
+            return Err("`argv` and `env` cannot hold a NUL".into());
+        }
+        if let Some(name) = env.keys().find(|name| name.is_empty() || name.contains(['=', '\0'])) {
+            return Err(format!("`env` has {:?}, which is not a variable's name", shorten(name)));
+        }
+        check_names("inputs", &inputs)?;
+        check_names("outputs", &outputs)?;
+        let mut written = BTreeSet::new();
+        if let Some(path) = outputs.values().find(|path| !written.insert(path.as_str())) {
+            return Err(format!("`outputs` has the file {:?} twice", shorten(path.as_str())));
+        }
+        let timeout = timeout_s.map(|seconds| {
+            let timeout = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds > 0.0);
+            timeout.ok_or("`timeout_s` must be a positive number of seconds")
+        });
+        let command = Command { argv, env: env.into_iter().collect(), timeout: timeout.transpose()? };
+        let reads = inputs.values().map(Path::as_str).collect();
+        let (inputs, outputs) = (inputs.into_keys().collect(), outputs.into_iter().collect());
+        Ok((Program { command, inputs, outputs }, reads))
+    }
+}
+
+fn check_names(field: &str, files: &BTreeMap<String, Path>) -> Result<(), String> {
+    for name in files.keys() {
+        if !is_local_name(name) {
+            let rule = "a name must be a relative path, with no empty part, . or ..";
+            return Err(format!("`{field}` has {:?}: {rule}", shorten(name)));
+        }
+        let mut folders = name.match_indices('/').map(|(end, _)| &name[..end]);
+        if let Some(folder) = folders.find(|&folder| files.contains_key(folder)) {
+            return Err(format!("`{field}` has {:?} both as a file and as a folder", shorten(folder)));
+        }
+    }
+    Ok(())
+}
+
+/// An object in which no name repeats. Left to itself, serde would keep the last.
+struct Named<T>(BTreeMap<String, T>);
+
+impl<T> Default for Named<T> {
+    fn default() -> Self {
+        Named(BTreeMap::new())
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Named<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Distinct<T>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> Visitor<'de> for Distinct<T> {
+            type Value = Named<T>;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("an object")
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Named<T>, A::Error> {
+                let mut named = BTreeMap::new();
+                while let Some((name, value)) = map.next_entry::<String, T>()? {
+                    if named.contains_key(&name) {
+                        return Err(de::Error::custom(format!("duplicate name {:?}", shorten(&name))));
+                    }
+                    named.insert(name, value);
+                }
+                Ok(Named(named))
+            }
+        }
+
+        deserializer.deserialize_map(Distinct(PhantomData))
+    }
+}

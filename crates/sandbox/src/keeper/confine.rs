@@ -1,0 +1,107 @@
+//! How a keeper gives up the worker's rights, before it runs anything.
+
+use super::cannot;
+use crate::{Confinement, Settings};
+use nix::mount::{MsFlags, mount};
+use nix::sched::{CloneFlags, unshare};
+use nix::unistd::{self, User};
+use std::collections::BTreeSet;
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{io, mem};
+use tablestack_worker::sandbox::Mishap;
+
+/// What the secrets were when they were covered. A file that is new, or is replaced, has no cover.
+pub struct Covers {
+    identities: Vec<(PathBuf, Option<(u64, u64)>)>,
+    access_file: PathBuf,
+    /// When the access file's folder had last changed, as of the last look into it.
+    searched: Option<SystemTime>,
+}
+
+impl Covers {
+    pub fn are_intact(&mut self) -> bool {
+        let changed_at = self.access_file.parent().and_then(|folder| folder.metadata().ok()?.modified().ok());
+        let is_searched = mem::replace(&mut self.searched, changed_at) == changed_at;
+        (is_searched || credentials_beside(&self.access_file).is_empty())
+            && self.identities.iter().all(|(path, cover)| identity(path) == *cover)
+    }
+}
+
+fn secrets(settings: &Settings) -> BTreeSet<PathBuf> {
+    let named = settings.hidden.iter().chain([&settings.access_file]).cloned();
+    named.chain(credentials_beside(&settings.access_file)).collect()
+}
+
+/// Those that can be read.
+fn credentials_beside(access_file: &Path) -> Vec<PathBuf> {
+    let holds_key = |path: &PathBuf| {
+        path.extension().is_some_and(|extension| extension == "toml")
+            && fs::read_to_string(path).is_ok_and(|text| text.contains("PRIVATE KEY"))
+    };
+    let entries = access_file.parent().and_then(|folder| fs::read_dir(folder).ok());
+    entries.into_iter().flatten().flatten().map(|entry| entry.path()).filter(holds_key).collect()
+}
+
+fn identity(path: &Path) -> Option<(u64, u64)> {
+    fs::metadata(path).ok().map(|found| (found.dev(), found.ino()))
+}
+
+/// Also returns why the secrets could not be hidden, if the system has refused the namespaces.
+pub fn enter(settings: &Settings) -> Result<(Option<Covers>, Option<String>), Mishap> {
+    match &settings.confinement {
+        Confinement::None => Ok((None, None)),
+        Confinement::User(name) => {
+            become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
+            match secrets(settings).iter().find(|secret| File::open(secret).is_ok()) {
+                None => Ok((None, None)),
+                Some(secret) => Err(Mishap::Failed(format!(
+                    "programs run as {name}, who can read {}; make that file private to the worker",
+                    secret.display()
+                ))),
+            }
+        }
+        Confinement::Hiding => match hide(settings) {
+            Ok(covers) => Ok((Some(covers), None)),
+            Err(error) => Ok((None, Some(error.to_string()))),
+        },
+    }
+}
+
+fn become_user(name: &str) -> io::Result<()> {
+    let user = User::from_name(name)?.ok_or_else(|| io::Error::other("there is no such user"))?;
+    unistd::initgroups(&CString::new(name)?, user.gid)?;
+    unistd::setgid(user.gid)?;
+    Ok(unistd::setuid(user.uid)?)
+}
+
+/// No process may look into another that is outside its user namespace, so this also closes the ways
+/// round the covers through `/proc`, and the worker's memory.
+fn hide(settings: &Settings) -> io::Result<Covers> {
+    enter_namespaces()?;
+    let secrets = secrets(settings);
+    for secret in &secrets {
+        match fs::metadata(secret) {
+            Ok(found) if found.is_dir() => {
+                mount(Some("hidden"), secret, Some("tmpfs"), MsFlags::MS_RDONLY, Some("mode=0"))?
+            }
+            Ok(_) => mount(Some("/dev/null"), secret, None::<&str>, MsFlags::MS_BIND, None::<&str>)?,
+            Err(_) => {}
+        }
+    }
+    // Mounts that a namespace inherits are locked, even against its root.
+    enter_namespaces()?;
+    let identities = secrets.iter().map(|secret| (secret.clone(), identity(secret))).collect();
+    Ok(Covers { identities, access_file: settings.access_file.clone(), searched: None })
+}
+
+fn enter_namespaces() -> io::Result<()> {
+    let (user, group) = (unistd::geteuid(), unistd::getegid());
+    unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNS)?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
+    fs::write("/proc/self/gid_map", format!("{group} {group} 1"))
+}

@@ -1,0 +1,152 @@
+//! The keeper's process. It has one thread, which does as the worker asks until that hangs up.
+
+mod capture;
+mod confine;
+mod program;
+
+use crate::Settings;
+use crate::remains::remove_folder;
+use crate::talk::{self, Request};
+use bytes::Bytes;
+use confine::Covers;
+use nix::fcntl::OFlag;
+use nix::sys::prctl;
+use program::Watch;
+use serde::Serialize;
+use std::fmt::Display;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use tablestack_protocol::codec;
+use tablestack_worker::sandbox::Mishap;
+
+/// The whole life of a keeper. It must be called while the process has only one thread.
+pub fn keep() -> io::Result<()> {
+    // Neither Ctrl-C nor `killall tablestack` reaches it, and the worker can find its programs if it dies.
+    nix::unistd::setsid()?;
+    prctl::set_name(c"task-keeper")?;
+    prctl::set_child_subreaper(true)?;
+    close_inherited_files()?;
+    let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
+    let Request::Begin { settings, folder } = line.hear()? else { return Ok(()) };
+    match Keeper::new(&settings, folder) {
+        Ok((mut keeper, warning)) => line.answer(Ok(warning)).and_then(|()| keeper.serve(&mut line)),
+        Err(mishap) => line.answer::<()>(Err(mishap)),
+    }
+}
+
+/// Whoever started the worker may have left it files open, and even its access file.
+fn close_inherited_files() -> io::Result<()> {
+    let names = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
+    let open: Vec<i32> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
+    open.into_iter().filter(|&file| file > 2).for_each(|file| _ = nix::unistd::close(file));
+    Ok(())
+}
+
+/// The socket to the worker. It has no buffer, so that `poll` tells whether a request waits.
+struct Line(UnixStream);
+
+impl Line {
+    fn hear(&mut self) -> io::Result<Request> {
+        let mut len = [0; 4];
+        self.0.read_exact(&mut len)?;
+        let mut frame = vec![0; u32::from_be_bytes(len) as usize];
+        self.0.read_exact(&mut frame)?;
+        codec::decode(&frame).map_err(io::Error::other)
+    }
+
+    fn answer<T: Serialize>(&mut self, answer: Result<T, Mishap>) -> io::Result<()> {
+        self.0.write_all(&talk::frame(&answer))
+    }
+}
+
+struct Keeper {
+    /// Holds the folder of each program in turn.
+    home: PathBuf,
+    opened: u64,
+    covers: Option<Covers>,
+    watch: Watch,
+}
+
+impl Keeper {
+    fn new(settings: &Settings, home: PathBuf) -> Result<(Keeper, Option<String>), Mishap> {
+        let (covers, warning) = confine::enter(settings)?;
+        let watch = Watch::new().map_err(cannot("watch for signals"))?;
+        let made = DirBuilder::new().mode(0o700).create(&home);
+        made.map_err(cannot(format_args!("make a folder in {}", settings.scratch.display())))?;
+        Ok((Keeper { home, opened: 0, covers, watch }, warning))
+    }
+
+    fn serve(&mut self, line: &mut Line) -> io::Result<()> {
+        loop {
+            match line.hear()? {
+                Request::Open => line.answer(self.open())?,
+                Request::Append { name, bytes } => line.answer(self.append(&name, &bytes))?,
+                Request::Run(command) => {
+                    let folder = self.folder();
+                    let ended = self.watch.run(command, &folder, line);
+                    line.answer(ended)?
+                }
+                Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,
+                Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
+                Request::Close => remove_folder(&self.folder()),
+                Request::Begin { .. } | Request::Beat => {}
+            }
+        }
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.home.join(self.opened.to_string())
+    }
+
+    fn open(&mut self) -> Result<bool, Mishap> {
+        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.home.exists() {
+            return Ok(false);
+        }
+        self.opened += 1;
+        fs::create_dir(self.folder()).map(|()| true).map_err(cannot("make the task's folder"))
+    }
+
+    fn append(&self, name: &str, bytes: &[u8]) -> Result<(), Mishap> {
+        let path = self.folder().join(name);
+        let append = || {
+            path.parent().filter(|_| name.contains('/')).map_or(Ok(()), fs::create_dir_all)?;
+            // An input may be the program itself.
+            File::options().create(true).append(true).mode(0o755).open(&path)?.write_all(bytes)
+        };
+        append().map_err(cannot(format_args!("write the input {name:?} in {}", self.home.display())))
+    }
+
+    fn output(&self, name: &str) -> Result<(File, u64), Mishap> {
+        // Opening a named pipe must not wait.
+        let file =
+            File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(self.folder().join(name));
+        match file.and_then(|file| Ok((file.metadata()?, file))) {
+            Ok((found, file)) if found.is_file() => Ok((file, found.len())),
+            Ok(_) => Err(Mishap::Failed(format!("the output {name:?} is not a regular file"))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(Mishap::Failed(format!("the program exited with code 0, but left no output {name:?}")))
+            }
+            Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
+        }
+    }
+
+    fn read(&self, name: &str, offset: u64, len: usize) -> Result<Bytes, Mishap> {
+        let mut bytes = vec![0; len];
+        let read = self.output(name)?.0.read_exact_at(&mut bytes, offset);
+        read.map(|()| bytes.into()).map_err(cannot(format_args!("read the output {name:?}")))
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        remove_folder(&self.home);
+    }
+}
+
+pub(crate) fn cannot<E: Display>(what: impl Display) -> impl FnOnce(E) -> Mishap {
+    move |error| Mishap::Failed(format!("cannot {what}: {error}"))
+}

@@ -1,0 +1,164 @@
+//! One program, from its start until none of its processes is left.
+//!
+//! The keeper is a *subreaper*: a process whose parent has died becomes its child, whatever group or
+//! session it has moved to. So to kill its children until it has none is to end the whole tree.
+
+use super::capture::Capture;
+use super::{Line, cannot};
+use crate::remains::kill_all;
+use crate::talk::SILENCE;
+use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
+use rustix::process::{WaitOptions, wait};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{self, Stdio};
+use std::time::{Duration, Instant};
+use tablestack_protocol::programs::Command;
+use tablestack_worker::sandbox::{Ended, Exit, Mishap};
+
+/// What a pipe holds, unless the program enlarges it.
+const PIPE_BYTES: usize = 64 << 10;
+/// The most that it can be enlarged to, in such reads.
+const LAST_READS: usize = 16;
+
+pub struct Watch {
+    /// Becomes readable when a child has ended.
+    deaths: UnixStream,
+    buffer: Vec<u8>,
+}
+
+struct Stream {
+    /// `None` once all its writers have closed it.
+    pipe: Option<File>,
+    capture: Capture,
+}
+
+impl Watch {
+    pub fn new() -> io::Result<Watch> {
+        let (deaths, handler) = UnixStream::pair()?;
+        signal_hook::low_level::pipe::register(signal_hook::consts::SIGCHLD, handler)?;
+        Ok(Watch { deaths, buffer: vec![0; PIPE_BYTES] })
+    }
+
+    pub fn run(&mut self, command: Command, folder: &Path, line: &mut Line) -> Result<Ended, Mishap> {
+        let mut child = start(&command, folder)?;
+        let program = Pid::from_raw(child.id() as i32);
+        let mut streams = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)]
+            .map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() });
+        let deadline = command.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let exit = self.follow(program, deadline, &mut streams, line);
+        end_tree(program);
+        let exit = exit?;
+        let [stdout, stderr] = streams.map(|stream| stream.finish(&mut self.buffer).finish());
+        Ok(Ended { exit, stdout, stderr })
+    }
+
+    /// Reads what it prints until it exits, or must be killed.
+    fn follow(
+        &mut self,
+        program: Pid,
+        deadline: Option<Instant>,
+        streams: &mut [Stream; 2],
+        line: &mut Line,
+    ) -> Result<Exit, Mishap> {
+        let mut silent_at = Instant::now() + SILENCE;
+        loop {
+            let wake_at = deadline.map_or(silent_at, |deadline| deadline.min(silent_at));
+            let [asked, died, printed @ ..] = self.wait(line, streams, wake_at).map_err(cannot("wait"))?;
+            for (stream, _) in streams.iter_mut().zip(printed).filter(|(_, printed)| *printed) {
+                stream.read(&mut self.buffer);
+            }
+            if died {
+                let _ = self.deaths.read(&mut self.buffer);
+                if let Some(exit) = reap(program) {
+                    return Ok(exit);
+                }
+            }
+            let now = Instant::now();
+            if asked {
+                line.hear().map_err(|_| Mishap::Interrupted)?;
+                silent_at = now + SILENCE;
+            } else if now >= silent_at {
+                return Err(Mishap::Interrupted);
+            }
+            if deadline.is_some_and(|deadline| now >= deadline) {
+                return Ok(Exit::TimedOut);
+            }
+        }
+    }
+
+    /// Which of the line, `deaths` and the two streams can be read.
+    fn wait(&self, line: &Line, streams: &[Stream; 2], until: Instant) -> nix::Result<[bool; 4]> {
+        let pipe = |index: usize| streams[index].pipe.as_ref().map(AsFd::as_fd);
+        let sources = [Some(line.0.as_fd()), Some(self.deaths.as_fd()), pipe(0), pipe(1)];
+        let mut open: Vec<_> =
+            sources.iter().flatten().map(|&fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
+        let patience = until.saturating_duration_since(Instant::now()) + Duration::from_millis(1);
+        while let Err(error) = poll(&mut open, PollTimeout::try_from(patience).unwrap_or(PollTimeout::MAX)) {
+            if error != Errno::EINTR {
+                return Err(error);
+            }
+        }
+        let mut ready = open.iter().map(|source| source.any().unwrap_or(true));
+        Ok(sources.map(|source| source.and_then(|_| ready.next()).unwrap_or(false)))
+    }
+}
+
+impl Stream {
+    fn read(&mut self, buffer: &mut [u8]) {
+        match self.pipe.as_mut().map(|pipe| pipe.read(buffer)) {
+            Some(Ok(len @ 1..)) => self.capture.add(&buffer[..len]),
+            _ => self.pipe = None,
+        }
+    }
+
+    /// Reads what is left. It does not wait, since the pipe may have been handed to a stranger.
+    fn finish(mut self, buffer: &mut [u8]) -> Capture {
+        self.pipe.take_if(|pipe| fcntl(pipe, FcntlArg::F_SETFL(OFlag::O_NONBLOCK)).is_err());
+        (0..LAST_READS).for_each(|_| self.read(buffer));
+        self.capture
+    }
+}
+
+fn start(Command { argv, env, .. }: &Command, folder: &Path) -> Result<process::Child, Mishap> {
+    let (name, arguments) = argv.split_first().ok_or_else(|| Mishap::Failed("it names no program".into()))?;
+    let mut command = process::Command::new(name);
+    command.args(arguments).current_dir(folder).env("PWD", folder).env_remove(crate::pool::SMALL_PAGES);
+    // In a group of its own, its `kill 0` spares the keeper.
+    command.envs(env.iter().cloned()).process_group(0);
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command.spawn().map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Mishap::Failed(format!(
+            "cannot run {name}: the worker has no such program, or not its interpreter"
+        )),
+        _ => cannot(format_args!("run {name}"))(error),
+    })
+}
+
+/// Reaps the children that have ended, and tells how `program` has, if it is among them.
+fn reap(program: Pid) -> Option<Exit> {
+    let ended = std::iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?);
+    let (_, status) = ended.filter(|(child, _)| child.as_raw_pid() == program.as_raw()).last()?;
+    let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
+    signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
+}
+
+fn end_tree(program: Pid) {
+    let (keeper, mut group) = (Pid::this(), Some(program));
+    while let Ok(ended) = wait(WaitOptions::NOHANG) {
+        if ended.is_none() {
+            // Most of a tree is in the program's group, which dies at once however fast it forks.
+            group.take().map(|group| killpg(group, Signal::SIGKILL));
+            kill_all(|process| process.parent == keeper);
+            let _ = wait(WaitOptions::empty());
+        }
+    }
+}

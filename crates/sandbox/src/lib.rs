@@ -1,0 +1,46 @@
+//! Where a worker's real programs run.
+//!
+//! A worker that is killed cannot clean up, so it never starts a program itself. It asks a *keeper*: a
+//! small process that runs one program at a time, adopts all that the program starts, and ends all of it
+//! when the program exits, or the worker hangs up or falls silent.
+//!
+//! A keeper has the program's rights and no more, and only it touches the program's folder. So an output
+//! that is a link to the worker's credentials leads nowhere, and the worker never waits for a disk.
+//!
+//! - `pool` is the worker's side. Keepers are used again, so a task costs no process but its own.
+//! - `talk` is what the two say to each other.
+//! - `keeper` is the keeper's side.
+//! - `remains` finds and removes what a program has left behind.
+
+mod keeper;
+mod pool;
+mod remains;
+mod talk;
+
+pub use keeper::keep;
+pub use pool::{Keepers, SettingsError};
+
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    /// Where the programs' folders are made.
+    pub scratch: PathBuf,
+    /// A secret, which programs must not read. So are the other credentials in its folder.
+    pub access_file: PathBuf,
+    /// Files and folders that are secrets too.
+    pub hidden: Vec<PathBuf>,
+    pub confinement: Confinement,
+}
+
+/// How programs are kept from the secrets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Confinement {
+    /// They run as this user. None runs if that user can read a secret.
+    User(String),
+    /// They run as the worker's own user, in namespaces in which the secrets are covered. Where the
+    /// system refuses that, they run without, and the worker warns.
+    Hiding,
+    None,
+}

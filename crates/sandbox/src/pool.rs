@@ -1,0 +1,281 @@
+//! The worker's side: a pool of keepers, which grows to the number of programs that run at once, and
+//! shrinks when they are idle.
+
+use crate::keeper::cannot;
+use crate::remains::kill_all;
+use crate::talk::{self, Request};
+use crate::{Confinement, Settings};
+use async_trait::async_trait;
+use bytes::Bytes;
+use nix::unistd::{self, Pid, User};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+use serde::de::DeserializeOwned;
+use std::collections::VecDeque;
+use std::ffi::OsString;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::{self, PathBuf};
+use std::pin::pin;
+use std::process::{self, Child, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+use std::{env, fs, io};
+use tablestack_protocol::codec;
+use tablestack_protocol::limits::{BLOCK_BYTES, HEARTBEAT};
+use tablestack_protocol::programs::Command;
+use tablestack_worker::sandbox::{Ended, Exit, Mishap, Sandbox, Sandboxes};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::time::{sleep, timeout};
+
+/// Huge pages would multiply a keeper's memory.
+pub const SMALL_PAGES: &str = "MIMALLOC_ALLOW_THP";
+/// A keeper that has been idle for this long, or at most twice that, is let go.
+const IDLE: Duration = Duration::from_secs(5);
+/// A program may have taken its keeper over, so the worker does not believe any length.
+const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
+/// When a whole session is told to stop, the worker may hear of it this much later than its programs.
+const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
+
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    #[error("there is no user {0} on this machine")]
+    NoSuchUser(String),
+    #[error("only a worker that runs as root can run programs as another user")]
+    NotRoot,
+    #[error("cannot prepare to run programs: {0}")]
+    System(#[from] io::Error),
+}
+
+pub struct Keepers(Arc<Pool>);
+
+struct Pool {
+    /// Make this program a keeper.
+    arguments: Vec<String>,
+    environment: Vec<(OsString, OsString)>,
+    settings: Settings,
+    /// Longest idle first.
+    idle: Mutex<VecDeque<(Keeper, Instant)>>,
+    expects_signals: AtomicBool,
+    sweeper: Once,
+    warning: Once,
+}
+
+impl Keepers {
+    /// Run with `arguments`, this very program must call [`keep`](crate::keep).
+    pub fn new(arguments: &[&str], mut settings: Settings) -> Result<Keepers, SettingsError> {
+        for path in settings.hidden.iter_mut().chain([&mut settings.scratch, &mut settings.access_file]) {
+            *path = path::absolute(&path)?;
+        }
+        let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"TABLESTACK_");
+        let mut environment: Vec<_> = env::vars_os().filter(|(name, _)| !is_ours(name)).collect();
+        if let Confinement::User(name) = &settings.confinement {
+            let user = User::from_name(name).map_err(io::Error::from)?;
+            let user = user.ok_or_else(|| SettingsError::NoSuchUser(name.clone()))?;
+            if !unistd::geteuid().is_root() {
+                return Err(SettingsError::NotRoot);
+            }
+            environment.push(("HOME".into(), user.dir.into()));
+            environment.extend(["USER", "LOGNAME"].map(|variable| (variable.into(), name.into())));
+        }
+        Ok(Keepers(Arc::new(Pool {
+            arguments: arguments.iter().map(|&argument| argument.into()).collect(),
+            environment,
+            settings,
+            idle: Mutex::default(),
+            expects_signals: AtomicBool::new(false),
+            sweeper: Once::new(),
+            warning: Once::new(),
+        })))
+    }
+
+    /// The worker has been told to stop. Whoever told it may be signalling its programs too, as Slurm
+    /// does, so from now on a program that a signal ends has not failed.
+    pub fn expect_signals(&self) {
+        self.0.expects_signals.store(true, Ordering::Relaxed);
+    }
+}
+
+#[async_trait]
+impl Sandboxes for Keepers {
+    async fn open(&self) -> Result<Box<dyn Sandbox>, Mishap> {
+        let hire = |keeper| Box::new(Hired { pool: self.0.clone(), keeper: Some(keeper) });
+        while let Some(mut keeper) = self.0.take_idle() {
+            if let Ok(Ok(true)) = keeper.ask(&Request::Open).await {
+                return Ok(hire(keeper));
+            }
+        }
+        let mut hired = hire(self.0.start().await?);
+        if hired.ask(Request::Open).await? { Ok(hired) } else { Err(Mishap::Interrupted) }
+    }
+}
+
+impl Pool {
+    fn idle(&self) -> MutexGuard<'_, VecDeque<(Keeper, Instant)>> {
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// One that this thread has used, whose answers wake no other.
+    fn take_idle(&self) -> Option<Keeper> {
+        let (mut idle, thread) = (self.idle(), thread::current().id());
+        let position = idle.iter().rposition(|(keeper, _)| keeper.thread == thread)?;
+        idle.remove(position).map(|(keeper, _)| keeper)
+    }
+
+    async fn start(self: &Arc<Pool>) -> Result<Keeper, Mishap> {
+        self.sweeper.call_once(|| drop(tokio::spawn(dismiss_idle(Arc::downgrade(self)))));
+        let mut keeper = self.spawn().map_err(cannot("start a keeper for its program"))?;
+        let begin = Request::Begin { settings: self.settings.clone(), folder: keeper.process.folder.clone() };
+        let refusal: Option<String> =
+            keeper.ask(&begin).await.map_err(cannot("start a keeper for its program"))??;
+        if let Some(why) = refusal {
+            let what = "programs can read this worker's credentials, since the system refuses the namespaces \
+                        that would hide them; run them as another user, with --run-as";
+            self.warning.call_once(|| tracing::warn!(why, "{what}"));
+        }
+        Ok(keeper)
+    }
+
+    fn spawn(&self) -> io::Result<Keeper> {
+        let name = format!("tablestack-task-{:016x}", OsRng.try_next_u64().map_err(io::Error::other)?);
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let (answers, requests) = UnixStream::from_std(ours)?.into_split();
+        // This is the worker's own version, even after an upgrade.
+        let mut command = process::Command::new("/proc/self/exe");
+        command.arg0("task-keeper").args(&self.arguments).current_dir("/");
+        command.env_clear().envs(self.environment.iter().cloned()).env(SMALL_PAGES, "0");
+        let child =
+            command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        let process = Process { child: Some(child), folder: self.settings.scratch.join(name) };
+        let (answers, thread) = (BufReader::new(answers), thread::current().id());
+        Ok(Keeper { requests, answers, owes_answer: false, thread, process })
+    }
+
+    async fn was_told_to_stop(&self) -> bool {
+        sleep(SIGNAL_SPREAD).await;
+        self.expects_signals.load(Ordering::Relaxed)
+    }
+}
+
+async fn dismiss_idle(pool: Weak<Pool>) {
+    while let Some(pool) = pool.upgrade() {
+        sleep(IDLE).await;
+        let mut idle = pool.idle();
+        let stale = idle.partition_point(|(_, since)| since.elapsed() > IDLE);
+        let dismissed: Vec<_> = idle.drain(..stale).collect();
+        drop((idle, dismissed));
+    }
+}
+
+/// A keeper at work for one attempt.
+struct Hired {
+    pool: Arc<Pool>,
+    keeper: Option<Keeper>,
+}
+
+impl Hired {
+    async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Mishap> {
+        let keeper = self.keeper.as_mut().ok_or(Mishap::Interrupted)?;
+        match keeper.ask(&request).await {
+            Ok(answer) => answer,
+            Err(_) if self.pool.was_told_to_stop().await => Err(Mishap::Interrupted),
+            Err(_) => Err(Mishap::Failed("the process that kept its program was killed".into())),
+        }
+    }
+}
+
+#[async_trait]
+impl Sandbox for Hired {
+    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), Mishap> {
+        self.ask(Request::Append { name: name.into(), bytes }).await
+    }
+
+    async fn run(&mut self, command: Command) -> Result<Ended, Mishap> {
+        let ended: Ended = self.ask(Request::Run(command)).await?;
+        // A shell passes on the signal that ended its command as a code.
+        let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
+        if by_signal && self.pool.was_told_to_stop().await { Err(Mishap::Interrupted) } else { Ok(ended) }
+    }
+
+    async fn size(&mut self, name: &str) -> Result<u64, Mishap> {
+        self.ask(Request::Size { name: name.into() }).await
+    }
+
+    async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, Mishap> {
+        self.ask(Request::Read { name: name.into(), offset, len }).await
+    }
+}
+
+impl Drop for Hired {
+    /// A keeper that is in the middle of something is hung up on, which ends its program.
+    fn drop(&mut self) {
+        let close = talk::frame(&Request::Close);
+        if let Some(keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer)
+            && keeper.requests.try_write(&close).is_ok_and(|len| len == close.len())
+        {
+            self.pool.idle().push_back((keeper, Instant::now()));
+        }
+    }
+}
+
+struct Keeper {
+    requests: OwnedWriteHalf,
+    answers: BufReader<OwnedReadHalf>,
+    owes_answer: bool,
+    /// The one whose runtime watches the socket.
+    thread: ThreadId,
+    process: Process,
+}
+
+impl Keeper {
+    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, Mishap>> {
+        self.owes_answer = true;
+        self.requests.write_all(&talk::frame(request)).await?;
+        let mut answer = pin!(hear(&mut self.answers));
+        let frame = loop {
+            match timeout(HEARTBEAT, &mut answer).await {
+                Ok(frame) => break frame?,
+                Err(_) => self.requests.write_all(&talk::frame(&Request::Beat)).await?,
+            }
+        };
+        let answer = codec::decode(&frame).map_err(io::Error::other)?;
+        self.owes_answer = false;
+        Ok(answer)
+    }
+}
+
+async fn hear(answers: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let len = answers.read_u32().await? as usize;
+    if len > ANSWER_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut frame = vec![0; len];
+    answers.read_exact(&mut frame).await.map(|_| frame)
+}
+
+/// Reaps a keeper that has been hung up on, and does its last duties if it was killed before it could.
+struct Process {
+    child: Option<Child>,
+    folder: PathBuf,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let (Some(mut child), folder) = (self.child.take(), self.folder.clone()) else { return };
+        let _ = thread::Builder::new().name("reaper".into()).spawn(move || {
+            let session = Pid::from_raw(child.id() as i32);
+            if child.wait().is_ok_and(|status| status.code().is_none()) {
+                // A session's number is not used again while it has a process.
+                while kill_all(|process| process.session == session) {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                let _ = fs::remove_dir_all(folder);
+            }
+        });
+    }
+}

@@ -1,0 +1,45 @@
+//! What a worker and a keeper say to each other, over the socket that is the keeper's standard input.
+//!
+//! Each frame is a length and a value. The keeper answers each request that has an `Answer` here with a
+//! `Result` of that type and [`Mishap`](tablestack_worker::sandbox::Mishap), before it reads the next.
+
+use crate::Settings;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::time::Duration;
+use tablestack_protocol::codec;
+use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
+use tablestack_protocol::programs::Command;
+
+/// A worker that is paused cannot stop its tasks when their leases run out. So a keeper ends its program
+/// when it has had no `Beat` for this long: the lease was renewed about a heartbeat before the last.
+pub const SILENCE: Duration = SELF_FENCE.saturating_sub(HEARTBEAT);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Comes first. Answer: why the secrets could not be hidden, if they could not.
+    Begin { settings: Settings, folder: PathBuf },
+    /// Makes a fresh folder. Answer: `false` if the secrets have changed, so that another keeper must.
+    Open,
+    /// Answer: `()`.
+    Append { name: String, bytes: Bytes },
+    /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
+    Run(Command),
+    /// The worker is alive, and still holds the lease.
+    Beat,
+    /// Answer: `u64`.
+    Size { name: String },
+    /// Answer: `Bytes`.
+    Read { name: String, offset: u64, len: usize },
+    /// Removes the folder.
+    Close,
+}
+
+pub fn frame(value: &impl Serialize) -> Vec<u8> {
+    let mut frame = vec![0; 4];
+    codec::encode_into(value, &mut frame);
+    let len = frame.len() as u32 - 4;
+    frame[..4].copy_from_slice(&len.to_be_bytes());
+    frame
+}

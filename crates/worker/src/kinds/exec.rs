@@ -1,0 +1,100 @@
+//! `exec`, a real program: its inputs are copied into a fresh folder, it runs there, and its outputs
+//! are copied out. They become files with its result, which is a hash of them.
+
+use super::derived::hasher_of;
+use crate::attempt::{Attempt, Setback};
+use crate::sandbox::{Exit, Sandbox};
+use blake3::Hasher;
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use tablestack_protocol::Path;
+use tablestack_protocol::exchange::Outcome;
+use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::programs::{Command, Program, is_local_name};
+
+const SIGKILL: u8 = 9;
+/// How much of the last line of standard error an error quotes.
+const QUOTED_BYTES: usize = 200;
+
+pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Setback> {
+    let Program { command, inputs, outputs } = program;
+    let mut names = inputs.iter().chain(outputs.iter().map(|(name, _)| name));
+    if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
+        return Err(Setback::Failed("it was submitted without a good name for each file".into()));
+    }
+    let mut sandbox = attempt.open_sandbox().await?;
+    copy_in(attempt, &mut *sandbox, &inputs).await?;
+    execute(attempt, &mut *sandbox, command).await?;
+    Ok(Outcome::Done { result: copy_out(attempt, &mut *sandbox, outputs).await? })
+}
+
+async fn copy_in(attempt: &mut Attempt, sandbox: &mut dyn Sandbox, names: &[String]) -> Result<(), Setback> {
+    let mut reader = attempt.reader(&[]);
+    for name in names {
+        let mut pieces = reader.stream_next().await?;
+        while let Some(bytes) = pieces.try_next().await? {
+            sandbox.append(name, bytes).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn execute(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    mut command: Command,
+) -> Result<(), Setback> {
+    let task = &attempt.assignment;
+    command.env.extend([
+        ("TABLESTACK_TASK".into(), task.id.to_string()),
+        ("TABLESTACK_ATTEMPT".into(), task.attempt.to_string()),
+        ("TABLESTACK_SLOTS".into(), task.slots.to_string()),
+    ]);
+    let (name, limit) =
+        (command.argv.first().cloned().unwrap_or_default(), command.timeout.unwrap_or_default());
+    let ended = sandbox.run(command).await?;
+    let (exit_code, how) = match ended.exit {
+        Exit::Code(code) => (code, format!("exited with code {code}")),
+        Exit::Signal(signal) => (signal.saturating_add(128), format!("was killed by signal {signal}")),
+        Exit::TimedOut => (128 + SIGKILL, format!("timed out after {} s", limit.as_secs_f64())),
+    };
+    let failure = (exit_code != 0).then(|| format!("{name} {how}{}", last_words(&ended.stderr.kept)));
+    attempt.keep_log(exit_code, ended.stdout, ended.stderr);
+    failure.map_or(Ok(()), |why| Err(Setback::Failed(why)))
+}
+
+fn last_words(stderr: &[u8]) -> String {
+    let line = stderr.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    let line = String::from_utf8_lossy(&line[..line.len().min(QUOTED_BYTES)]).replace(char::is_control, " ");
+    if line.is_empty() { line } else { format!(": {line}") }
+}
+
+/// Returns `H(id ‖ 0x00 ‖ H(file) for each of outputs)`.
+async fn copy_out(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    outputs: Vec<(String, Path)>,
+) -> Result<[u8; 32], Setback> {
+    // A missing output is found before any is uploaded.
+    let mut sizes = Vec::with_capacity(outputs.len());
+    for (name, _) in &outputs {
+        sizes.push(sandbox.size(name).await?);
+    }
+    attempt.make_room(sizes.iter().copied()).await;
+    let mut result = hasher_of(&attempt.assignment.id);
+    for ((name, path), size) in outputs.into_iter().zip(sizes) {
+        let mut file = Hasher::new();
+        let name = &name;
+        let blocks = stream::try_unfold((&mut *sandbox, 0), |(sandbox, offset)| async move {
+            let len = (size - offset).min(BLOCK_BYTES as u64);
+            if len == 0 {
+                return Ok(None);
+            }
+            Ok::<_, Setback>(Some((sandbox.read(name, offset, len as usize).await?, (sandbox, offset + len))))
+        });
+        let blocks = blocks.inspect_ok(|bytes: &Bytes| _ = file.update(bytes));
+        attempt.write_blocks(path, size, Box::pin(blocks)).await?;
+        result.update(file.finalize().as_bytes());
+    }
+    Ok(result.finalize().into())
+}

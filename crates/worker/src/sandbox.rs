@@ -1,0 +1,56 @@
+//! What a worker needs of its machine to run a real program. This crate has no processes or disks of
+//! its own, so that the simulator can run it: whoever makes the [`Host`](crate::Host) brings them.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tablestack_protocol::programs::Command;
+
+#[async_trait]
+pub trait Sandboxes: Send + Sync {
+    async fn open(&self) -> Result<Box<dyn Sandbox>, Mishap>;
+}
+
+/// A fresh folder, in which one program runs. Dropping it ends all its processes, and removes the folder.
+#[async_trait]
+pub trait Sandbox: Send {
+    /// Adds at most a block to a file, which is made with its parents if it is not there.
+    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), Mishap>;
+    /// Returns once the program and all that it started have gone.
+    async fn run(&mut self, command: Command) -> Result<Ended, Mishap>;
+    /// The size of a file that the program has left.
+    async fn size(&mut self, name: &str) -> Result<u64, Mishap>;
+    /// Exactly `len` bytes of such a file, and at most a block.
+    async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, Mishap>;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Mishap {
+    /// This fails the attempt, and is what the user is told.
+    Failed(String),
+    /// The worker was paused or is being stopped, which is no fault of the task's.
+    Interrupted,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ended {
+    pub exit: Exit,
+    pub stdout: Captured,
+    pub stderr: Captured,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exit {
+    Code(u8),
+    Signal(u8),
+    /// It was killed at its time limit.
+    TimedOut,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Captured {
+    /// How many bytes were printed.
+    pub size: u64,
+    /// At most [`LOG_BYTES`](tablestack_protocol::limits::LOG_BYTES) of them.
+    pub kept: Bytes,
+}
