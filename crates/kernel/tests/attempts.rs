@@ -89,7 +89,7 @@ fn a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind() {
     let mut story = Story::of(vec![sender, Spec { messages: MESSAGES, in_steps: true, ..Spec::default() }]);
     let lease = story.hire().unwrap();
     let send = |_| Outgoing { to: Receiver::Task(collector), body: Body::Inline(vec![0; 100].into()) };
-    let effects = Effects { files: Vec::new(), sends: (0..MESSAGES).map(send).collect() };
+    let effects = Effects { sends: (0..MESSAGES).map(send).collect(), ..Effects::default() };
     let step = story.finish(lease, effects).or_else(|| story.entry(0, None)).unwrap();
     assert!(step.step.as_ref().is_some_and(|step| !step.last));
 
