@@ -28,3 +28,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | Once outages were excused, a task that took down its machine, with its partition's leader on it, ran again for ever. The two cannot be told apart, so an outage now counts as a tenth of a lost worker. | reading | `kernel`: `an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts` |
 | Two leaders that each had their majority, and were cut off from each other, passed no parcels for as long as the cut lasted. A stream now [goes by way of a third store](partial-cuts.md). | reading | `replica`: `a_stream_goes_round_a_cut_between_two_leaders_and_returns_to_the_direct_way`, `a_stream_finds_a_way_though_no_replica_of_its_receiver_is_in_reach` |
 | The harness passed a trial in which a store had set a healthy log aside, since the other replicas made that good. It now reads the stores' logs, and knows which disks it has damaged. | reading the logs of seed 1006 | `faults`: `only_damage_to_the_present_folder_excuses_setting_it_aside` |
+| A field was added to checkpoints under the same format version, so an earlier build's folder would have been misread instead of refused. | reading | `replica`: `the_format_changes_only_with_its_version` |

@@ -13,6 +13,8 @@ mod config;
 mod context;
 mod effect;
 mod entry;
+#[cfg(test)]
+mod format;
 mod gossip;
 mod leader;
 mod log;
