@@ -41,9 +41,12 @@ impl Cluster {
     }
 
     pub fn start_worker(&self, flags: &[&str]) -> WorkerProcess {
-        WorkerProcess(
-            self.command(&[&["worker"], flags].concat()).env("TABLESTACK_LOG", "error").spawn().unwrap(),
-        )
+        self.start_worker_with(flags, &[])
+    }
+
+    pub fn start_worker_with(&self, flags: &[&str], variables: &[(&str, &str)]) -> WorkerProcess {
+        let mut command = self.command(&[&["worker"], flags].concat());
+        WorkerProcess(command.env("TABLESTACK_LOG", "error").envs(variables.iter().copied()).spawn().unwrap())
     }
 }
 

@@ -1,6 +1,7 @@
 //! `exec` tasks: their files, their logs and their failures.
 
 mod credentials;
+pub mod pipeline;
 mod trees;
 
 use crate::harness::{Cluster, eventually, noise};
