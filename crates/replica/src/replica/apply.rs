@@ -84,6 +84,7 @@ impl Replica {
     }
 
     fn run(&mut self, cx: &mut Context, entry: &Entry, body: &Body) {
+        let is_new_term = body.header.term != self.kernel.header().term;
         match &mut self.leader {
             Some(leader) => leader.run(cx, &mut self.kernel, entry, body),
             None => {
@@ -99,7 +100,7 @@ impl Replica {
             self.tape = Address { offset: address.offset + len, ..address };
             len
         });
-        self.checkpoints.count(cx, entry.body.len() as u64 + u64::from(attached), body.busy);
+        self.checkpoints.count(cx, entry.body.len() as u64 + u64::from(attached), body.busy, is_new_term);
         if self.rejoin.is_suspect() && body.suspects.contains(&(cx.node, cx.life(self.partition))) {
             tracing::debug!(partition = %self.partition, "rejoined by an entry that names it");
             self.rejoin = Rejoin::default();

@@ -24,8 +24,10 @@ pub(super) struct Checkpoints {
     /// The bytes applied in this life.
     logged: u64,
     latest: Taken,
-    /// When an entry last had real work to do, if that was after the latest checkpoint.
+    /// When something last happened that may have left dead tape, if that was after the latest checkpoint.
     busy_at: Option<Duration>,
+    /// Whether this life or an earlier one may have written to the tape.
+    has_tape: bool,
     /// Whether the host has asked for the next one.
     hastened: bool,
     /// The log cannot be read up to here, so it is kept for nobody.
@@ -58,6 +60,7 @@ impl Checkpoints {
             logged: 0,
             latest: Taken { index: 0, logged: 0, at: cx.now },
             busy_at: None,
+            has_tape: false,
             hastened: false,
             damaged: 0,
             writing: None,
@@ -68,11 +71,17 @@ impl Checkpoints {
         }
     }
 
-    pub fn count(&mut self, cx: &Context, bytes: u64, busy: bool) {
+    pub fn count(&mut self, cx: &Context, bytes: u64, busy: bool, is_new_term: bool) {
         self.logged += bytes;
-        if busy {
+        // What earlier terms have written and not committed is dead from here on.
+        if busy || is_new_term && self.has_tape {
             self.busy_at = Some(cx.now);
         }
+    }
+
+    /// There may be bytes on the tape that no entry will ever account for.
+    pub fn note_tape(&mut self, cx: &Context) {
+        (self.has_tape, self.busy_at) = (true, Some(cx.now));
     }
 
     pub fn is_installing(&self) -> bool {

@@ -29,6 +29,7 @@ struct Unfinished {
     last: Option<Position>,
     bytes: usize,
     incomplete: bool,
+    attaches: bool,
     promises: Vec<(NodeId, RaftMessage)>,
 }
 
@@ -182,6 +183,7 @@ impl Replica {
             (log.state.term, log.state.vote, log.state.committed) = (term, vote, committed);
             cx.last_write += 1;
             let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
+            let attaches = entries.iter().any(|entry| !entry.attachments.is_empty());
             let (clear, state) = (mem::take(&mut log.must_clear), log.state.clone());
             let incomplete = state.incomplete;
             cx.effects.push(Effect::Write(Write {
@@ -196,6 +198,7 @@ impl Replica {
                 last,
                 bytes,
                 incomplete,
+                attaches,
                 promises: Vec::new(),
             });
             self.writes.bytes += bytes;
@@ -218,6 +221,10 @@ impl Replica {
         while let Some(write) = self.writes.under_way.pop_front_if(|write| write.number <= written) {
             self.writes.bytes -= write.bytes;
             self.incomplete = write.incomplete;
+            // If another store's checkpoint has overtaken it, its entries will never be applied here.
+            if write.attaches {
+                self.checkpoints.note_tape(cx);
+            }
             if let Some(last) = write.last {
                 self.raft.on_persist_entries(last.index, last.term);
             }

@@ -55,7 +55,11 @@ impl Replica {
             && state.as_ref().is_none_or(|log| log.incomplete || log.range().start > mark.index + 1);
         let mut raft = open_raft(cx, state, &mark);
         raft.mut_store().state.incomplete = incomplete;
-        if !rejoin.is_suspect() {
+        let mut checkpoints = checkpoints::Checkpoints::new(cx, partition);
+        if rejoin.is_suspect() {
+            // The last life may have ended before it could give its tape back.
+            checkpoints.note_tape(cx);
+        } else {
             raft.become_follower(1, raft::INVALID_ID);
         }
         cx.hear(kernel.stamp());
@@ -72,7 +76,7 @@ impl Replica {
             writes: consensus::Writes::default(),
             timer: elections::Timer::new(cx, partition),
             replay: apply::Replay::default(),
-            checkpoints: checkpoints::Checkpoints::new(cx, partition),
+            checkpoints,
         }
     }
 

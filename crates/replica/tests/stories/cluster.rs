@@ -26,6 +26,8 @@ pub struct Store {
     pub map: Option<Arc<ClusterMap>>,
     /// Its disk finishes nothing.
     pub stalled: bool,
+    /// Its disk finishes only checkpoints.
+    pub log_stalled: bool,
     /// It does nothing, and its messages wait.
     pub paused: bool,
     writes: VecDeque<Write>,
@@ -212,7 +214,7 @@ impl Cluster {
         }
     }
 
-    fn send_checkpoint(&mut self, from: NodeId, to: NodeId, checkpoint: Checkpoint) {
+    pub fn send_checkpoint(&mut self, from: NodeId, to: NodeId, checkpoint: Checkpoint) {
         let partition = checkpoint.mark.partition;
         self.shard(from).checkpoint_sent(partition, to);
         if self.store(to).shard.is_some() && !self.cuts.contains(&(from, to)) {
@@ -296,7 +298,7 @@ impl Store {
         let mut effects = Vec::new();
         let Some(shard) = self.shard.as_mut().filter(|_| !self.paused) else { return effects };
         if !self.stalled {
-            for write in self.writes.drain(..) {
+            while let Some(write) = self.writes.pop_front_if(|_| !self.log_stalled) {
                 shard.written(write.number);
                 self.disks.get_mut(&write.partition).unwrap().write(write);
             }
