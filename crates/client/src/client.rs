@@ -282,11 +282,11 @@ impl Client {
 
     pub(crate) fn link(&self, route: &Route) -> Arc<Link> {
         let mut links = lock(&self.shared.links);
-        if let Some(link) = links.get(route).filter(|link| !link.is_broken()) {
+        if let Some(link) = links.get(route).filter(|link| link.is_sound()) {
             return link.clone();
         }
         let idle = |link: &Link| link.heard_at().is_some_and(|at| at.elapsed() > IDLE_LINK);
-        links.retain(|_, link| !link.is_broken() && !idle(link));
+        links.retain(|_, link| link.is_sound() && !idle(link));
         if self.shared.ears.pushes.get().is_some() {
             make_room(&mut links, route.bulk);
         }
@@ -298,10 +298,10 @@ impl Client {
     /// The ordinary connection that was heard from last, unless `route` is open itself.
     pub(crate) fn link_instead_of(&self, route: &Route) -> Option<Arc<Link>> {
         let links = lock(&self.shared.links);
-        if links.get(route).is_some_and(|link| !link.is_broken()) {
+        if links.get(route).is_some_and(|link| link.is_sound()) {
             return None;
         }
-        let open = links.iter().filter(|(route, link)| !route.bulk && !link.is_broken());
+        let open = links.iter().filter(|(route, link)| !route.bulk && link.is_sound());
         open.map(|(_, link)| link).max_by_key(|link| link.heard_at()).cloned()
     }
 

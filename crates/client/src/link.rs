@@ -21,6 +21,8 @@ use tokio::time::{Instant, timeout};
 const SEND_QUEUE: usize = 64;
 /// A store that takes longer than this to shake hands is tried afresh.
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// A connection that has carried nothing at all for this long, though asked, is replaced.
+pub(crate) const DEAF: Duration = Duration::from_secs(2);
 /// The id of a request for a store's status that nobody waits for: the answer goes to the directory.
 const SURVEY_ID: u64 = 0;
 
@@ -77,6 +79,8 @@ struct State {
     waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
     connected: bool,
     heard_at: Option<Instant>,
+    /// When the first survey since then was sent. A store answers those at once, however long calls queue.
+    surveyed_at: Option<Instant>,
     broken: Option<Broken>,
 }
 
@@ -98,8 +102,11 @@ impl Link {
         Link { requests, state, ears, _carrier: task }
     }
 
-    pub fn is_broken(&self) -> bool {
-        lock(&self.state).broken.is_some() || self.requests.is_closed()
+    /// Whether it is still worth a new request. TCP's pauses grow during an outage, and last beyond it.
+    pub fn is_sound(&self) -> bool {
+        let state = lock(&self.state);
+        let is_deaf = state.surveyed_at.is_some_and(|at| at.elapsed() >= DEAF);
+        !is_deaf && state.broken.is_none() && !self.requests.is_closed()
     }
 
     /// When the store last sent anything.
@@ -138,7 +145,22 @@ impl Link {
     /// Asks the store who leads, without waiting for the answer.
     pub fn survey(&self) {
         let ask = Ask::Status { known_map: lock(&self.ears.directory).map.version };
-        let _ = self.requests.try_send(Request { id: SURVEY_ID, stamp: self.ears.stamp(), ask });
+        let sent = self.requests.try_send(Request { id: SURVEY_ID, stamp: self.ears.stamp(), ask });
+        let mut state = lock(&self.state);
+        if sent.is_ok() && state.connected {
+            state.surveyed_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// Surveys, unless the store has been heard `since` or owes an answer. A machine that has restarted
+    /// resets a connection of its last life only when something arrives on it.
+    pub fn probe(&self, since: Instant) {
+        let is_due = |state: &State| {
+            state.connected && state.surveyed_at.is_none() && state.heard_at.is_none_or(|at| at < since)
+        };
+        if is_due(&lock(&self.state)) {
+            self.survey();
+        }
     }
 }
 
@@ -191,7 +213,7 @@ impl Carrier {
         let now = Instant::now();
         lock(&self.ears.clock).hear(stamp, now - self.ears.origin);
         let mut state = lock(&self.state);
-        state.heard_at = Some(now);
+        (state.heard_at, state.surveyed_at) = (Some(now), None);
         match tell {
             Tell::Orders(orders) => self.ears.push(Push::Orders(orders)),
             Tell::Answer { id: SURVEY_ID, answer } => {

@@ -6,7 +6,7 @@
 //! which grows each time, does it take the request for lost and send it to the same store again.
 
 use crate::directory::Route;
-use crate::link::{Broken, Link};
+use crate::link::{Broken, DEAF, Link};
 use crate::{Client, Error, Result};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,8 +31,6 @@ const RECHECK: Duration = Duration::from_millis(100);
 const LOST: Duration = Duration::from_millis(1200);
 /// Calls that bring new work queue behind all others, and are costly to repeat.
 const LOST_GROWTH: Duration = Duration::from_secs(5);
-/// A connection that has carried nothing at all for this long, though asked, is replaced.
-const DEAF: Duration = Duration::from_secs(2);
 /// The slowest rate, in bytes a second, at which a large request is still given time to arrive.
 const SLOWEST_TRANSFER: f64 = 2e6;
 /// Leaves room in a frame for what surrounds the call.
@@ -47,6 +45,10 @@ pub(crate) fn transfer_time(bytes: usize) -> Duration {
 pub(crate) struct Backoff(u32);
 
 impl Backoff {
+    fn has_paused(&self) -> bool {
+        self.0 > 0
+    }
+
     pub fn next(&mut self, random: u64) -> Duration {
         let longest = 2_000 << self.0;
         self.0 = (self.0 + 1).min(7);
@@ -161,7 +163,9 @@ impl<'a> Errand<'a> {
     async fn try_store(&mut self, node: NodeId, link: &Arc<Link>, ask: &Ask) -> Try {
         let sent_at = Instant::now();
         let (held, mut lost) = patience(ask);
-        let (mut check_at, mut lost_at) = (sent_at + held + OVERDUE, sent_at + held + lost);
+        // After a first try the store may be a guess, whose silence is no sign that it holds the request.
+        let overdue = if self.backoff.has_paused() { OVERDUE } else { held + OVERDUE };
+        let (mut check_at, mut lost_at) = (sent_at + overdue, sent_at + held + lost);
         let mut first = pin!(link.ask(ask.clone()));
         let mut repeat = Either::Left(future::pending());
         loop {
@@ -184,6 +188,12 @@ impl<'a> Errand<'a> {
                 repeat = Either::Right(Box::pin(link.ask(ask.clone())));
                 lost += lost.min(LOST_GROWTH);
                 lost_at = now + held + lost;
+            }
+            // Any other request is soon repeated, which shows as much.
+            if matches!(ask, Ask::Call { class: Class::Growth, .. })
+                && now >= sent_at + OVERDUE + transfer_time(size(ask))
+            {
+                link.probe(now - OVERDUE);
             }
             self.client.survey(self.partition);
             check_at = now + RECHECK;
