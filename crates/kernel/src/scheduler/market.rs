@@ -141,8 +141,11 @@ impl Kernel {
     fn movable_workers(&self, shortage: &Shortage) -> Vec<Movable> {
         let (now, narrowest) = (self.now(), shortage.queues.iter().map(Queue::width).min());
         let judge = |id: GrantId, grant: &Grant| {
-            let spare = narrowest.is_none_or(|width| grant.capacity < width);
-            let has_had_turn = grant.next_ticket > 0 && now.since(grant.opened_at) >= TURN;
+            let has_stayed = now.since(grant.opened_at) >= TURN;
+            // Slots are left free beside a backlog when it is all too wide for them, and has others kept for it.
+            let is_left_over = has_stayed && grant.free() > 0 && !shortage.kept.contains(&id);
+            let spare = is_left_over || narrowest.is_none_or(|width| grant.capacity < width);
+            let has_had_turn = grant.next_ticket > 0 && has_stayed;
             let is_kept = grant.last_start < now && shortage.kept.contains(&id);
             let movable = if spare { grant.busy < grant.capacity } else { has_had_turn && !is_kept };
             movable.then_some(Movable {
