@@ -1,9 +1,13 @@
-//! While nothing fails, no worker stays idle beside a ready task that it could run, on any partition.
+//! While nothing fails, no slots stay free beside a ready task that they could run, on any partition.
+//!
+//! The one excuse is that narrow tasks must not starve a wide one, so each wide task may keep one worker.
 
 use crate::record::ensure;
 use crate::world::{Sim, World};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tablestack_kernel::Kernel;
 use tablestack_protocol::tasks::{Obstacle, TaskState};
 use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time, WorkerId};
 use tokio::time::sleep;
@@ -23,7 +27,7 @@ pub async fn watch_idleness(sim: &Sim) {
         sleep(SAMPLE_EVERY).await;
         let (world, now) = (sim.world(), sim.now());
         idle = first_seen(idle_workers(&world, &mut last_starts), &idle, now);
-        ready = first_seen(ready_tasks(&world), &ready, now);
+        ready = first_seen(world.work_kernels().flat_map(ready_tasks).collect(), &ready, now);
         let widest = idle.iter().rfind(|&(_, &since)| now - since > TOO_LONG);
         let narrowest = ready.iter().find(|&(_, &since)| now - since > TOO_LONG);
         if let (Some((worker, _)), Some((task, _))) = (widest, narrowest) {
@@ -41,8 +45,8 @@ fn first_seen<T: Ord + Copy>(
     sample.into_iter().map(|it| (it, before.get(&it).copied().unwrap_or(now))).collect()
 }
 
-/// Those with no busy slot in any grant. Each is listed for every width that it has room for, and going
-/// from partition to partition does not make it any less idle.
+/// Each is listed for every width that it has room for, and going from partition to partition does not
+/// make it any less idle.
 fn idle_workers(world: &World, last_starts: &mut BTreeMap<WorkerId, Time>) -> Vec<Idle> {
     let mut workers = BTreeMap::<WorkerId, (u32, u32)>::new();
     for (id, grant) in world.work_kernels().flat_map(|kernel| kernel.scheduler.grants.iter()) {
@@ -51,23 +55,37 @@ fn idle_workers(world: &World, last_starts: &mut BTreeMap<WorkerId, Time>) -> Ve
         let last_start = last_starts.entry(id.worker).or_default();
         *last_start = grant.last_start.max(*last_start);
     }
+    let kept: Vec<_> = world.work_kernels().flat_map(kept_workers).collect();
     let mut idle = Vec::new();
-    for (worker, (_, free)) in workers.into_iter().filter(|(_, (busy, _))| *busy == 0) {
+    for (worker, (_, free)) in workers.into_iter().filter(|(id, (busy, _))| *busy == 0 || !kept.contains(id))
+    {
         idle.extend((1..=free).map(|width| (width, worker, last_starts[&worker])));
     }
     idle
 }
 
-fn ready_tasks(world: &World) -> Vec<Ready> {
+/// One for each ready task that will fit it when more of its slots are free, and does not yet.
+fn kept_workers(kernel: &Kernel) -> Vec<WorkerId> {
+    let mut offers: Vec<_> = kernel.scheduler.grants.iter().filter(|(_, grant)| grant.free() > 0).collect();
+    offers.sort_by_key(|(_, grant)| Reverse(grant.free()));
+    let mut widths: Vec<_> = ready_tasks(kernel).into_iter().map(|task| task.0).collect();
+    widths.sort_unstable();
+    let keep = |width| {
+        let emptiest =
+            offers.iter().position(|(_, grant)| grant.free() < width && width <= grant.capacity)?;
+        Some(offers.remove(emptiest).0.worker)
+    };
+    widths.into_iter().rev().filter_map(keep).collect()
+}
+
+fn ready_tasks(kernel: &Kernel) -> Vec<Ready> {
     let mut ready = Vec::new();
-    for kernel in world.work_kernels() {
-        for (&job, part) in &kernel.scheduler.parts {
-            for (number, task) in
-                part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)
-            {
-                if kernel.scheduler.obstacle(job, number) != Some(Obstacle::Names) {
-                    ready.push((task.slots, job, kernel.partition(), number, task.started_at));
-                }
+    for (&job, part) in &kernel.scheduler.parts {
+        for (number, task) in
+            part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)
+        {
+            if kernel.scheduler.obstacle(job, number) != Some(Obstacle::Names) {
+                ready.push((task.slots, job, kernel.partition(), number, task.started_at));
             }
         }
     }
