@@ -91,8 +91,7 @@ async fn force(sim: &Arc<Sim>, stores: Vec<NodeId>) {
             <= partition.replicas.len() / 2
     });
     let abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
-    // Their histories begin again from here.
-    sim.world().replicas = Default::default();
+    sim.world().replicas.begin_again();
     if abandon.partitions.contains(&PartitionId::MAP) {
         count("forced: the map partition too");
         let forced = abandon.applied_to(&map).expect("every partition has a survivor");

@@ -38,6 +38,11 @@ impl Replicas {
         Replicas { must_not_stall: climate <= Climate::Minority, ..Replicas::default() }
     }
 
+    /// The histories of forced partitions begin again. Tape that was released before is still gone.
+    pub fn begin_again(&mut self) {
+        *self = Replicas { released: std::mem::take(&mut self.released), ..Replicas::default() };
+    }
+
     pub fn watch(&mut self, store: &mut Store, now: Duration) {
         for (partition, time) in store.released.drain(..) {
             self.released.entry(partition).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
