@@ -22,6 +22,10 @@ names another leader.
 A frame can also simply be lost, with the leader unchanged. So a request is still repeated to the same
 store, but only after 1.2 s (5 s for calls that bring new work, plus time for its size), and later each time.
 
+A connection can be dead while its store is well: the machine has restarted, or TCP has backed off. So a call
+that is costly to repeat sends one status request on its own connection when it is overdue, and a
+connection that has owed a status for 2 s gets no new requests. Workers' exchanges send no such probes.
+
 **A wrong first version.** It stopped listening for the first copy once it had sent the second. Working
 through the numbers showed a cliff: at a latency just over 1.2 s every exchange would take 2.5 s, two of
 them would outlast the 4.7 s fence, and a slow store would make its workers drop their tasks. Now the first

@@ -2,25 +2,31 @@
 
 use crate::workers::Workers;
 use crate::world::{Place, Sim};
-use crate::{Scenario, record, simulate};
+use crate::{Climate, Scenario, record, simulate};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error};
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::limits::SUSPECT_LOSSES;
-use tablestack_replica::Config;
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::{Config, Kernel};
 use tokio::time::sleep;
 
 fn tell(story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
-    let scenario = Scenario {
+    tell_with(|scenario| scenario, story);
+}
+
+fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
+    let scenario = change(Scenario {
         work_partitions: 1,
         workers: vec![(1, 16); 3],
         stores: 3,
         replicas: 3,
         config: Config::default(),
         ..Scenario::draw(0)
-    };
+    });
     record::begin(scenario.seed, false);
     simulate(&scenario, async |sim| {
         story(sim, sim.connect(sim.new_process(), Duration::from_secs(5)).await).await
@@ -88,5 +94,137 @@ fn a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one() {
             let (read, ()) = futures::future::join(file.read(0..5), heal).await;
             assert!(matches!(read, Ok(_) | Err(Error::Unavailable { .. })), "{read:?}");
         }
+    });
+}
+
+fn with_tcp(scenario: Scenario) -> Scenario {
+    Scenario { climate: Climate::Failovers, latency_ms: 1, sync_ms: 2, ..scenario }
+}
+
+/// The store's connections end with it, and nobody is told.
+async fn cut_power(sim: &Sim, node: NodeId, time: Duration) {
+    let here = Place::Store(node);
+    let others: Vec<_> = sim.world().stores.keys().copied().map(Place::Store).collect();
+    let others = others.into_iter().chain(sim.world().network.processes());
+    let pairs: Vec<_> = others.flat_map(|other| [(here, other), (other, here)]).collect();
+    sim.world().crash(node, false);
+    sim.world().network.cut(&pairs);
+    sleep(time).await;
+    sim.world().network.mend(&pairs);
+    sim.world().restart(node);
+}
+
+fn first_of(client: &Client, kind: PartitionKind) -> PartitionId {
+    client.map().of_kind(kind).next().unwrap()
+}
+
+#[test]
+fn an_upload_soon_learns_that_its_store_has_lost_it_and_leads_again() {
+    tell_with(with_tcp, async |sim, client| {
+        let (files, bytes) = (client.files(), vec![7; 70_000]);
+        files.write(&"/first".parse().unwrap(), &bytes[..], WriteOptions::default()).await.unwrap();
+        let bulk = first_of(&client, PartitionKind::Bulk);
+        let store = sim.world().leader(bulk).unwrap();
+        assert_ne!(sim.world().leader(first_of(&client, PartitionKind::Work)), Some(store));
+
+        // Its block arrives, so that TCP has nothing to send again, but is never answered.
+        let peers: Vec<_> =
+            client.map().members().map(|(to, _)| (Place::Store(store), Place::Store(to))).collect();
+        sim.world().network.cut(&peers);
+        let outage = async {
+            sleep(Duration::from_millis(100)).await;
+            sim.world().network.mend(&peers);
+            cut_power(sim, store, Duration::from_millis(200)).await;
+        };
+        let (began, path) = (sim.now(), "/second".parse().unwrap());
+        let (written, ()) =
+            tokio::join!(biased; files.write(&path, &bytes[..], WriteOptions::default()), outage);
+        written.unwrap();
+        assert_eq!(sim.world().leader(bulk), Some(store));
+        assert!(sim.now() - began < Duration::from_secs(2), "it took {:?}", sim.now() - began);
+    });
+}
+
+#[test]
+fn a_new_request_avoids_a_connection_that_has_long_been_deaf() {
+    tell_with(with_tcp, async |sim, client| {
+        let (files, work) = (client.files(), first_of(&client, PartitionKind::Work));
+        let write = async |name: &str| {
+            files.write(&name.parse().unwrap(), &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        };
+        write("/before").await;
+        let store = sim.world().leader(work).unwrap();
+        // TCP tries again after 3.0 s, in vain, and then after 6.2 s.
+        tokio::join!(biased; cut_power(sim, store, Duration::from_millis(3_600)), write("/during"));
+        sleep(Duration::from_millis(100)).await;
+        let others: Vec<_> = client.map().members().map(|(node, _)| node).filter(|&it| it != store).collect();
+        others.into_iter().for_each(|node| sim.world().store(node).leave());
+        while sim.world().leader(work) != Some(store) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let began = sim.now();
+        write("/after").await;
+        assert!(sim.now() - began < Duration::from_millis(300), "it took {:?}", sim.now() - began);
+    });
+}
+
+#[test]
+fn a_read_that_is_turned_to_a_dead_store_does_not_wait_there_as_if_it_were_held() {
+    let of_five = |scenario| Scenario { stores: 5, replicas: 5, ..with_tcp(scenario) };
+    tell_with(of_five, async |sim, client| {
+        let mailbox = client.mailbox("box");
+        mailbox.send("sender", "word").await.unwrap();
+        let replicas = client.map().partitions[&first_of(&client, PartitionKind::Work)].replicas.clone();
+        let receive = async {
+            sim.world().crash(replicas[0], true);
+            let began = sim.now();
+            mailbox.receive(1).await.unwrap();
+            assert!(sim.now() - began < Duration::from_secs(1), "it took {:?}", sim.now() - began);
+        };
+        tokio::join!(biased; cut_power(sim, replicas[1], Duration::from_secs(5)), receive);
+    });
+}
+
+#[test]
+fn a_wide_task_keeps_only_one_worker_from_the_other_partitions() {
+    let two_workers = |scenario| Scenario { work_partitions: 3, workers: vec![(2, 4)], ..scenario };
+    tell_with(two_workers, async |sim, client| {
+        let _workers = Workers::start(sim);
+        let begin = async |name, tasks: u32, slots: u32, sleep_ms: u32| {
+            let rest = format!("\"group\":\"{name}\",\"slots\":{slots},\"sim\":{{\"sleep_ms\":{sleep_ms}}}");
+            let file: String = (0..tasks).map(|id| format!("{{\"id\":\"{id}\",{rest}}}\n")).collect();
+            let job = submit(&client, name, file.as_bytes(), Pace::default()).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            job
+        };
+        begin("long", 2, 3, 30_000).await;
+        begin("wide", 1, 4, 0).await;
+        let narrow = begin("narrow", 1, 1, 0).await;
+        let is_used = |kernel: &&Kernel| kernel.scheduler.parts.values().any(|part| part.tasks.end() > 0);
+        assert_eq!(sim.world().work_kernels().filter(is_used).count(), 3, "each job needs its own partition");
+        client.jobs().wait(&narrow, |_| {}).await.unwrap();
+        assert!(sim.now() < Duration::from_secs(10), "it ended at {:?}", sim.now());
+    });
+}
+
+#[test]
+fn the_check_of_tapes_remembers_what_was_released_before_a_forcing() {
+    let slowly = |scenario| Scenario {
+        climate: Climate::Storm,
+        config: Config { apply_bytes: 1, tail_bytes: 0, ..Config::default() },
+        ..scenario
+    };
+    tell_with(slowly, async |sim, client| {
+        let laggard = client.map().partitions[&first_of(&client, PartitionKind::Work)].replicas[2];
+        sleep(Duration::from_secs(1)).await;
+        sim.world().crash(laggard, true);
+        let (files, path) = (client.files(), "/file".parse().unwrap());
+        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        sleep(Duration::from_secs(12)).await;
+        files.delete(&path, false).await.unwrap();
+        sleep(Duration::from_secs(8)).await;
+        sim.world().replicas.begin_again();
+        sim.world().restart(laggard);
+        sleep(Duration::from_secs(1)).await;
     });
 }
