@@ -129,7 +129,10 @@ impl Replica {
                 self.checkpoints.installing = true;
                 self.checkpoints.write(cx, received);
             }
-        } else if cx.beat && self.checkpoints.is_due(cx, !self.stranded_followers(cx).is_empty()) {
+        } else if cx.beat
+            && self.applied() > 0
+            && self.checkpoints.is_due(cx, !self.stranded_followers(cx).is_empty())
+        {
             let checkpoint = self.freeze();
             self.checkpoints.write(cx, checkpoint);
         }
