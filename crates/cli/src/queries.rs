@@ -30,8 +30,14 @@ pub fn start(
         .map_err(|cause| io::Error::other(format!("cannot listen on {address}: {cause}")))?;
     tracing::info!(address = %listener.local_addr()?, "serving SQL");
     let (access, map) = (store.access.clone(), map.clone());
-    let settings =
-        tablestack_sql::Settings { access, gate: gate.clone(), map, limits, thread_name: QUERY_THREADS };
+    let settings = tablestack_sql::Settings {
+        access,
+        gate: gate.clone(),
+        node: store.node,
+        map,
+        limits,
+        thread_name: QUERY_THREADS,
+    };
     Ok(Box::new(Service(Server::start(settings, listener).map_err(io::Error::other)?)))
 }
 

@@ -19,10 +19,22 @@ impl Usage {
     pub fn of(pids: &[u32]) -> Usage {
         let total = |figure: fn(u32) -> Option<u64>| pids.iter().copied().map(figure).sum();
         Usage {
-            cpu_micros: total(cpu_micros),
+            cpu_micros: total(|pid| Some(times(Path::new(&format!("/proc/{pid}")))?.own)),
             peak_memory_bytes: total(|pid| Some(field(pid, "status", "VmHWM:")? << 10)),
             disk_bytes_written: total(|pid| field(pid, "io", "write_bytes:")),
         }
+    }
+
+    /// Counts the CPU of their children too: a store's SQL sessions are processes of their own.
+    pub fn of_stores(pids: &[u32]) -> Usage {
+        let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let of_children = processes.filter_map(|process| {
+            let (pid, times) = (process.file_name().to_str()?.parse().ok()?, times(&process.path())?);
+            let living = pids.contains(&times.parent).then_some(times.own);
+            living.or(pids.contains(&pid).then_some(times.of_dead_children))
+        });
+        let (own, of_children) = (Usage::of(pids), of_children.sum::<u64>());
+        Usage { cpu_micros: own.cpu_micros.map(|own| own + of_children), ..own }
     }
 
     /// The peak stays that of the processes' whole lives.
@@ -36,11 +48,24 @@ impl Usage {
     }
 }
 
-fn cpu_micros(pid: u32) -> Option<u64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // User and system time are the 12th and 13th fields after the name, which may hold spaces.
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    times.map(|ticks| Some(ticks.parse::<u64>().ok()? * MICROS_A_TICK)).sum()
+/// In microseconds of CPU.
+struct Times {
+    parent: u32,
+    own: u64,
+    of_dead_children: u64,
+}
+
+fn times(process: &Path) -> Option<Times> {
+    let stat = fs::read_to_string(process.join("stat")).ok()?;
+    // Fields are counted from the end of the name, which may hold spaces.
+    let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    let number = |position: usize| fields.get(position)?.parse::<u64>().ok();
+    let user_and_system = |first| Some((number(first)? + number(first + 1)?) * MICROS_A_TICK);
+    Some(Times {
+        parent: number(1)? as u32,
+        own: user_and_system(11)?,
+        of_dead_children: user_and_system(13)?,
+    })
 }
 
 fn field(pid: u32, file: &str, label: &str) -> Option<u64> {

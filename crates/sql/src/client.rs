@@ -37,7 +37,7 @@ pub(crate) struct Login {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The statement failed. The connection can still be used.
+    /// The statement failed. The connection can still be used, if it [is open](Client::is_open).
     #[error("{message}")]
     Statement { state: String, message: String },
     #[error("no store answers SQL ({0}); is the cluster up?")]
@@ -101,6 +101,7 @@ pub struct Client {
     buffer: BytesMut,
     /// The error of the current query, which is reported once the store is ready for the next.
     failure: Option<Error>,
+    is_open: bool,
 }
 
 /// How libpq gets in.
@@ -164,6 +165,7 @@ impl Client {
             socket: Box::new(connector.secure(socket).await?),
             buffer: BytesMut::new(),
             failure: None,
+            is_open: true,
         };
         let mut startup = Startup::new();
         startup.parameters.insert("user".into(), user_of(password).into());
@@ -206,6 +208,10 @@ impl Client {
                 }
                 Told::CommandComplete(complete) => Piece::Complete(complete.tag),
                 Told::ReadyForQuery(_) => return self.failure.take().map_or(Ok(None), Err),
+                Told::ErrorResponse(error) if error.fields.contains(&(b'S', "FATAL".into())) => {
+                    self.is_open = false;
+                    return Err(failure(&error.fields));
+                }
                 Told::ErrorResponse(error) => {
                     self.failure = Some(failure(&error.fields));
                     continue;
@@ -213,6 +219,11 @@ impl Client {
                 _ => continue,
             }));
         }
+    }
+
+    /// Whether the store has not yet ended the session.
+    pub fn is_open(&self) -> bool {
+        self.is_open
     }
 
     /// All the rows of all the statements.

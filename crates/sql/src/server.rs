@@ -1,23 +1,24 @@
 //! The SQL service of one store: its threads, its port and its limits.
 
+use crate::STACK_BYTES;
 use crate::client::Login;
 use crate::plan::Engine;
+use crate::runner::{Pool, Setup};
 use crate::snapshot::{Cluster, Holder};
-use crate::wire::Port;
+use crate::wire::{Port, Relay};
 use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_kernel::Kernel;
 use tablestack_net::{Access, AccessError, Connection, Gate, Service};
 use tablestack_protocol::cluster::ClusterMap;
-use tablestack_protocol::{Epoch, PartitionId, Refusal};
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal};
 use tokio::runtime::{self, Runtime};
 
 /// Against a busy replica's thread, this gets about a quarter of a core.
 const NICENESS: i32 = 5;
-/// Plans are walked recursively. Only what is used of this is ever mapped.
-const STACK_BYTES: usize = 256 << 20;
 
 /// The frozen images of the partitions that this store leads.
 pub trait Images: Send + Sync {
@@ -32,17 +33,18 @@ pub struct Settings {
     /// A store's credentials.
     pub access: Access,
     pub gate: Gate,
+    pub node: NodeId,
     pub map: ClusterMap,
     pub limits: Limits,
     /// For the threads that run queries. A panic on one of them need not end the process.
     pub thread_name: &'static str,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
     /// The longest that a statement runs, and that a transaction keeps its snapshot.
     pub timeout: Duration,
-    /// For the joins, sorts and aggregates of all queries on this store together.
+    /// For all of this store's runners together, and as much again for the fragments that it runs itself.
     pub memory_bytes: usize,
     pub threads: usize,
 }
@@ -65,18 +67,19 @@ pub struct Server {
 
 impl Server {
     pub fn start(
-        Settings { access, gate, map, limits, thread_name }: Settings,
+        Settings { access, gate, node, map, limits, thread_name }: Settings,
         listener: std::net::TcpListener,
     ) -> Result<Server, StartError> {
         let threads = start_threads(thread_name, limits.threads)?;
         let _inside = threads.enter();
         listener.set_nonblocking(true)?;
         let number = listener.local_addr()?.port();
-        let engine = Arc::new(Engine::new(limits.memory_bytes).map_err(io::Error::other)?);
-        let cluster = Arc::new(Cluster::new(&access, map, limits)?);
-        let port = Port::new(&access, gate.clone(), engine.clone(), cluster)?;
+        let engine = Engine::new(limits.memory_bytes).map_err(io::Error::other)?;
+        let holder =
+            Holder::new(&engine, threads.handle().clone(), Cluster::new(&access, node, &map, limits)?);
+        let pool = Pool::new(Setup { access: access.clone(), node, map, limits })?;
+        let port = Port::new(&access, gate.clone(), Arc::new(Relay::new(pool, limits.timeout)))?;
         threads.spawn(port.serve(tokio::net::TcpListener::from_std(listener)?));
-        let holder = Holder::new(&engine, threads.handle().clone(), limits);
         Ok(Server { port: number, gate, holder, _threads: threads })
     }
 

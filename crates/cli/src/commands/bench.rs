@@ -143,10 +143,17 @@ async fn bench(
 }
 
 async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pace) -> anyhow::Result<Run> {
-    let pids =
-        |role| cluster.nodes().iter().filter(|node| node.role == role).filter_map(|node| node.pid).collect();
-    let groups: [Vec<u32>; 3] = [pids(Role::Store), pids(Role::Worker), vec![process::id()]];
-    let before = groups.each_ref().map(|pids| Usage::of(pids));
+    let pids = |role| {
+        cluster
+            .nodes()
+            .iter()
+            .filter(|node| node.role == role)
+            .filter_map(|node| node.pid)
+            .collect::<Vec<_>>()
+    };
+    let (stores, workers) = (pids(Role::Store), pids(Role::Worker));
+    let usage = || [Usage::of_stores(&stores), Usage::of(&workers), Usage::of(&[process::id()])];
+    let before = usage();
     let (started, mut done_each_second) = (Instant::now(), Vec::new());
     let input = job_file::open(file)?;
     let report = tokio::select! {
@@ -154,7 +161,8 @@ async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pac
         never = keep_count(client, &mut done_each_second) => match never {},
     };
     let seconds = started.elapsed().as_secs_f64();
-    let [stores, workers, submitter] = [0, 1, 2].map(|group| Usage::of(&groups[group]).since(before[group]));
+    let after = usage();
+    let [stores, workers, submitter] = [0, 1, 2].map(|group| after[group].since(before[group]));
     Ok(Run { report, seconds, done_each_second, stores, workers, submitter })
 }
 

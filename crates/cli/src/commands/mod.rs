@@ -34,6 +34,7 @@ pub mod mail;
 pub mod node;
 pub mod run;
 pub mod sql;
+pub mod sql_runner;
 pub mod status;
 pub mod store;
 pub mod submit;
@@ -66,4 +67,5 @@ commands! {
     Store => store,
     Worker => worker,
     Keeper => keeper,
+    SqlRunner => sql_runner,
 }

@@ -120,7 +120,7 @@ impl Console {
             match timeout(self.patience, client.next()).await.map_err(|_| silent())? {
                 Ok(Some(piece)) => printer.take(piece)?,
                 ended @ (Ok(None) | Err(Error::Statement { .. })) => {
-                    self.client = Some(client);
+                    self.client = Some(client).filter(Client::is_open);
                     return ended.map(drop);
                 }
                 Err(error) => return Err(error),

@@ -77,7 +77,7 @@ pub struct Tuning {
     /// The longest that an SQL statement runs, and that a transaction keeps its snapshot [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub sql_timeout: Option<Duration>,
-    /// Memory for the joins, sorts and aggregates of all queries together [default: 1G]
+    /// Memory for all SQL sessions together, and as much again for their work inside the store [default: 1G]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub sql_memory: Option<u64>,
 }

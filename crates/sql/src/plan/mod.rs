@@ -1,10 +1,12 @@
 //! DataFusion, set up to read the cluster and nothing else.
 //!
-//! [`scan`] gives it the tables, and [`remote`] moves the bottom of each plan to where the rows are.
+//! [`scan`] gives it the tables, and [`remote`] moves the bottom of each plan to where the rows are,
+//! as far as it is [`tame`].
 
 mod keys;
 mod remote;
 mod scan;
+mod tame;
 
 pub use keys::Keys;
 pub use remote::run_fragment;
@@ -23,9 +25,6 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast;
 use std::sync::Arc;
 
-/// These make a value as large as an argument says, which the memory limit does not see.
-const UNBOUNDED_FUNCTIONS: [&str; 3] = ["repeat", "lpad", "rpad"];
-
 pub struct Engine {
     state: SessionState,
 }
@@ -40,7 +39,6 @@ impl Engine {
             .with_runtime_env(runtime.build_arc()?)
             .with_physical_optimizer_rule(Arc::new(remote::PushDown));
         let context = SessionContext::new_with_state(state.build());
-        UNBOUNDED_FUNCTIONS.iter().for_each(|name| context.deregister_udf(name));
         for table in TABLES {
             context.register_table(table.name, Arc::new(scan::Provider(table)))?;
         }

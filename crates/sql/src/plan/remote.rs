@@ -6,6 +6,7 @@
 //! that holds one of its images, so only what is left of the rows travels.
 
 use super::scan::{Reach, ScanExec};
+use super::tame;
 use crate::error::Error;
 use crate::tables::{Source, TABLES};
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err, internal_err};
 use datafusion::config::ConfigOptions;
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -35,6 +37,9 @@ use std::fmt;
 use std::sync::Arc;
 use tablestack_protocol::codec;
 
+/// About how many of a fragment's batches a store has at once, when their reader is slow.
+const BATCHES_ON_THEIR_WAY: usize = 4;
+
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// The last rule of the optimizer: it puts a [`RemoteExec`] above every fragment.
@@ -43,7 +48,7 @@ pub struct PushDown;
 
 impl PhysicalOptimizerRule for PushDown {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let send = |plan: Plan| match scan_under(&plan) {
+        let send = |plan: Plan| match scan_under(&plan, tame::BUDGET) {
             Some(_) => Ok(Transformed::new(RemoteExec::above(plan)?, true, TreeNodeRecursion::Jump)),
             None => Ok(Transformed::no(plan)),
         };
@@ -59,8 +64,8 @@ impl PhysicalOptimizerRule for PushDown {
     }
 }
 
-/// The scan at the bottom of `plan`, if that is a fragment.
-fn scan_under(plan: &Plan) -> Option<&ScanExec> {
+/// The scan at the bottom of `plan`, if that is a fragment within this budget.
+fn scan_under(plan: &Plan, budget: usize) -> Option<&ScanExec> {
     let keeps_to_each_output = plan.is::<FilterExec>()
         || plan.is::<ProjectionExec>()
         || plan.is::<LocalLimitExec>()
@@ -68,7 +73,10 @@ fn scan_under(plan: &Plan) -> Option<&ScanExec> {
         || plan.downcast_ref().is_some_and(|aggregate: &AggregateExec| {
             matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::Single)
         });
-    if keeps_to_each_output { scan_under(plan.children().first()?) } else { plan.downcast_ref() }
+    if !keeps_to_each_output {
+        return plan.downcast_ref();
+    }
+    scan_under(plan.children().first()?, budget.checked_sub(tame::cost(plan)?)?)
 }
 
 #[derive(Debug)]
@@ -85,7 +93,7 @@ impl RemoteExec {
     }
 
     fn reach(&self) -> Option<&Reach> {
-        scan_under(&self.fragment).map(|scan| &scan.reach)
+        scan_under(&self.fragment, tame::BUDGET).map(|scan| &scan.reach)
     }
 }
 
@@ -145,7 +153,12 @@ pub fn run_fragment(
 ) -> Result<impl Stream<Item = Result<Bytes, Error>> + use<>, Error> {
     let fragment =
         physical_plan_from_bytes_with_extension_codec(encoded, &context, &ScanCodec(Some(source)))?;
-    Ok(fragment.execute(0, context)?.map(|batch| Ok(encode_batch(&batch?)?)))
+    let on_its_way = MemoryConsumer::new("batches").register(context.memory_pool());
+    Ok(fragment.execute(0, context)?.map(move |batch| {
+        let encoded = encode_batch(&batch?)?;
+        on_its_way.try_resize(BATCHES_ON_THEIR_WAY * encoded.len())?;
+        Ok(encoded)
+    }))
 }
 
 fn encode_batch(batch: &RecordBatch) -> Result<Bytes> {

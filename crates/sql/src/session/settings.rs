@@ -29,6 +29,7 @@ impl Settings {
             ("statement_timeout", "0" | "default") => self.timeout = self.longest_timeout,
             ("statement_timeout", value) => self.timeout = duration(value)?.min(self.longest_timeout),
             ("tablestack.snapshot", "serializable" | "default") => self.isolation = Isolation::Serializable,
+            #[cfg(debug_assertions)]
             ("tablestack.snapshot", "torn") => self.isolation = Isolation::Torn,
             _ if WITHOUT_EFFECT.contains(&name) || self.show(name)?.eq_ignore_ascii_case(value) => {}
             _ => return Err(Error::Invalid(format!("{name} cannot be set to {value}"))),
@@ -39,6 +40,7 @@ impl Settings {
     pub fn show(&self, name: &str) -> Result<String> {
         Ok(match name {
             "statement_timeout" => format!("{}ms", self.timeout.as_millis()),
+            #[cfg(debug_assertions)]
             "tablestack.snapshot" if self.isolation == Isolation::Torn => "torn".into(),
             "tablestack.snapshot" | "transaction_isolation" | "transaction.isolation.level" => {
                 "serializable".into()

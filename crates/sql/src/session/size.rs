@@ -1,7 +1,8 @@
 //! Limits on a statement's shape.
 //!
-//! Parsing and planning cannot be interrupted. They are recursive, and in places exponential: in how deep calls are
-//! nested, and in how often one `WITH` query uses the one before. These limits keep them short.
+//! Parsing and planning are recursive, and in places exponential: in how deep calls are nested, and in how
+//! often one `WITH` query uses the one before. They can be stopped only by ending the session, after its
+//! timeout. These limits refuse the known shapes at once, and say why.
 
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Visit, Visitor};
@@ -27,6 +28,10 @@ pub fn check_text(text: &str) -> Result<()> {
     require(text.len() <= MAX_TEXT_BYTES)?;
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().map_err(ParserError::from)?;
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    // Each takes kilobytes once it is parsed.
+    let is_select = |token: &&Token| matches!(token, Token::Word(word) if word.keyword == Keyword::SELECT);
+    let mut statements = tokens.split(|token| *token == Token::SemiColon);
+    require(statements.all(|tokens| tokens.iter().filter(is_select).count() <= MAX_SELECTS_AND_TABLES))?;
     // How often the parser reads what is inside each open parenthesis: a call's arguments, twice.
     let (mut readings, mut total) = (Vec::new(), 0u64);
     for (position, token) in tokens.iter().enumerate().skip(1) {

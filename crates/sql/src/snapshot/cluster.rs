@@ -1,16 +1,15 @@
-//! Opening epochs, and finding who has their images.
+//! The way to the other stores, and finding who has an epoch's images.
 
-use super::lock;
 use super::peers::{Broken, Line, Peers, Request};
-use crate::Limits;
 use crate::error::{Error, Result};
+use crate::{Limits, lock};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_client::{Client, Options};
 use tablestack_net::{Access, AccessError, Connector};
-use tablestack_protocol::cluster::{ClusterMap, GetMap, OpenEpoch};
-use tablestack_protocol::{Epoch, Name, NodeId, PartitionId, Refusal};
+use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::{Epoch, Name, NodeId, PartitionId, Refusal, codec};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,20 +20,20 @@ const HOLD_WITHIN: Duration = Duration::from_secs(1);
 /// The pause after a round in which no replica of a partition was its leader.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 
-/// What all the queries that one store coordinates share.
+/// What all the queries of one process share.
 pub struct Cluster {
+    /// The store that it belongs to.
+    home: NodeId,
     /// The stores that there were when this one started.
     first_addresses: Vec<Name>,
     pub limits: Limits,
     pub(super) peers: Arc<Peers>,
     connector: Connector,
     client: OnceCell<Client>,
-    /// Held while an epoch is opened. It has the last outcome, and when that was asked for.
-    opening: tokio::sync::Mutex<Option<(Instant, Result<Weak<Cut>>)>>,
     leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
 }
 
-/// An epoch that is in use. When it is dropped, every store lets go of its images.
+/// An epoch, and the lines that keep it open and hold its images until this is dropped.
 pub(super) struct Cut {
     pub epoch: Epoch,
     /// It is read after the epoch was opened, so it has every partition that has rows in it.
@@ -44,15 +43,22 @@ pub(super) struct Cut {
 }
 
 impl Cluster {
-    pub fn new(access: &Access, map: ClusterMap, limits: Limits) -> Result<Cluster, AccessError> {
+    pub fn new(
+        access: &Access,
+        home: NodeId,
+        map: &ClusterMap,
+        limits: Limits,
+    ) -> Result<Cluster, AccessError> {
         let connector = Connector::new(access)?;
+        let peers = Arc::new(Peers::new(connector.clone(), limits.timeout));
+        peers.learn(map);
         Ok(Cluster {
-            peers: Arc::new(Peers::new(connector.clone(), limits.timeout)),
+            home,
+            peers,
             connector,
             first_addresses: map.members().map(|(_, store)| store.address.clone()).collect(),
             limits,
             client: OnceCell::new(),
-            opening: Default::default(),
             leaders: Mutex::default(),
         })
     }
@@ -65,41 +71,13 @@ impl Cluster {
         Ok(self.client.get_or_try_init(connect).await?)
     }
 
-    /// Queries that wait together share an epoch, but never one that was asked for before they came.
+    /// An epoch that is opened after this is called.
     pub(super) async fn next_cut(self: Arc<Self>) -> Result<Arc<Cut>> {
-        let arrived = Instant::now();
-        let mut last = self.opening.lock().await;
-        if let Some((_, outcome)) = last.as_ref().filter(|(asked, _)| *asked > arrived)
-            && let Some(cut) = outcome.clone()?.upgrade()
-        {
-            return Ok(cut);
-        }
-        let asked = Instant::now();
-        let outcome = self.open_epoch().await;
-        *last = Some((asked, outcome.as_ref().map(Arc::downgrade).map_err(Error::clone)));
-        outcome
-    }
-
-    /// An epoch that nobody shares.
-    pub(super) async fn own_cut(self: Arc<Self>) -> Result<Arc<Cut>> {
-        let _turn = self.opening.lock().await;
-        self.open_epoch().await
-    }
-
-    async fn open_epoch(self: &Arc<Self>) -> Result<Arc<Cut>> {
-        use tablestack_client::Error::{OutcomeUnknown, Unavailable};
-        let client = self.client().await?;
-        let unavailable = |error| {
-            let cause = match error {
-                Unavailable { cause, .. } | OutcomeUnknown { cause, .. } => cause,
-                other => other.to_string(),
-            };
-            Error::Unavailable { partition: PartitionId::MAP, cause }
-        };
-        let epoch = client.call(PartitionId::MAP, OpenEpoch).await.map_err(unavailable)?;
-        let map = Arc::new(client.read(PartitionId::MAP, GetMap).await.map_err(unavailable)?);
+        let lost = |broken: Broken| broken.losing(PartitionId::MAP);
+        let mut line = self.peers.send(self.home, &Request::Open).await.map_err(lost)?;
+        let (epoch, map) = codec::decode(&line.answer().await.map_err(lost)?).map_err(Error::execution)?;
         self.peers.learn(&map);
-        Ok(Arc::new(Cut { epoch, map, cluster: self.clone(), holding: Mutex::default() }))
+        Ok(Arc::new(Cut { epoch, map: Arc::new(map), cluster: self, holding: Mutex::new(vec![line]) }))
     }
 }
 
@@ -148,16 +126,9 @@ impl Cut {
 }
 
 impl Drop for Cut {
-    /// Every partition freezes when it hears of the epoch, so also the stores that hold nothing are told.
     fn drop(&mut self) {
-        let (epoch, lines) = (self.epoch, std::mem::take(&mut *lock(&self.holding)));
-        let stores = self.map.members().map(|(store, _)| store);
-        for store in stores.filter(|&store| lines.iter().all(|line| line.store != store)) {
-            let peers = self.cluster.peers.clone();
-            tokio::spawn(async move { peers.send(store, &Request::Release(epoch)).await.map(Line::park) });
-        }
-        for mut line in lines {
-            tokio::spawn(async move { line.send(&Request::Release(epoch)).await.map(|()| line.park()) });
+        for mut line in std::mem::take(&mut *lock(&self.holding)) {
+            tokio::spawn(async move { line.send(&Request::LetGo).await.map(|()| line.park()) });
         }
     }
 }

@@ -3,22 +3,23 @@
 //! A line is tended on the store's socket threads, so that its heartbeat goes on however busy the
 //! threads for queries are. All work on rows is handed to those.
 
-use super::lock;
+use super::Cluster;
+use super::epochs::Epochs;
 use super::peers::{HEARTBEAT, Reply, Request};
 use crate::error::{Error, Result};
 use crate::plan::{Engine, run_fragment};
 use crate::tables::Source;
-use crate::{Images, Limits};
+use crate::{Images, lock};
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 use tablestack_kernel::Kernel;
 use tablestack_net::{Connection, FrameError, Writer};
-use tablestack_protocol::{Epoch, PartitionId, Refusal};
+use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -29,7 +30,11 @@ const BATCHES_AHEAD: usize = 2;
 /// A coordinator that is alive gives up this much sooner, and so can say why.
 const GRACE: Duration = Duration::from_secs(10);
 
+/// An image or an open epoch.
+type Holding = Option<Arc<dyn Send + Sync>>;
+
 pub struct Holder {
+    epochs: Arc<Epochs>,
     context: Arc<TaskContext>,
     threads: Handle,
     /// How long a request or a hold may last, should its coordinator be paused.
@@ -38,11 +43,12 @@ pub struct Holder {
 }
 
 impl Holder {
-    pub fn new(engine: &Engine, threads: Handle, limits: Limits) -> Holder {
+    pub fn new(engine: &Engine, threads: Handle, cluster: Cluster) -> Holder {
         Holder {
             context: engine.context(),
             threads,
-            patience: limits.timeout + GRACE,
+            patience: cluster.limits.timeout + GRACE,
+            epochs: Arc::new(Epochs::new(cluster)),
             held: Mutex::default(),
         }
     }
@@ -66,13 +72,24 @@ impl Holder {
         &self,
         request: Request,
         images: &dyn Images,
-        holding: &mut Option<Arc<Kernel>>,
+        holding: &mut Holding,
     ) -> Result<Option<BoxStream<'static, Result<Bytes>>>, Refusal> {
         if let Some(image) = holding.take() {
             // The last to drop an image frees every page that has changed since.
             self.threads.spawn(async move { drop(image) });
         }
         Ok(Some(match request {
+            Request::Open => {
+                let (epochs, kept) = (self.epochs.clone(), Arc::new(OnceLock::new()));
+                *holding = Some(kept.clone());
+                let open = async move {
+                    let open = epochs.next().await?;
+                    let open = kept.get_or_init(|| open);
+                    Ok(codec::encode(&(open.epoch, &open.map)))
+                };
+                open.into_stream().boxed()
+            }
+            Request::LetGo => return Ok(None),
             Request::Release(epoch) => {
                 images.release(epoch);
                 return Ok(None);

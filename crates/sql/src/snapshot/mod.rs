@@ -5,6 +5,7 @@
 //! to the store that has the image: it ends with the query, or with the coordinator.
 
 mod cluster;
+mod epochs;
 mod holder;
 mod peers;
 mod questions;
@@ -14,14 +15,14 @@ pub use holder::Holder;
 pub use questions::Question;
 
 use crate::error::{Error, Result};
+use crate::lock;
 use crate::tables::Given;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use futures::{FutureExt, Stream, stream};
 use peers::{Broken, Line, Request};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::{NodeId, PartitionId, codec};
 
@@ -30,12 +31,11 @@ pub enum Isolation {
     /// All partitions are read at one epoch.
     #[default]
     Serializable,
-    /// Each is read at an epoch of its own. This is wrong on purpose: it shows that a check can fail.
+    /// Each is read at an epoch of its own. This bug is planted to show that a check can fail, and like
+    /// [the others](tablestack_protocol::planted) it is not in a release build.
+    #[cfg(debug_assertions)]
     Torn,
 }
-
-/// The time between the partitions of a torn snapshot. Read at once, they would mostly agree by luck.
-const TORN_APART: Duration = Duration::from_millis(20);
 
 type Promised<T> = Shared<BoxFuture<'static, Result<Arc<T>>>>;
 
@@ -135,15 +135,17 @@ impl Snapshot {
 
     fn promise(&self, partition: PartitionId) -> Promised<Hold> {
         let mut holds = lock(&self.holds);
-        let earlier = holds.len() as u32;
+        let cut = match self.isolation {
+            Isolation::Serializable => self.cut.clone(),
+            #[cfg(debug_assertions)]
+            Isolation::Torn => {
+                // Read at once, the partitions would mostly agree by luck.
+                let apart = std::time::Duration::from_millis(20) * holds.len() as u32;
+                let cluster = self.cluster.clone();
+                tokio::time::sleep(apart).then(|()| cluster.next_cut()).boxed().shared()
+            }
+        };
         let promised = holds.entry(partition).or_insert_with(|| {
-            let cut = match self.isolation {
-                Isolation::Serializable => self.cut.clone(),
-                Isolation::Torn => {
-                    let cluster = self.cluster.clone();
-                    tokio::time::sleep(TORN_APART * earlier).then(|()| cluster.own_cut()).boxed().shared()
-                }
-            };
             let hold = async move {
                 let cut = cut.await?;
                 Ok(Arc::new(Hold { store: cut.hold(partition).await?, cut }))
@@ -152,8 +154,4 @@ impl Snapshot {
         });
         promised.clone()
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

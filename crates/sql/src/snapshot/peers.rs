@@ -3,9 +3,9 @@
 //! A connection, or *line*, carries one request at a time. So TCP pushes back on a scan whose reader is
 //! slow, and to hang up is to cancel. Lines that come free are parked for the next request.
 
-use super::lock;
 use super::questions::AnyQuestion;
 use crate::error::Error;
+use crate::lock;
 use crate::tables::Given;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ const PARKED_LINES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
+    /// Is answered with a new epoch and the map, and keeps that epoch open until this line's next request.
+    Open,
     /// Keeps the image until this line's next request.
     Hold {
         epoch: Epoch,
@@ -42,7 +44,9 @@ pub enum Request {
         plan: Bytes,
         given: Arc<Given>,
     },
-    /// It has no reply.
+    /// It only ends what the line holds, and has no reply.
+    LetGo,
+    /// Nobody will ask for an image of this epoch again. It has no reply.
     Release(Epoch),
 }
 
@@ -112,10 +116,7 @@ impl Peers {
     /// Sends a request that is answered in one piece.
     pub async fn exchange(self: &Arc<Self>, store: NodeId, request: &Request) -> Result<Bytes, Broken> {
         let mut line = self.send(store, request).await?;
-        let mut answer = Bytes::new();
-        while let Some(data) = line.next().await? {
-            answer = data;
-        }
+        let answer = line.answer().await?;
         line.park();
         Ok(answer)
     }
@@ -161,6 +162,15 @@ impl Line {
                 Err(_) => Err(self.peers.broken(self.store, "it has fallen silent")),
             };
         }
+    }
+
+    /// An answer that comes in one piece.
+    pub async fn answer(&mut self) -> Result<Bytes, Broken> {
+        let mut answer = Bytes::new();
+        while let Some(data) = self.next().await? {
+            answer = data;
+        }
+        Ok(answer)
     }
 
     /// Only for a line whose last request has ended.

@@ -2,7 +2,7 @@
 //!
 //! Each is declared beside the table that asks it.
 
-use crate::tables::{dependencies, files, jobs, namespace, tasks, transit, workers};
+use crate::tables::{cluster, dependencies, files, jobs, namespace, tasks, transit, workers};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -39,10 +39,12 @@ macro_rules! questions {
 }
 
 questions! {
+    cluster::TheMap,
     jobs::JobsNamed,
     jobs::ProgressOf,
     tasks::FindTask,
     tasks::IdsOf,
+    tasks::HasRun,
     dependencies::ForeignDependants,
     workers::Visitors,
     transit::Posted,

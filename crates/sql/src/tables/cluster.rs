@@ -1,14 +1,18 @@
 //! Nodes, partitions and replicas.
 //!
-//! Who leads and who lags is in no row: it is what each store says when it is asked. So these tables are
-//! not part of the snapshot, and in return they answer when partitions have no majority.
+//! Which there are is in the map, and so in the snapshot. Who answers, leads and lags is in no row: it is
+//! *live*, what each store says when it is asked. These tables are most needed when something is down. So
+//! if there can be no snapshot they take the newest map that any store has, and say that it is `stale`.
 
 use super::{Wanted, workers};
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::snapshot::Question;
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tablestack_protocol::cluster::{ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus};
+use tablestack_kernel::Kernel;
+use tablestack_protocol::cluster::{self, ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, Store};
 use tablestack_protocol::{Name, NodeId, PartitionId};
 
 table! {
@@ -18,59 +22,78 @@ table! {
         /// Its name.
         node: Text = &row.name,
         /// `store` or `worker`.
-        role: Text = row.role,
-        /// `up`, or `down` for a store that does not answer and a process with no worker left.
+        role: Text = if row.store.is_some() { "store" } else { "worker" },
+        /// `up`, or `down` for a process with no worker left and (live) for a store that does not answer.
         state: Text = if row.is_up { "up" } else { "down" },
         /// A store's `host:port`. Workers listen on none.
-        address: Text = row.address.as_ref()?,
+        address: Text = &row.store.as_ref()?.address,
+        /// A store's zone.
+        zone: Text = Some(&row.store.as_ref()?.zone).filter(|zone| !zone.is_empty())?,
+        /// What the map says of a store: `up`, `draining`, `silent` or `dead`.
+        condition: Text = row.store.as_ref()?.condition(),
+        /// Whether the row is outside the snapshot, because partition 0 has no majority.
+        stale: Boolean = row.stale,
     }
 }
 
 table! {
-    /// One row for each partition, by what the stores say now, even without a majority.
+    /// One row for each partition. It needs no partition to be up.
     PARTITIONS = "partitions", gathered(partitions) |row: Partition| {
         /// Its number.
         partition_id: Integer = row.id.0,
         /// `map`, `work` or `bulk`.
-        kind: Text = describe_kind(row.kind),
-        /// The node that leads it, if any says so.
+        kind: Text = describe_kind(row.in_map.kind),
+        /// Live: the node that leads it, if any says so.
         leader: Text = &row.leader()?.node,
-        /// That leader's Raft term.
+        /// Live: that leader's Raft term.
         term: Integer = row.leader()?.status.as_ref()?.term,
-        /// The entries that it has committed.
+        /// Live: the entries that it has committed.
         committed: Integer = row.leader()?.status.as_ref()?.committed,
+        /// How many of its replicas vote.
+        voters: Integer = row.in_map.replicas.len(),
+        /// The store that one of its replicas is moving away from.
+        moving_from: Text = Store::name_of(row.in_map.moving?.from?),
+        /// The store that one is moving to.
+        moving_to: Text = Store::name_of(row.in_map.moving?.to),
+        /// Whether the row is outside the snapshot, because partition 0 has no majority.
+        stale: Boolean = row.stale,
     }
 }
 
 table! {
-    /// One row for each replica of each partition, by what the stores say now, even without a majority.
+    /// One row for each replica of each partition. It needs no partition to be up.
     REPLICAS = "replicas", gathered(replicas) |row: Replica| {
         /// Its partition.
         partition_id: Integer = row.partition.0,
         /// The store that has it.
         node: Text = &row.node,
-        /// `leader`, `follower`, `candidate`, `rejoining`, or `down` if its store does not answer.
+        /// Live: `leader`, `follower`, `candidate`, `rejoining`, or `down` if its store does not answer for it.
         role: Text = describe_role(row.status.as_ref().map(|status| status.role)),
-        /// Its Raft term.
+        /// Live: its Raft term.
         term: Integer = row.status.as_ref()?.term,
-        /// The entries that it has applied.
+        /// Live: the entries that it has applied.
         applied: Integer = row.status.as_ref()?.applied,
-        /// The entries that any replica knows to be committed, and this one has not applied.
+        /// Live: the entries that any replica knows to be committed, and this one has not applied.
         lag: Integer = row.committed.saturating_sub(row.status.as_ref()?.applied),
+        /// False while it is being copied to this store.
+        voter: Boolean = row.is_voter,
+        /// Whether the row is outside the snapshot, because partition 0 has no majority.
+        stale: Boolean = row.stale,
     }
 }
 
 struct Node {
     name: Name,
-    role: &'static str,
     is_up: bool,
-    address: Option<Name>,
+    store: Option<Store>,
+    stale: bool,
 }
 
 struct Partition {
     id: PartitionId,
-    kind: PartitionKind,
+    in_map: cluster::Partition,
     replicas: Vec<Replica>,
+    stale: bool,
 }
 
 struct Replica {
@@ -78,6 +101,8 @@ struct Replica {
     node: Name,
     status: Option<ReplicaStatus>,
     committed: u64,
+    is_voter: bool,
+    stale: bool,
 }
 
 impl Partition {
@@ -107,16 +132,39 @@ fn describe_role(role: Option<ReplicaRole>) -> &'static str {
     }
 }
 
-/// The newest map that any store has, and the replicas of each store that answers.
-async fn survey(wanted: &Wanted) -> Result<(Arc<ClusterMap>, BTreeMap<NodeId, Vec<ReplicaStatus>>)> {
+struct Survey {
+    map: Arc<ClusterMap>,
+    stale: bool,
+    /// Of each store that answers.
+    replicas: BTreeMap<NodeId, Vec<ReplicaStatus>>,
+}
+
+async fn survey(wanted: &Wanted) -> Result<Survey> {
+    let frozen = match wanted.snapshot.ask(PartitionId::MAP, TheMap).await {
+        Err(Error::Unavailable { .. }) => None,
+        outcome => Some(outcome?),
+    };
     let client = wanted.snapshot.cluster.client().await?;
+    let newest = || frozen.clone().unwrap_or_else(|| client.map());
     loop {
-        let map = client.map();
+        let map = newest();
         let asked: Vec<_> = map.members().map(|(_, store)| client.status(&store.address)).collect();
         let statuses = join_all(asked).await.into_iter().flatten();
-        if client.map().stores.len() == map.stores.len() {
-            return Ok((client.map(), statuses.map(|status| (status.node, status.replicas)).collect()));
+        if newest().stores.len() == map.stores.len() {
+            let replicas = statuses.map(|status| (status.node, status.replicas)).collect();
+            return Ok(Survey { map: newest(), stale: frozen.is_none(), replicas });
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TheMap;
+
+impl Question for TheMap {
+    type Answer = Arc<ClusterMap>;
+
+    fn answer(self, image: &Kernel) -> Arc<ClusterMap> {
+        image.shared_map().clone()
     }
 }
 
@@ -130,23 +178,23 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
         }
         nodes.extend(processes.into_iter().map(|(name, is_up)| Node {
             name,
-            role: "worker",
             is_up,
-            address: None,
+            store: None,
+            stale: false,
         }));
     }
-    let (map, statuses) = survey(wanted).await?;
+    let Survey { map, stale, replicas } = survey(wanted).await?;
     let stores = map.members().map(|(id, store)| Node {
         name: store.name.clone(),
-        role: "store",
-        is_up: statuses.contains_key(&id),
-        address: Some(store.address.clone()),
+        is_up: replicas.contains_key(&id),
+        store: Some(store.clone()),
+        stale,
     });
     Ok(stores.chain(nodes).collect())
 }
 
 async fn partitions(wanted: &Wanted) -> Result<Vec<Partition>> {
-    let (map, statuses) = survey(wanted).await?;
+    let Survey { map, stale, replicas: statuses } = survey(wanted).await?;
     let partitions = map.partitions.iter().map(|(&id, partition)| {
         let status_on = |store: &NodeId| statuses.get(store)?.iter().find(|status| status.partition == id);
         let committed = partition.replicas.iter().filter_map(status_on).map(|status| status.committed).max();
@@ -156,8 +204,10 @@ async fn partitions(wanted: &Wanted) -> Result<Vec<Partition>> {
             node: map.stores.get(store).map(|store| store.name.clone()).unwrap_or_default(),
             status: status_on(store).cloned(),
             committed: committed.unwrap_or(0),
+            is_voter: learner != Some(*store),
+            stale,
         });
-        Partition { id, kind: partition.kind, replicas: replicas.collect() }
+        Partition { id, in_map: partition.clone(), replicas: replicas.collect(), stale }
     });
     Ok(partitions.collect())
 }

@@ -8,7 +8,7 @@
 mod declare;
 
 mod catalog;
-mod cluster;
+pub mod cluster;
 pub mod dependencies;
 pub mod files;
 pub mod jobs;

@@ -130,7 +130,10 @@ impl Question for Visitors {
     }
 }
 
-fn grants_of(image: &Kernel, worker: WorkerId) -> impl Iterator<Item = &tablestack_kernel::scheduler::Grant> {
+pub fn grants_of(
+    image: &Kernel,
+    worker: WorkerId,
+) -> impl Iterator<Item = &tablestack_kernel::scheduler::Grant> {
     let grants = image.scheduler.grants.iter_from(&GrantId { worker, stay: 0 });
     grants.map_while(move |(id, grant)| (id.worker == worker).then_some(grant))
 }

@@ -1,26 +1,27 @@
 //! One connection's messages, from its login to its end.
 
-use super::Socket;
 use super::messages::{Incoming, Outgoing};
 use super::portals::{Portal, Portals};
 use crate::error::{Error, Result};
+use crate::runner::Alarm;
 use crate::session::{Session, Statement, Transaction, parse};
 use futures::FutureExt;
-use pgwire::api::{ClientInfo, ConnectionHandle};
 use pgwire::error::ErrorInfo;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     BindComplete, CloseComplete, Describe, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
-use pgwire::messages::{DecodeContext, PgWireBackendMessage as Told, PgWireFrontendMessage as Asked};
+use pgwire::messages::{
+    DecodeContext, PgWireBackendMessage as Told, PgWireFrontendMessage as Asked, ProtocolVersion,
+};
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
 use std::time::Duration;
+use tokio::net::UnixStream;
 use tokio::time::{sleep_until, timeout};
 
 /// How long a client may take to read an error, or the end of an answer.
-const READS_WITHIN: Duration = Duration::from_secs(10);
+pub const READS_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Conversation {
     session: Session,
@@ -29,22 +30,21 @@ pub struct Conversation {
 }
 
 impl Conversation {
-    pub async fn hold(socket: Socket, session: Session) -> Option<()> {
-        let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
-        let mut context = DecodeContext::new(socket.protocol_version());
+    pub async fn hold(
+        socket: UnixStream,
+        (major, minor): (u16, u16),
+        session: Session,
+        alarm: &Alarm,
+    ) -> Option<()> {
+        let mut context = DecodeContext::new(ProtocolVersion::from_version_number(major, minor)?);
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
-        let parts = socket.into_parts();
-        // The connection can be found for cancelling as long as this lives.
-        let _registered = parts.codec;
-        let (reader, writer) = tokio::io::split(parts.io);
-        let incoming = Incoming { socket: reader, buffer: parts.read_buf, context };
-        let outgoing = Outgoing { socket: writer, buffer: parts.write_buf };
-        Conversation { session, portals: Portals::default(), outgoing }
-            .converse(incoming, &cancellation)
-            .await
+        let (reader, writer) = socket.into_split();
+        let incoming = Incoming { socket: reader, buffer: Default::default(), context };
+        let outgoing = Outgoing { socket: writer, buffer: Default::default() };
+        Conversation { session, portals: Portals::default(), outgoing }.converse(incoming, alarm).await
     }
 
-    async fn converse(mut self, mut incoming: Incoming, cancellation: &ConnectionHandle) -> Option<()> {
+    async fn converse(mut self, mut incoming: Incoming, alarm: &Alarm) -> Option<()> {
         // After an error in an extended query, messages are skipped until its end.
         let mut skipping = false;
         loop {
@@ -52,8 +52,8 @@ impl Conversation {
             let ends_exchange = matches!(message, Asked::Query(_) | Asked::Sync(_));
             let must_flush = ends_exchange || matches!(message, Asked::Flush(_));
             if !skipping {
-                let ((deadline, too_late), cancelled) =
-                    (self.session.deadline(), cancellation.start_query().await);
+                let (deadline, too_late) = self.session.deadline();
+                let cancelled = alarm.set(deadline, too_late.clone());
                 let answer = AssertUnwindSafe(self.answer(message)).catch_unwind();
                 // The answer is polled last, since a busy one uses up the task's turn.
                 let outcome = tokio::select! {

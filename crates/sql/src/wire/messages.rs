@@ -3,15 +3,15 @@
 use crate::error::{Error, Result};
 use bytes::BytesMut;
 use pgwire::messages::{DecodeContext, PgWireBackendMessage, PgWireFrontendMessage};
-use pgwire::tokio::server::MaybeTls;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Rows are written in pieces of about this size.
 const WRITE_BYTES: usize = 64 << 10;
 
 pub struct Incoming {
-    pub socket: ReadHalf<MaybeTls>,
+    pub socket: OwnedReadHalf,
     pub buffer: BytesMut,
     pub context: DecodeContext,
 }
@@ -46,7 +46,7 @@ impl Incoming {
 }
 
 pub struct Outgoing {
-    pub socket: WriteHalf<MaybeTls>,
+    pub socket: OwnedWriteHalf,
     pub buffer: BytesMut,
 }
 

@@ -1,24 +1,26 @@
 //! The PostgreSQL protocol: TLS, a password by SCRAM, then simple and extended queries.
 //!
+//! The store lets a client in, and [relays](relay) the rest to a runner, which holds the [`conversation`].
 //! The messages and the login are pgwire's. The loop is ours, because a query must end when its client
 //! cancels it or vanishes, also while its rows are being sent, and rows must never pile up.
 
 mod conversation;
 mod messages;
 mod portals;
+mod relay;
 mod values;
 
+pub use conversation::Conversation;
+pub use relay::Relay;
+
 use crate::error::Error;
-use crate::plan::Engine;
-use crate::session::Session;
-use crate::snapshot::Cluster;
+use crate::runner::Greeting;
 use async_trait::async_trait;
-use conversation::Conversation;
 use futures::{SinkExt, StreamExt};
 use pgwire::api::auth::sasl::SASLAuthStartupHandler;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password};
 use pgwire::api::auth::{AuthSource, DefaultServerParameterProvider, LoginInfo, Password, StartupHandler};
-use pgwire::api::{ClientInfo, ConnectionManager, PgWireConnectionState};
+use pgwire::api::{ClientInfo, ConnectionHandle, ConnectionManager, PgWireConnectionState};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use pgwire::tokio::TlsAcceptor;
@@ -29,6 +31,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 use tablestack_net::{Access, AccessError, Credential, Gate, Lobby, Pass, Right, Seat};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -54,25 +57,18 @@ pub struct Port {
     /// Finds the connection that a request to cancel means.
     connections: Arc<ConnectionManager>,
     sessions: Semaphore,
-    engine: Arc<Engine>,
-    cluster: Arc<Cluster>,
+    relay: Arc<Relay>,
 }
 
 impl Port {
-    pub fn new(
-        access: &Access,
-        gate: Gate,
-        engine: Arc<Engine>,
-        cluster: Arc<Cluster>,
-    ) -> Result<Port, AccessError> {
+    pub fn new(access: &Access, gate: Gate, relay: Arc<Relay>) -> Result<Port, AccessError> {
         Ok(Port {
             tls: tablestack_net::password_acceptor(access)?,
             certificate: access.certificate_pem().into(),
             gate,
             connections: Arc::default(),
             sessions: Semaphore::new(SESSIONS),
-            engine,
-            cluster,
+            relay,
         })
     }
 
@@ -89,8 +85,13 @@ impl Port {
     async fn serve_one(self: Arc<Self>, socket: TcpStream, seat: Seat) -> Option<()> {
         let (socket, (pass, _place)) =
             seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
-        let session = Session::new(self.engine.clone(), self.cluster.clone(), pass.role());
-        pass.while_valid(Conversation::hold(socket, session)).await?
+        let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
+        let greeting = Greeting { role: pass.role(), version: socket.protocol_version().version_number() };
+        // The connection can be found for cancelling as long as its codec lives.
+        let parts = socket.into_parts();
+        let (reader, writer) = tokio::io::split(parts.io);
+        let reader = (&parts.read_buf[..]).chain(reader);
+        pass.while_valid(self.relay.serve(reader, writer, &greeting, &cancellation)).await?.ok()
     }
 
     async fn admit(&self, socket: TcpStream) -> Option<(Socket, Admission<'_>)> {

@@ -1,12 +1,13 @@
 //! A query cannot hurt the cluster, and a cluster that is hurt gives no part of an answer.
 
-use crate::harness::{Cluster, STORES, eventually, noise};
+use crate::harness::{Cluster, STORES, eventually, is_running, noise};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 const ENDLESS: &str = "select sum(value % 7) from generate_series(1, 9000000000000000)";
 
@@ -30,7 +31,6 @@ fn sql_writes_nothing_and_survives_what_it_is_sent() {
     assert!(!Path::new(&file).exists());
     session.fails("select * from '/etc/passwd'", "42000");
     session.fails("set datafusion.runtime.memory_limit = '1T'", "42000");
-    session.fails("select repeat('x', 2000000000)", "42000");
     session.fails("select * from generate_series(1, 100000000) order by value % 1001", "53200");
     session.fails(&format!("select 1{}", "+1".repeat(60_000)), "54000");
     session.fails(&format!("select 1{}", " union select 1".repeat(8000)), "54000");
@@ -68,13 +68,93 @@ fn a_transaction_keeps_its_snapshot_for_a_bounded_time() {
     session.await_rows(&format!("rollback; {count}"), "1");
 }
 
-/// The clock ticks that the stores' threads for queries have used.
+/// The stores and their runners.
+fn processes(cluster: &Cluster) -> Vec<i32> {
+    let stores = STORES.map(|store| cluster.node(store).pid.unwrap());
+    let all =
+        fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let parent = |pid: i32| {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()
+    };
+    all.filter(|&pid| parent(pid).is_some_and(|parent| stores.contains(&parent))).chain(stores).collect()
+}
+
+/// The clock ticks that the threads for queries have used.
 fn query_ticks(cluster: &Cluster) -> u64 {
-    let threads = STORES
-        .iter()
-        .flat_map(|store| fs::read_dir(format!("/proc/{}/task", cluster.node(store).pid.unwrap())).unwrap());
+    let threads =
+        processes(cluster).into_iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten();
     let stats = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("stat")).ok());
     stats.filter_map(|stat| stat.split_once("(sql) ")?.1.split(' ').nth(11)?.parse::<u64>().ok()).sum()
+}
+
+fn peak_memory(pid: i32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let kilobytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    kilobytes.parse::<u64>().unwrap() << 10
+}
+
+#[test]
+fn a_query_that_builds_huge_values_loses_its_session_and_hurts_nothing_else() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-memory=32M"]);
+    cluster.with_job("submit", "job", (0..2000).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
+    let mut bystanders = [(); 3].map(|()| cluster.session());
+    bystanders.iter_mut().for_each(|session| drop(session.query("select count(*) from tasks")));
+    let peaks = || STORES.map(|store| peak_memory(cluster.node(store).pid.unwrap()));
+    let before = peaks();
+    let grown =
+        (0..6).fold("state".to_owned(), |inner, _| format!("replace({inner}, 'a', 'aaaaaaaaaaaaaaaa')"));
+    let wide =
+        (0..300).map(|n| format!("max(id || '{n}{}')", "x".repeat(400))).collect::<Vec<_>>().join(", ");
+    for statement in [
+        "select repeat('x', 2000000000)".to_owned(),
+        "select length(lpad('', 500000000, 'x'))".into(),
+        "select count(*) from tasks where reverse(repeat(id, 200000)) = ''".into(),
+        "select max(rpad(id, 1000000)) from tasks".into(),
+        format!("select max({grown}) from tasks"),
+        "select string_agg(id, repeat('x', 1000000)) from tasks".into(),
+        "select string_agg(id, repeat('x', 1000)) over (order by id) from tasks".into(),
+        "with recursive t(s) as (select 'x' union all select s || s from t) select max(length(s)) from t"
+            .into(),
+        "select max(value) over () from generate_series(1, 100000000000)".into(),
+        "select arrow_cast(null, 'FixedSizeList(2000000000, Utf8)') from tasks".into(),
+        format!("select {wide} from tasks, generate_series(1, 10000) group by value"),
+    ] {
+        cluster.session().fails(&statement, "53200");
+    }
+    for (before, after) in before.into_iter().zip(peaks()) {
+        assert!(after < before + (100 << 20), "a store grew from {before} to {after} bytes");
+    }
+    for session in &mut bystanders {
+        assert_eq!(session.query("select count(*), min(lpad(id, 5, '0')) from tasks"), "2000|00000");
+    }
+    cluster.run(&["sql", "select repeat('x', 2000000000)"]).fails(1, "--sql-memory");
+    let all = processes(&cluster);
+    cluster.kill(&STORES);
+    eventually("the runners have followed their stores", || !all.iter().any(|&pid| is_running(pid)));
+}
+
+#[test]
+fn a_statement_that_is_stuck_in_planning_is_timed_out_cancelled_or_abandoned() {
+    // Constants are folded by the planner, and this one takes a million million steps.
+    const STUCK: &str = "select levenshtein(repeat('ab', 500000), repeat('cd', 500000))";
+    let cluster = Cluster::start(&["--workers=0", "--sql-timeout=1000"]);
+    let mut session = cluster.session();
+    session.query("set statement_timeout = 100");
+    assert!(session.fails(STUCK, "57014").contains("ended the session"));
+
+    let url = cluster.run(&["sql", "--url"]).ok().text();
+    for signal in [Signal::INT, Signal::KILL] {
+        let before = query_ticks(&cluster);
+        let psql =
+            Command::new("psql").args([url.trim(), "-Xc", STUCK]).stderr(Stdio::piped()).spawn().unwrap();
+        eventually("the statement is stuck", || query_ticks(&cluster) > before + 100);
+        kill_process(Pid::from_child(&psql), signal).unwrap();
+        let said = String::from_utf8(psql.wait_with_output().unwrap().stderr).unwrap();
+        assert!(signal == Signal::KILL || said.contains("cancelled at the user's request"), "{said}");
+        await_rest(&cluster);
+    }
+    assert_eq!(cluster.session().query("select 1"), "1");
 }
 
 #[test]
@@ -85,9 +165,13 @@ fn a_query_stops_when_its_client_vanishes() {
     eventually("the query runs", || query_ticks(&cluster) > before + 100);
     client.kill().unwrap();
     client.wait().unwrap();
+    await_rest(&cluster);
+}
+
+fn await_rest(cluster: &Cluster) {
     let mut readings = Vec::new();
     eventually("the query has stopped", || {
-        readings.push(query_ticks(&cluster));
+        readings.push(query_ticks(cluster));
         readings.len() > 20 && readings[readings.len() - 20] == readings[readings.len() - 1]
     });
 }
@@ -116,6 +200,8 @@ fn a_partition_without_a_majority_is_named_and_fails_only_the_queries_that_need_
     cluster.kill(&["store-2", "store-3"]);
     cluster.run(&["sql", "select job from jobs"]).fails(3, "partition 0 is unavailable");
     cluster.session().await_rows("select node from nodes where role = 'store' and state = 'up'", "store-1");
+    assert_eq!(cluster.session().query("select distinct stale from replicas"), "t");
     cluster.heal();
     cluster.session().await_rows("select count(*) from tasks", "2000");
+    cluster.session().await_rows("select distinct stale from replicas", "f");
 }

@@ -1,7 +1,8 @@
 //! Invariants that span partitions hold in every snapshot of a busy, failing cluster; and they do not
 //! when partitions are read one by one, so these checks can see a torn snapshot.
 
-use crate::harness::{Cluster, STORES, eventually};
+use super::Session;
+use crate::harness::{Cluster, STORES, eventually, is_running};
 use futures::future::try_join_all;
 use serde_json::json;
 use std::sync::atomic::Ordering::Relaxed;
@@ -69,6 +70,82 @@ fn invariants_hold_in_a_thousand_snapshots_of_a_night_with_failovers() {
 }
 
 #[test]
+fn invariants_hold_while_stores_are_added_and_every_replica_moves() {
+    const MAP: &str = "select node, condition from nodes where role = 'store'; \
+        select partition_id, voters, moving_from, moving_to from partitions; \
+        select partition_id, node, voter from replicas";
+    /// Three tables show one map: all replicas are on known stores, and a partition has its voters.
+    const AGREEING: (&str, &str) = (
+        "select count(*) from partitions p \
+         left join (select partition_id, count(*) as voters from replicas r join nodes n on n.node = r.node \
+                    where voter and n.role = 'store' group by 1) r on r.partition_id = p.partition_id \
+         where not p.stale and p.voters <> coalesce(r.voters, 0)",
+        "0",
+    );
+    under_load(|cluster| {
+        let (mut frozen, mut before) = (cluster.session(), String::new());
+        eventually("a transaction has begun", || {
+            frozen.try_query(&format!("rollback; begin; {MAP}")).map(|rows| before = rows).is_ok()
+        });
+        cluster.up_with(&["--add-stores=3"]).ok();
+        assert_eq!(frozen.query(MAP), before);
+        drop(frozen);
+
+        let moved = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            let _moved = StopOnDrop(moved);
+            for invariant in INVARIANTS.into_iter().chain([AGREEING]) {
+                let mut session = cluster.session();
+                scope.spawn(move || {
+                    while !moved.load(Relaxed) {
+                        ask(cluster, &mut session, invariant);
+                    }
+                });
+            }
+            cluster.run(&["node", "drain", "store-1", "store-2", "store-3"]).ok();
+            cluster.run(&["node", "remove", "store-1", "store-2", "store-3"]).ok();
+            eventually("they have exited", || {
+                !STORES.iter().any(|it| is_running(cluster.node(it).pid.unwrap()))
+            });
+        });
+        let mut session = cluster.session();
+        INVARIANTS.into_iter().for_each(|invariant| ask(cluster, &mut session, invariant));
+        session.await_rows("select distinct node from replicas order by 1", "store-4\nstore-5\nstore-6");
+    });
+}
+
+/// Running tasks are found through their leases, and the rest of a worker's by a pass over some rows.
+#[test]
+fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
+    under_load(|cluster| {
+        let mut session = cluster.session();
+        for round in 0..5 {
+            let mut worker = String::new();
+            eventually("a task is running", || {
+                worker = session.query("rollback; begin; select max(worker) from leases");
+                !worker.is_empty()
+            });
+            let (running, own) = ("state = 'running'".to_owned(), format!("worker = '{worker}'"));
+            for condition in [format!("{own} and {running}"), running, own, "state = 'waiting'".into()] {
+                // A limit keeps the condition away from the scan.
+                let [lookup, scan] = ["tasks", "(select job, id, state, worker from tasks limit 10000000)"]
+                    .map(|from| {
+                        session.query(&format!("select job, id from {from} where {condition} order by 1, 2"))
+                    });
+                assert!(lookup == scan && !scan.is_empty(), "{condition}, in round {round}");
+            }
+        }
+    });
+}
+
+#[test]
+#[cfg(not(debug_assertions))]
+fn a_release_build_cannot_tear_snapshots() {
+    Cluster::start(&["--workers=0"]).session().fails("set tablestack.snapshot = 'torn'", "42000");
+}
+
+#[test]
+#[cfg(debug_assertions)]
 fn every_invariant_fails_when_partitions_are_read_one_by_one() {
     under_load(|cluster| {
         let mut session = cluster.session();
@@ -91,23 +168,27 @@ fn let_workers_roam(cluster: &Cluster) {
     cluster.run(&["job", "cancel", "pairs"]).ok();
 }
 
-/// A failure may cost a query its answer, which then does not count. It may never change one.
-fn ask_repeatedly(cluster: &Cluster, (query, right): (&str, &str), answered: &AtomicUsize) {
+fn ask_repeatedly(cluster: &Cluster, invariant: (&str, &str), answered: &AtomicUsize) {
     let mut session = cluster.session();
     for _ in 0..QUERIES {
-        eventually("a query is answered", || match session.try_query(query) {
-            Ok(rows) => {
-                assert_eq!(rows, right, "{query}");
-                true
-            }
-            Err(error) => {
-                assert!(error.is_unavailable(), "{query}: {error}");
-                session = cluster.session();
-                false
-            }
-        });
+        ask(cluster, &mut session, invariant);
         answered.fetch_add(1, Relaxed);
     }
+}
+
+/// A failure may cost a query its answer, which then does not count. It may never change one.
+fn ask(cluster: &Cluster, session: &mut Session, (query, right): (&str, &str)) {
+    eventually("a query is answered", || match session.try_query(query) {
+        Ok(rows) => {
+            assert_eq!(rows, right, "{query}");
+            true
+        }
+        Err(error) => {
+            assert!(error.is_unavailable(), "{query}: {error}");
+            *session = cluster.session();
+            false
+        }
+    });
 }
 
 struct StopOnDrop<'a>(&'a AtomicBool);

@@ -128,6 +128,14 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         assert_eq!(remote.split(']').next().unwrap().split(',').count(), partitions, "{plan}");
         assert!(remote.contains(&format!("output_rows={rows_sent}]")), "{plan}");
     }
+
+    cluster.with_job("run", "one", [json!({"id": "only", "sim": {}})]).ok();
+    let row = session.query("select worker, partition_id from tasks where job = 'one'");
+    let (worker, partition) = row.split_once('|').unwrap();
+    let plan =
+        session.query(&format!("explain select id from tasks where job = 'one' and worker = '{worker}'"));
+    assert!(plan.contains(&format!("partitions=[{partition}]")), "{plan}");
+    assert!(!session.query("explain select id from tasks where worker = 'nobody'").contains("RemoteExec"));
 }
 
 #[test]

@@ -1,0 +1,68 @@
+//! Stops a statement that does not stop by itself.
+//!
+//! A statement hears of its deadline, or of its cancellation, when it next yields. One that is being
+//! parsed or planned, or is inside one long function, never does. So another thread takes the pulse of
+//! the session's, and rings when that has been missing for a while after the statement should have ended.
+//! The while is counted in processor time, so a runner that merely gets no turn is left alone.
+
+use super::PULSE;
+use crate::error::Error;
+use crate::lock;
+use std::fs;
+use std::sync::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+/// Two seconds, in the hundredths in which the system counts.
+const GRACE_TICKS: u64 = 200;
+
+#[derive(Default)]
+pub struct Alarm(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// When the latest statement must have ended, and why.
+    due: Option<(Instant, Error)>,
+    cancel: Option<oneshot::Sender<()>>,
+    /// The processor time at which it was first seen to be overdue, with no pulse since.
+    overdue_from: Option<u64>,
+}
+
+impl Alarm {
+    /// Sets it for a statement that begins. The receiver hears if that is cancelled.
+    pub fn set(&self, deadline: Instant, too_late: Error) -> oneshot::Receiver<()> {
+        let (cancel, cancelled) = oneshot::channel();
+        *lock(&self.0) = State { due: Some((deadline, too_late)), cancel: Some(cancel), overdue_from: None };
+        cancelled
+    }
+
+    pub(super) fn cancel(&self) {
+        let mut state = lock(&self.0);
+        if state.cancel.take().is_some_and(|cancel| cancel.send(()).is_ok()) {
+            state.due = Some((Instant::now(), Error::Cancelled));
+        }
+    }
+
+    pub(super) fn pulse(&self) {
+        lock(&self.0).overdue_from = None;
+    }
+
+    pub(super) async fn ring(&self) -> Error {
+        loop {
+            sleep(PULSE).await;
+            let State { due, overdue_from, .. } = &mut *lock(&self.0);
+            if let Some((_, error)) = due.as_ref().filter(|(deadline, _)| *deadline < Instant::now())
+                && let Some(now) = processor_ticks()
+                && now >= *overdue_from.get_or_insert(now) + GRACE_TICKS
+            {
+                return error.clone();
+            }
+        }
+    }
+}
+
+fn processor_ticks() -> Option<u64> {
+    let stat = fs::read_to_string("/proc/self/stat").ok()?;
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    times.map(|ticks| ticks.parse::<u64>().ok()).sum()
+}

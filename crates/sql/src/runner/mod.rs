@@ -1,0 +1,153 @@
+//! A session's statements run in a process of their own, a *runner*.
+//!
+//! SQL can ask for a string of a terabyte, or for a plan that takes a year to make, and no thread can be
+//! stopped from outside or refused memory safely. A process can. So the store only lets a client in and
+//! passes its bytes on. Its [`pool`] of runners counts their real memory, and kills the largest when they
+//! are over the limit. A runner ends itself when a statement does not stop as it was told to: see
+//! [`alarm`]. Either costs that one session, and nothing else.
+//!
+//! A runner's standard input is a socket on which it takes [`Order`]s, and says how each session ended.
+//! Its standard output is a listening socket, to which its store connects once for each session.
+
+mod alarm;
+mod pool;
+
+pub use alarm::Alarm;
+pub use pool::{Pool, Runner};
+
+use crate::error::Error;
+use crate::plan::Engine;
+use crate::session::Session;
+use crate::snapshot::Cluster;
+use crate::wire::Conversation;
+use crate::{Limits, STACK_BYTES};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::os::fd::AsFd;
+use std::os::unix::net;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+use tablestack_net::{Access, Role};
+use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::{NodeId, codec};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+/// The command of this same program that calls [`run`].
+pub const COMMAND: &str = "sql-runner";
+const PULSE: Duration = Duration::from_millis(250);
+
+/// The first thing that a runner is sent. It holds credentials, which arguments would show to all.
+#[derive(Serialize, Deserialize)]
+pub struct Setup {
+    pub access: Access,
+    pub node: NodeId,
+    pub map: ClusterMap,
+    pub limits: Limits,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Cancel,
+}
+
+/// The first thing on a session's connection. The client's own messages follow.
+#[derive(Serialize, Deserialize)]
+pub struct Greeting {
+    pub role: Role,
+    /// The version of the PostgreSQL protocol that the client has agreed to.
+    pub version: (u16, u16),
+}
+
+/// An error if the runner has had to end itself.
+type Ending = Result<(), Error>;
+
+/// The whole life of a runner. When this returns, the process must end.
+pub fn run() -> io::Result<()> {
+    // If the machine runs out of memory after all, let the system take this process first.
+    let _ = fs::write("/proc/self/oom_score_adj", "1000");
+    let control = net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let listener = net::UnixListener::from(io::stdout().as_fd().try_clone_to_owned()?);
+    control.set_nonblocking(true)?;
+    listener.set_nonblocking(true)?;
+    one_thread()?.block_on(async {
+        let (mut orders, mut reports) = UnixStream::from_std(control)?.into_split();
+        let (setup, alarm) = (receive(&mut orders).await?, Arc::new(Alarm::default()));
+        let ((ended, mut endings), its_alarm) = (mpsc::channel(1), alarm.clone());
+        let work = move || one_thread()?.block_on(serve(setup, listener, its_alarm, ended));
+        let worker = thread::Builder::new().name("sql".into()).stack_size(STACK_BYTES).spawn(work)?;
+        let obey = async {
+            while let Ok(Order::Cancel) = receive(&mut orders).await {
+                alarm.cancel();
+            }
+        };
+        let report = async {
+            while endings.recv().await.is_some() {
+                // If this fails the store has gone, and so have its orders.
+                let _ = send(&mut reports, &Ending::Ok(())).await;
+            }
+            worker.join().unwrap_or(Ok(()))
+        };
+        let error = tokio::select! {
+            () = obey => return Ok(()),
+            failed = report => return failed,
+            error = alarm.ring() => error,
+        };
+        send(&mut reports, &Ending::Err(error)).await
+    })
+}
+
+/// All of a session's tasks share one thread, so whichever of them is stuck, the pulse stops.
+async fn serve(
+    Setup { access, node, map, limits }: Setup,
+    listener: net::UnixListener,
+    alarm: Arc<Alarm>,
+    ended: mpsc::Sender<()>,
+) -> io::Result<()> {
+    let listener = UnixListener::from_std(listener)?;
+    let engine = Arc::new(Engine::new(limits.memory_bytes).map_err(io::Error::other)?);
+    let cluster = Arc::new(Cluster::new(&access, node, &map, limits).map_err(io::Error::other)?);
+    tokio::spawn(pulse(alarm.clone()));
+    let store = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get());
+    loop {
+        let (mut socket, _) = listener.accept().await?;
+        if store.is_none() || socket.peer_cred()?.pid() != store {
+            continue;
+        }
+        let Greeting { role, version } = receive(&mut socket).await?;
+        Conversation::hold(socket, version, Session::new(engine.clone(), cluster.clone(), role), &alarm)
+            .await;
+        ended.send(()).await.map_err(io::Error::other)?;
+    }
+}
+
+async fn pulse(alarm: Arc<Alarm>) {
+    for beat in 0u64.. {
+        sleep(PULSE).await;
+        alarm.pulse();
+        // The allocator gives memory back only as a thread allocates, and what it keeps counts as used.
+        if beat % 4 == 0 {
+            mimalloc::collect(true);
+        }
+    }
+}
+
+fn one_thread() -> io::Result<Runtime> {
+    runtime::Builder::new_current_thread().event_interval(4).enable_all().build()
+}
+
+async fn send(socket: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    let bytes = codec::encode(message);
+    socket.write_all(&[&(bytes.len() as u32).to_be_bytes(), &bytes[..]].concat()).await
+}
+
+/// The other end is this same program, so its lengths are trusted.
+async fn receive<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut bytes = vec![0; socket.read_u32().await? as usize];
+    socket.read_exact(&mut bytes).await?;
+    codec::decode(&bytes).map_err(io::Error::other)
+}
