@@ -163,9 +163,15 @@ fn every_invariant_fails_when_partitions_are_read_one_by_one() {
 }
 
 /// Capacity can be torn only by workers that move, and they seldom do while `pairs` gives every
-/// partition a backlog.
+/// partition a backlog. On a slow machine it has ended by now, without its first seven tasks, whose second
+/// file has the name of a directory.
 fn let_workers_roam(cluster: &Cluster) {
-    cluster.run(&["job", "cancel", "pairs"]).ok();
+    let cancelled = cluster.run(&["job", "cancel", "pairs"]);
+    if cancelled.code != Some(0) {
+        cancelled.fails(1, "the job is failed");
+        let undone = "select id from tasks where job = 'pairs' and state <> 'done' order by id";
+        cluster.session().await_rows(undone, "0\n1\n2\n3\n4\n5\n6\nsink");
+    }
 }
 
 fn ask_repeatedly(cluster: &Cluster, invariant: (&str, &str), answered: &AtomicUsize) {
