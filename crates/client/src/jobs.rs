@@ -22,7 +22,7 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 const BLOCKERS_NAMED: usize = 20;
 
 #[derive(Clone, Copy)]
-pub struct Jobs<'a>(&'a Client);
+pub struct Jobs<'a>(pub(crate) &'a Client);
 
 /// Where a task is, and what it waits for.
 #[derive(Clone, Debug)]

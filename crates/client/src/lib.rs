@@ -1,7 +1,7 @@
 //! The client library.
 //!
 //! A [`Client`] gets a procedure to the leader of its partition, whatever fails on the way. The
-//! services are built on that: [`jobs`], [`files`] and [`mail`].
+//! services are built on that: [`jobs`], [`growing`] jobs, [`files`] and [`mail`].
 //!
 //! The simulator runs this code as it is. So the [`network`] is a trait, time comes only from tokio,
 //! chance only from a seed, and every task that is spawned ends with its owner.
@@ -12,6 +12,7 @@ mod directory;
 mod error;
 mod fetch;
 pub mod files;
+pub mod growing;
 pub mod jobs;
 mod link;
 pub mod mail;

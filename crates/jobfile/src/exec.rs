@@ -10,6 +10,7 @@ use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
+use tablestack_protocol::tasks::Work;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,6 +53,12 @@ impl Exec {
         let (inputs, outputs) = (inputs.into_keys().collect(), outputs.into_iter().collect());
         Ok((Program { command, inputs, outputs }, reads))
     }
+}
+
+/// The work and the reads of a task whose `exec` is this JSON object.
+pub fn parse_exec(json: &str) -> Result<(Work, Paths), String> {
+    let exec: Exec = serde_json::from_str(json).map_err(|error| error.to_string())?;
+    exec.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))
 }
 
 fn check_names(field: &str, files: &BTreeMap<String, Path>) -> Result<(), String> {

@@ -22,6 +22,7 @@ mod placement;
 pub mod plan;
 mod source;
 
+pub use exec::parse_exec;
 pub use flaw::{Error, Flaw, Problem};
 pub use source::BLOCK_LINES;
 

@@ -143,7 +143,7 @@ impl Cluster {
         let (sleep_ms, outputs) = match assignment.work.decode().expect("the planner encoded it") {
             Work::Sim { sleep_ms, outputs } => (sleep_ms, outputs),
             Work::Collect { outputs } => (0, outputs),
-            Work::Exec(_) => unreachable!("no shape has programs"),
+            Work::Exec(_) | Work::Python { .. } => unreachable!("no shape has programs"),
         };
         let mut report =
             Report { ticket: assignment.ticket, part: 0, effects: Effects::default(), outcome: None };

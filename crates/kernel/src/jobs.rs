@@ -9,12 +9,15 @@ use crate::events::EventKind;
 use crate::mail::require_name;
 use crate::procedure::{Query, Run, require};
 use crate::record::Record;
+use crate::scheduler::Tally;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
     BlockHash, GetJob, Job, JobState, ListJobs, OpenJob, PinBlocks, Progress, RemoveJob, RetryJob, SealJob,
     StopJob,
 };
+use tablestack_protocol::limits::MAX_HOMES;
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal};
 use tablestack_tables::Tree;
 
@@ -47,6 +50,7 @@ pub struct PartReport {
     /// The job has been stopped there, and its last lease has ended.
     pub halted: bool,
     pub progress: Progress,
+    pub tally: Tally,
 }
 
 impl Jobs {
@@ -73,6 +77,16 @@ impl Jobs {
         rows.map_while(move |((of, _), report)| (*of == job).then_some(report))
     }
 
+    /// Whether a growing job has no task left, and can get no more.
+    fn has_stopped_growing(&self, JobRow { job, round, .. }: &JobRow) -> bool {
+        let idle = |&partition: &PartitionId| {
+            let report = self.reports.get(&(job.id, partition)).filter(|report| report.round == *round)?;
+            (report.progress.ended() == report.progress.tasks).then_some((partition, &report.tally))
+        };
+        let tallies: Option<Vec<_>> = job.partitions.iter().map(idle).collect();
+        tallies.is_some_and(|tallies| Tally::balances(tallies.into_iter()))
+    }
+
     fn row(&mut self, job: JobId) -> Result<&mut JobRow, Refusal> {
         self.rows.get_mut(&job).ok_or(Refusal::NoSuchJob)
     }
@@ -84,31 +98,37 @@ impl Run for OpenJob {
         require_name(&self.name)?;
         require(self.block_lines > 0, "a block has at least one line")?;
         if let Ok(job) = (GetJob { name: self.name.clone(), settled: false }).answer(kernel) {
-            return Ok(job);
+            return if job.grows { Err(Refusal::JobExists(job.name)) } else { Ok(job) };
         }
-        let id =
-            JobId(kernel.jobs.newest.0.checked_add(1).ok_or(Refusal::malformed("job numbers have run out"))?);
-        let job = Job {
-            id,
-            name: self.name.clone(),
-            state: JobState::Running,
-            flaw: None,
-            partitions: kernel.map.of_kind(PartitionKind::Work).collect(),
-            block_lines: self.block_lines,
-            sealed: None,
-            settled: false,
-            submitted_at: kernel.now(),
-            finished_at: None,
-            progress: Progress::default(),
-        };
-        kernel.jobs.newest = id;
-        kernel.jobs.by_name.insert(self.name, id);
-        kernel
-            .jobs
-            .rows
-            .insert(id, JobRow { job: job.clone(), blocks_pinned: 0, file_ended: false, round: 0 });
-        kernel.tell_parts(id, Record::JobOpened(id));
+        let partitions = kernel.map.of_kind(PartitionKind::Work).collect();
+        let job = kernel.make_job(self.name, partitions, Some(self.block_lines))?;
+        kernel.tell_parts(job.id, Record::JobOpened(job.id));
         Ok(job)
+    }
+}
+
+impl Run for BeginJob {
+    fn run(self, kernel: &mut Kernel) -> Result<Job, Refusal> {
+        kernel.require_map_partition()?;
+        require_name(&self.name)?;
+        if kernel.jobs.by_name.contains(&self.name) {
+            return Err(Refusal::JobExists(self.name));
+        }
+        let mut homes: Vec<_> = kernel.map.of_kind(PartitionKind::Work).collect();
+        let first = (kernel.jobs.newest.0 as usize * MAX_HOMES).checked_rem(homes.len());
+        homes.rotate_left(first.ok_or(Refusal::malformed("this cluster has no work partition"))?);
+        homes.truncate(MAX_HOMES);
+        let job = kernel.make_job(self.name, homes.clone(), None)?;
+        kernel.tell_parts(job.id, Record::JobBegun(job.id, homes));
+        Ok(job)
+    }
+}
+
+impl Run for CloseJob {
+    fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
+        require(kernel.jobs.row(self.job)?.job.grows, "only a growing job can be closed")?;
+        kernel.tell_parts(self.job, Record::JobClosed(self.job));
+        Ok(())
     }
 }
 
@@ -116,6 +136,7 @@ impl Run for PinBlocks {
     fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
         let Jobs { rows, pins, .. } = &mut kernel.jobs;
         let row = rows.get_mut(&self.job).ok_or(Refusal::NoSuchJob)?;
+        require(!row.job.grows, "a growing job takes no file")?;
         if self.from > row.blocks_pinned {
             // It has overtaken the call before it.
             return Err(Refusal::Busy);
@@ -172,6 +193,7 @@ impl Run for RetryJob {
             return Err(Refusal::JobIs(row.job.state));
         }
         (row.job.state, row.job.settled, row.job.finished_at) = (JobState::Running, false, None);
+        row.job.sealed.take_if(|_| row.job.grows);
         row.round += 1;
         let round = row.round;
         kernel.tell_parts(self.job, Record::JobRetried { job: self.job, round });
@@ -212,6 +234,35 @@ impl Query for ListJobs {
 }
 
 impl Kernel {
+    /// A job without blocks is one that grows.
+    fn make_job(
+        &mut self,
+        name: Name,
+        partitions: Vec<PartitionId>,
+        block_lines: Option<u32>,
+    ) -> Result<Job, Refusal> {
+        let id =
+            JobId(self.jobs.newest.0.checked_add(1).ok_or(Refusal::malformed("job numbers have run out"))?);
+        let job = Job {
+            id,
+            name: name.clone(),
+            state: JobState::Running,
+            flaw: None,
+            partitions,
+            grows: block_lines.is_none(),
+            block_lines: block_lines.unwrap_or(0),
+            sealed: None,
+            settled: false,
+            submitted_at: self.now(),
+            finished_at: None,
+            progress: Progress::default(),
+        };
+        self.jobs.newest = id;
+        self.jobs.by_name.insert(name, id);
+        self.jobs.rows.insert(id, JobRow { job: job.clone(), blocks_pinned: 0, file_ended: false, round: 0 });
+        Ok(job)
+    }
+
     pub(crate) fn hear_progress(&mut self, from: PartitionId, job: JobId, report: PartReport) {
         if self.jobs.rows.contains(&job) {
             // Only a partition that was forced halts a part without being told to.
@@ -247,13 +298,16 @@ impl Kernel {
             ended += report.progress.ended();
             halted += usize::from(report.halted);
         }
-        let finished = row.job.state == JobState::Running && row.job.sealed == Some(ended);
+        let is_over =
+            if row.job.grows { self.jobs.has_stopped_growing(row) } else { row.job.sealed == Some(ended) };
+        let finished = row.job.state == JobState::Running && is_over;
         let settled = finished || halted == row.job.partitions.len();
         if finished {
             self.end_job(id, if done == ended { JobState::Done } else { JobState::Failed });
         }
         if settled && let Ok(row) = self.jobs.row(id) {
             row.job.settled = true;
+            row.job.sealed = row.job.sealed.or(finished.then_some(ended));
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::Kernel;
 use crate::files::{Age, Demand, Key};
 use crate::jobs::PartReport;
-use crate::scheduler::Want;
+use crate::scheduler::{Share, Want};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_protocol::cluster::ClusterMap;
@@ -11,7 +11,7 @@ use tablestack_protocol::content::Address;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::mail::Message;
-use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskNumber, Time};
+use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskNumber, TaskRef, Time};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -90,6 +90,17 @@ pub enum Record {
         from: TaskNumber,
     },
     ContinueRemoval(JobId),
+
+    /// Announces a growing job, with its partitions.
+    JobBegun(JobId, Vec<PartitionId>),
+    JobClosed(JobId),
+    Added(JobId, Box<Share>),
+    /// A task of a growing job comes after `earlier`, whose home this is.
+    Follow {
+        job: JobId,
+        earlier: Name,
+        later: TaskRef,
+    },
 }
 
 impl Kernel {
@@ -130,6 +141,11 @@ impl Kernel {
             Record::ContinuePurge(directory) => self.continue_purge(directory),
             Record::ContinueRetry { job, from } => self.continue_retry(job, from),
             Record::ContinueRemoval(job) => self.continue_removal(job),
+
+            Record::JobBegun(job, homes) => self.scheduler.begin_part(job, homes),
+            Record::JobClosed(job) => self.scheduler.close_part(job),
+            Record::Added(job, share) => self.take_share(job, *share),
+            Record::Follow { job, earlier, later } => self.follow(job, &earlier, later),
         }
     }
 }

@@ -10,6 +10,7 @@
 use crate::codec::Encoded;
 use crate::content::{Content, NewContent};
 use crate::files::FileOp;
+use crate::growing::Yield;
 use crate::mail::{Message, Outgoing};
 use crate::programs::Log;
 use crate::tasks::{TaskRefs, Work};
@@ -95,11 +96,12 @@ pub struct Effects<C = NewContent> {
     pub sends: Vec<Outgoing<C>>,
     /// It comes with the outcome, and is the one effect that a failure has too.
     pub log: Option<Box<Log<C>>>,
+    pub yields: Option<Box<Yield<C>>>,
 }
 
 impl<C> Default for Effects<C> {
     fn default() -> Self {
-        Effects { files: Vec::new(), sends: Vec::new(), log: None }
+        Effects { files: Vec::new(), sends: Vec::new(), log: None, yields: None }
     }
 }
 

@@ -99,8 +99,10 @@ pub struct Job {
     pub flaw: Option<String>,
     /// The work partitions that its tasks may be placed on.
     pub partitions: Vec<PartitionId>,
+    /// Whether it is a [growing job](crate::growing), rather than that of a file.
+    pub grows: bool,
     pub block_lines: u32,
-    /// How many tasks it has, once it is sealed.
+    /// How many tasks it has, once it is sealed. A growing job is sealed by its end.
     pub sealed: Option<u64>,
     /// Whether it has ended, and every partition has said that it will start nothing more.
     pub settled: bool,

@@ -43,6 +43,11 @@ pub const MAX_REVOKED: usize = 1 << 14;
 /// Tasks of one job on one partition.
 pub const MAX_TASK_NUMBER: u32 = 1 << 28;
 
+/// The partitions of a growing job. Whoever follows it has a read waiting on each.
+pub const MAX_HOMES: usize = 16;
+/// One task of a growing job, with all its lists.
+pub const MAX_NAMED_TASK_BYTES: usize = 64 << 20;
+
 /// A message body up to this size is kept in its row; a larger one on disk, like a file.
 pub const INLINE_BODY_BYTES: usize = 512;
 /// Content up to this size is attached to the call that links it; larger content is uploaded.

@@ -8,14 +8,17 @@ use crate::cluster::{ClusterMap, GetMap, OpenEpoch};
 use crate::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
 use crate::exchange::{DrainWorker, Exchange};
 use crate::files::{FileOp, List, Listing, Node, Transact};
+use crate::growing::{
+    BeginJob, CloseJob, Ending, Endings, FindEnding, Grow, ReadEndings, ReadHomes, ReadValues,
+};
 use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
-use crate::mail::{Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
+use crate::mail::{Body, Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use crate::membership::{Abandon, AddStore, SetStoreState, TendMap};
 use crate::programs::{Log, ReadLog};
 use crate::roles::{Revoke, Right};
 use crate::streams::{Deliver, Trim};
 use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
-use crate::{Epoch, Inode, NodeId, Refusal, Time, codec};
+use crate::{Epoch, Inode, NodeId, PartitionId, Refusal, Time, codec};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -56,6 +59,9 @@ macro_rules! with_calls {
             TendMap -> () [Replicate],
             DrainWorker -> () [Administer],
             Revoke -> () [Administer],
+            BeginJob -> Job [Submit],
+            Grow -> () [Submit],
+            CloseJob -> () [Submit],
         }
     };
 }
@@ -76,6 +82,10 @@ macro_rules! with_reads {
             List -> Listing [Read],
             LocateBlocks -> Vec<(u64, Extent)> [Read],
             ReadLog -> Option<Log> [Watch],
+            ReadHomes -> Vec<PartitionId> [Work],
+            ReadValues -> Vec<Body> [Read],
+            ReadEndings -> Endings [Watch],
+            FindEnding -> Option<Ending> [Watch],
         }
     };
 }
@@ -186,6 +196,8 @@ impl Call {
                 | Step(_)
                 | RemoveMailbox(_)
                 | Call::SetStoreState(_)
+                | Call::BeginJob(_)
+                | Call::Grow(_)
         )
     }
 
@@ -193,6 +205,7 @@ impl Call {
         let grows = |op: &FileOp| matches!(op, FileOp::Write { .. } | FileOp::MakeDirectory { .. });
         match self {
             Call::Submit(_) | Call::BeginUpload(_) | Call::PutBlock(_) | Call::SendMail(_) => Class::Growth,
+            Call::Grow(_) => Class::Growth,
             Call::Transact(transact) if transact.ops.iter().any(grows) => Class::Growth,
             Call::Trim(_) | Call::TouchUploads(_) => Class::Heartbeat,
             _ => Class::Vital,

@@ -46,6 +46,10 @@ pub enum Refusal {
     DifferentFile(Name),
     #[error("the job is {0}")]
     JobIs(JobState),
+    #[error("there is a job named {0} already; attach to it, remove it, or choose another name")]
+    JobExists(Name),
+    #[error("the job has been closed, so only its own tasks can add to it")]
+    JobClosed,
     #[error("the grant is closed")]
     GrantClosed,
 

@@ -5,6 +5,7 @@ use crate::exchange::Worker;
 use crate::path::Paths;
 use crate::programs::Program;
 use crate::{JobId, Name, Path, TaskNumber, TaskRef, Time, WorkerId};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -57,9 +58,18 @@ pub struct Spec {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
-    Sim { sleep_ms: u64, outputs: Outputs },
-    Collect { outputs: Outputs },
+    Sim {
+        sleep_ms: u64,
+        outputs: Outputs,
+    },
+    Collect {
+        outputs: Outputs,
+    },
     Exec(Box<Program>),
+    /// A call of a Python function, which only the interpreter understands.
+    Python {
+        call: Bytes,
+    },
 }
 
 /// What a `sim` or `collect` task derives from its result.

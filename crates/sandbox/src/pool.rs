@@ -23,10 +23,11 @@ use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
+use tablestack_client::task::Owned;
 use tablestack_protocol::codec;
 use tablestack_protocol::limits::{BLOCK_BYTES, HEARTBEAT};
 use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::{Ended, Exit, Mishap, Sandbox, Sandboxes};
+use tablestack_worker::sandbox::{Ended, Exit, Mishap, Resident, Sandbox, Sandboxes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -109,8 +110,22 @@ impl Sandboxes for Keepers {
                 return Ok(hire(keeper));
             }
         }
-        let mut hired = hire(self.0.start().await?);
+        let mut hired = hire(self.0.start(Stdio::null()).await?);
         if hired.ask(Request::Open).await? { Ok(hired) } else { Err(Mishap::Interrupted) }
+    }
+
+    async fn start_resident(&self, command: Command) -> Result<Resident, Mishap> {
+        let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
+        let mut hired = Hired { pool: self.0.clone(), keeper: Some(self.0.start(theirs.into()).await?) };
+        if !hired.ask(Request::Open).await? {
+            return Err(Mishap::Interrupted);
+        }
+        let ended = Owned::spawn(async move {
+            let ended = hired.run_program(Request::RunResident(command)).await;
+            drop(hired.keeper.take());
+            ended
+        });
+        Ok(Resident { line: Box::new(line), ended })
     }
 }
 
@@ -126,9 +141,9 @@ impl Pool {
         idle.remove(position).map(|(keeper, _)| keeper)
     }
 
-    async fn start(self: &Arc<Pool>) -> Result<Keeper, Mishap> {
+    async fn start(self: &Arc<Pool>, output: Stdio) -> Result<Keeper, Mishap> {
         self.sweeper.call_once(|| drop(tokio::spawn(dismiss_idle(Arc::downgrade(self)))));
-        let mut keeper = self.spawn().map_err(cannot("start a keeper for its program"))?;
+        let mut keeper = self.spawn(output).map_err(cannot("start a keeper for its program"))?;
         let begin = Request::Begin { settings: self.settings.clone(), folder: keeper.process.folder.clone() };
         let refusal: Option<String> =
             keeper.ask(&begin).await.map_err(cannot("start a keeper for its program"))??;
@@ -140,17 +155,15 @@ impl Pool {
         Ok(keeper)
     }
 
-    fn spawn(&self) -> io::Result<Keeper> {
+    fn spawn(&self, output: Stdio) -> io::Result<Keeper> {
         let name = format!("tablestack-task-{:016x}", OsRng.try_next_u64().map_err(io::Error::other)?);
-        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
-        ours.set_nonblocking(true)?;
-        let (answers, requests) = UnixStream::from_std(ours)?.into_split();
+        let (ours, theirs) = socket_pair()?;
+        let (answers, requests) = ours.into_split();
         // This is the worker's own version, even after an upgrade.
         let mut command = process::Command::new("/proc/self/exe");
         command.arg0("task-keeper").args(&self.arguments).current_dir("/");
         command.env_clear().envs(self.environment.iter().cloned()).env(SMALL_PAGES, "0");
-        let child =
-            command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        let child = command.stdin(theirs).stdout(output).stderr(Stdio::null()).spawn()?;
         let process = Process { child: Some(child), folder: self.settings.scratch.join(name) };
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
         Ok(Keeper { requests, answers, owes_answer: false, thread, process })
@@ -160,6 +173,12 @@ impl Pool {
         sleep(SIGNAL_SPREAD).await;
         self.expects_signals.load(Ordering::Relaxed)
     }
+}
+
+fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
+    let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+    ours.set_nonblocking(true)?;
+    Ok((UnixStream::from_std(ours)?, theirs.into()))
 }
 
 async fn dismiss_idle(pool: Weak<Pool>) {
@@ -179,6 +198,13 @@ struct Hired {
 }
 
 impl Hired {
+    async fn run_program(&mut self, request: Request) -> Result<Ended, Mishap> {
+        let ended: Ended = self.ask(request).await?;
+        // A shell passes on the signal that ended its command as a code.
+        let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
+        if by_signal && self.pool.was_told_to_stop().await { Err(Mishap::Interrupted) } else { Ok(ended) }
+    }
+
     async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Mishap> {
         let keeper = self.keeper.as_mut().ok_or(Mishap::Interrupted)?;
         match keeper.ask(&request).await {
@@ -196,10 +222,7 @@ impl Sandbox for Hired {
     }
 
     async fn run(&mut self, command: Command) -> Result<Ended, Mishap> {
-        let ended: Ended = self.ask(Request::Run(command)).await?;
-        // A shell passes on the signal that ended its command as a code.
-        let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
-        if by_signal && self.pool.was_told_to_stop().await { Err(Mishap::Interrupted) } else { Ok(ended) }
+        self.run_program(Request::Run(command)).await
     }
 
     async fn size(&mut self, name: &str) -> Result<u64, Mishap> {

@@ -26,6 +26,8 @@ pub enum Request {
     Append { name: String, bytes: Bytes },
     /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
     Run(Command),
+    /// Like `Run`, but the program's standard input is the keeper's standard output.
+    RunResident(Command),
     /// The worker is alive, and still holds the lease.
     Beat,
     /// Answer: `u64`.

@@ -4,6 +4,7 @@ use datafusion::error::DataFusionError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tablestack_protocol::PartitionId;
+use tablestack_sql_client::{FORBIDDEN, UNAVAILABLE};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -46,10 +47,6 @@ pub enum Error {
 }
 
 const MAX_MESSAGE_BYTES: usize = 4 << 10;
-/// The SQLSTATE of [`Error::Unavailable`].
-pub const UNAVAILABLE: &str = "57P03";
-/// The SQLSTATE of [`Error::Forbidden`].
-pub const FORBIDDEN: &str = "42501";
 
 impl Error {
     pub fn state(&self) -> &'static str {

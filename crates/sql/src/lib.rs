@@ -11,7 +11,6 @@
 //! All of this runs at low priority, and reads only images, so no replica ever waits
 //! for a query. The store lends its images through [`Images`], and knows nothing else of SQL.
 
-pub mod client;
 mod error;
 mod plan;
 mod runner;
@@ -25,6 +24,7 @@ pub use runner::{COMMAND as RUNNER_COMMAND, run as run_runner};
 pub use server::{Images, Limits, Server, Settings, StartError};
 pub use tables::reference;
 pub use tablestack_kernel::Kernel;
+pub use tablestack_sql_client as client;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

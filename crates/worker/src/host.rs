@@ -1,13 +1,19 @@
 //! What the workers of one process share: settings, memory, and what is known about leaders.
 
 use crate::Worker;
+use crate::interpreters::{Interpreters, Python};
 use crate::memory::{Budget, Cache};
 use crate::sandbox::Sandboxes;
-use std::sync::Arc;
+use lru::LruCache;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket};
+
+/// For how many growing jobs the partitions are remembered.
+const KNOWN_JOBS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 #[derive(Clone)]
 pub struct Settings {
@@ -24,6 +30,8 @@ pub struct Settings {
     pub observer: Option<Arc<dyn Observer>>,
     /// Without them, `exec` tasks fail.
     pub sandboxes: Option<Arc<dyn Sandboxes>>,
+    /// Without it, or without sandboxes, Python tasks fail.
+    pub python: Option<Python>,
 }
 
 impl Settings {
@@ -37,6 +45,7 @@ impl Settings {
             drain: Duration::from_secs(5),
             observer: None,
             sandboxes: None,
+            python: None,
         }
     }
 }
@@ -70,6 +79,8 @@ pub struct Host {
     pub(crate) budget: Budget,
     /// Held by the one running task that is suspected of killing its workers.
     pub(crate) quarantine: tokio::sync::Mutex<()>,
+    pub(crate) interpreters: Option<Interpreters>,
+    homes: Mutex<LruCache<JobId, Arc<[PartitionId]>>>,
     /// Keeps the first workers of all processes from starting at the same partition.
     offset: usize,
 }
@@ -78,7 +89,22 @@ impl Host {
     pub fn new(client: Client, settings: Settings) -> Arc<Host> {
         let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
         let offset = client.random() as u32 as usize;
-        Arc::new(Host { client, settings, cache, budget, quarantine: Default::default(), offset })
+        let (interpreters, homes) =
+            (settings.python.clone().map(Interpreters::new), LruCache::new(KNOWN_JOBS).into());
+        Arc::new(Host {
+            client,
+            settings,
+            cache,
+            budget,
+            quarantine: Default::default(),
+            interpreters,
+            homes,
+            offset,
+        })
+    }
+
+    pub(crate) fn homes(&self) -> MutexGuard<'_, LruCache<JobId, Arc<[PartitionId]>>> {
+        self.homes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// This process's worker number `index`. It does nothing until it is [run](Worker::run).

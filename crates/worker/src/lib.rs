@@ -7,12 +7,13 @@
 //! - `worker` is the loop that feeds it orders, answers and time.
 //! - `attempt` is all that a running task may do: read its inputs and write its effects.
 //! - `kinds` has one file for each kind of task.
-//! - [`sandbox`] is what real programs need of the machine.
+//! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
 //!
 //! The simulator runs this code as it is, under the same rules as the client library.
 
 mod attempt;
 mod host;
+mod interpreters;
 mod kinds;
 mod ledger;
 mod memory;
@@ -21,4 +22,5 @@ pub mod sandbox;
 mod worker;
 
 pub use host::{Host, Lease, Observer, Settings};
+pub use interpreters::Python;
 pub use worker::Worker;

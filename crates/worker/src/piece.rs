@@ -79,6 +79,13 @@ fn shift(effects: &mut Effects, by: u32) {
             shift(content);
         }
     }
+    if let Some(yields) = &mut effects.yields {
+        for body in yields.additions.constants.iter_mut().map(|(_, body)| body).chain(&mut yields.value) {
+            if let Body::Stored(content) = body {
+                shift(content);
+            }
+        }
+    }
     if let Some(log) = &mut effects.log {
         shift(&mut log.stdout.start);
         shift(&mut log.stderr.start);

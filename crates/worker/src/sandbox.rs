@@ -4,11 +4,25 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tablestack_client::task::Owned;
 use tablestack_protocol::programs::Command;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 #[async_trait]
 pub trait Sandboxes: Send + Sync {
     async fn open(&self) -> Result<Box<dyn Sandbox>, Mishap>;
+    /// Starts a program that serves one task after another, in a sandbox of its own.
+    async fn start_resident(&self, command: Command) -> Result<Resident, Mishap>;
+}
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
+
+pub struct Resident {
+    /// The other end of its standard input, which is a socket.
+    pub line: Box<dyn Duplex>,
+    /// Dropping this ends all its processes.
+    pub ended: Owned<Result<Ended, Mishap>>,
 }
 
 /// A fresh folder, in which one program runs. Dropping it ends all its processes, and removes the folder.

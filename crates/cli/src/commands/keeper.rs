@@ -1,9 +1,11 @@
 //! `tablestack keeper`, which a worker starts to run its programs, and the worker's flags for them.
 
 use crate::{Exit, Global, OrExit};
-use std::env;
-use std::path::PathBuf;
+use std::num::NonZeroU32;
+use std::path::{self, PathBuf};
+use std::{env, thread};
 use tablestack_sandbox::{Confinement, Keepers, Settings};
+use tablestack_worker::Python;
 
 /// Run one worker's programs, one at a time
 #[derive(clap::Args)]
@@ -29,9 +31,25 @@ pub struct Programs {
     /// Hide nothing from programs, not even the credentials. Setuid programs, such as sudo, then work
     #[arg(long, conflicts_with_all = ["run_as", "hide"])]
     trust_programs: bool,
+    /// The Python that runs functions. It needs the package `tablestack`
+    #[arg(long, env = "TABLESTACK_PYTHON", default_value = "python3", value_name = "PROGRAM")]
+    python: String,
+    /// How many functions this process runs at a time. Other slots hold those that are next [default: the cores]
+    #[arg(long, env = "TABLESTACK_INTERPRETERS", value_name = "COUNT")]
+    interpreters: Option<NonZeroU32>,
 }
 
 impl Programs {
+    pub fn python(&self) -> Python {
+        let cores = thread::available_parallelism().ok().and_then(|cores| cores.try_into().ok());
+        // An interpreter runs in a folder of its own.
+        let absolute = self.python.contains('/').then(|| path::absolute(&self.python).ok()).flatten();
+        Python {
+            program: absolute.map_or_else(|| self.python.clone(), |path| path.display().to_string()),
+            interpreters: self.interpreters.or(cores).unwrap_or(NonZeroU32::MIN),
+        }
+    }
+
     pub fn keepers(&self, global: &Global) -> anyhow::Result<Keepers> {
         let (access_file, hidden) = (global.access_file()?, self.hide.clone());
         let confinement = match &self.run_as {

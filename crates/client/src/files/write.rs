@@ -24,7 +24,7 @@ impl Files<'_> {
     pub async fn write(
         self,
         path: &Path,
-        mut source: impl AsyncRead + Unpin,
+        mut source: impl AsyncRead + Unpin + Send,
         options: WriteOptions,
     ) -> Result<u64> {
         let partition = self.near(path);
@@ -49,7 +49,8 @@ impl Files<'_> {
             Ok((!block.is_empty()).then_some((block, source)))
         });
         let uploads = Uploads::new(self.0, partition);
-        let content = uploads.write(stream::iter([Ok(first)]).chain(rest), expected_size, WINDOW).await?;
+        let content =
+            uploads.write(stream::iter([Ok(first)]).chain(rest).boxed(), expected_size, WINDOW).await?;
         self.run(partition, link(content), Bytes::new()).await?;
         Ok(if let NewContent::Uploaded { size, .. } = content { size } else { 0 })
     }

@@ -54,7 +54,7 @@ impl Sum {
                 }
                 hasher.update(&state.0);
             }
-            Work::Exec(_) => unreachable!("programs are never played"),
+            Work::Exec(_) | Work::Python { .. } => unreachable!("programs are never played"),
         }
         let result = hasher.finalize().into();
         let file_hashes = (0..).zip(&known.written[self.files.clone()]).map(|(write, file)| {

@@ -142,7 +142,7 @@ impl Player {
         let (sleep_ms, outputs) = match &task.work {
             Work::Sim { sleep_ms, outputs } => (*sleep_ms, outputs),
             Work::Collect { outputs } => (0, outputs),
-            Work::Exec(_) => unreachable!("programs are never played"),
+            Work::Exec(_) | Work::Python { .. } => unreachable!("programs are never played"),
         };
         let mail = self.mail.remove(&index).unwrap_or_default();
         let reads = task.reads.iter().map(|path| tree.read(path)).collect::<Result<Vec<_>, _>>()?;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::content::{Address, Content, Extent, NewContent, Striped};
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::growing::{Additions, Yield};
 use tablestack_protocol::limits::{INLINE_BODY_BYTES, LOG_BYTES, LOG_END_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::programs::{Log, Printed};
@@ -82,6 +83,27 @@ impl Adoption<'_> {
         };
         let Log { attempt, exit_code, stdout, stderr } = offer;
         Ok(Box::new(Log { attempt, exit_code, stdout: adopt(stdout)?, stderr: adopt(stderr)? }))
+    }
+
+    /// A value is like a message's body, but of any size.
+    fn value(&mut self, offer: Body<NewContent>) -> Result<Body, Refusal> {
+        match offer {
+            Body::Stored(offer) => Ok(Body::Stored(self.content(offer)?)),
+            inline => self.body(inline),
+        }
+    }
+
+    pub fn additions(
+        &mut self,
+        Additions { constants, tasks }: Additions,
+    ) -> Result<Additions<Content>, Refusal> {
+        let constants = constants.into_iter().map(|(id, offer)| Ok((id, self.value(offer)?)));
+        Ok(Additions { constants: constants.collect::<Result<_, Refusal>>()?, tasks })
+    }
+
+    pub fn yields(&mut self, Yield { value, additions }: Yield) -> Result<Yield<Content>, Refusal> {
+        let value = value.map(|offer| self.value(offer)).transpose()?;
+        Ok(Yield { value, additions: self.additions(additions)? })
     }
 
     pub fn ops(&mut self, ops: Vec<FileOp>) -> Result<Vec<FileOp<Content>>, Refusal> {

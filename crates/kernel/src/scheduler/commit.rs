@@ -55,23 +55,30 @@ impl Kernel {
         if let Some(log) = effects.log.take() {
             self.keep_log(&lease, *log);
         }
+        let mut value = effects.yields.as_mut().and_then(|yields| yields.value.take());
         match (verdict, outcome) {
             (Verdict::Applied { remote }, Some(Outcome::Done { result })) => {
                 // A task that is done keeps no mail, even if its worker ended it at an early step.
                 let remote = self.publish(&lease, u32::MAX, effects) | remote;
-                return self.record_result(&lease, result, remote, parked.is_some());
+                self.record_result(&lease, result, remote, parked.is_some());
+                return value.into_iter().for_each(|value| self.keep_value(lease.job, lease.task, value));
             }
             (Verdict::Applied { .. }, Some(Outcome::Stepped { state })) => {
                 self.publish(&lease, lease.messages, effects);
-                return self.record_step(&lease, state);
+                self.record_step(&lease, state);
+                return value.into_iter().for_each(|value| self.free_body(value));
             }
             (Verdict::Void(why), _) => self.repeat_attempt(&lease, why),
             (Verdict::Stopped(Stop::Refused(error)), _) => {
                 self.fail_attempt(lease.job, lease.task, &error.to_string())
             }
-            (_, Some(Outcome::Failed { error })) => self.fail_attempt(lease.job, lease.task, &error),
+            (_, Some(Outcome::Failed { error })) => {
+                self.fail_attempt(lease.job, lease.task, &error);
+                value.take().into_iter().for_each(|value| self.keep_value(lease.job, lease.task, value));
+            }
             _ => self.repeat_attempt(&lease, "it reported no outcome"),
         }
+        value.into_iter().for_each(|value| self.free_body(value));
         self.free_effects(effects);
     }
 
@@ -217,6 +224,7 @@ impl Kernel {
                 Receiver::Mailbox(name) => self.send_to_mailbox(name, message),
             }
         }
+        effects.yields.into_iter().for_each(|yields| self.add(job, yields.additions));
         remote > 0
     }
 
@@ -231,6 +239,7 @@ impl Kernel {
         part.progress.remote_commits += u64::from(was_parked);
         part.progress.remote_effects +=
             u64::from(remote || pending.followers.iter().any(|later| later.partition != here));
+        part.growth.announce(lease.task).into_iter().for_each(|stale| self.free_body(stale));
         for later in &pending.followers {
             self.post(later.partition, Record::Satisfied { job, task: later.number });
         }

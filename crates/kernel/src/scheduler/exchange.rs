@@ -6,9 +6,10 @@ use crate::mail::require_name;
 use crate::procedure::{Run, require};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report};
+use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::MAX_STATE_BYTES;
 use tablestack_protocol::mail::{Outgoing, Receiver};
-use tablestack_protocol::{GrantId, Refusal};
+use tablestack_protocol::{GrantId, JobId, Refusal};
 
 impl Run for Exchange {
     fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
@@ -74,9 +75,10 @@ impl Kernel {
         if part != lease.finished.as_ref().map_or(0, |finished| finished.parts) {
             return;
         }
+        let job = lease.job;
         let mut finished = lease.finished.take().map_or_else(Finished::default, |staged| *staged);
         finished.parts += 1;
-        finished.outcome = match self.adopt_effects(effects, outcome.as_ref()) {
+        finished.outcome = match self.adopt_effects(job, effects, outcome.as_ref()) {
             Ok(effects) if part == 0 => {
                 finished.effects = effects;
                 outcome
@@ -85,6 +87,12 @@ impl Kernel {
                 finished.effects.files.extend(effects.files);
                 finished.effects.sends.extend(effects.sends);
                 finished.effects.log = effects.log;
+                if let Some(more) = effects.yields {
+                    let yields = finished.effects.yields.get_or_insert_default();
+                    yields.additions.constants.extend(more.additions.constants);
+                    yields.additions.tasks.extend(more.additions.tasks);
+                    yields.value = more.value;
+                }
                 outcome
             }
             // Its effects are incomplete, but the attempt still runs, and so needs its slots.
@@ -104,6 +112,7 @@ impl Kernel {
 
     fn adopt_effects(
         &mut self,
+        job: JobId,
         effects: Effects,
         outcome: Option<&Outcome>,
     ) -> Result<Effects<Content>, Refusal> {
@@ -117,14 +126,20 @@ impl Kernel {
                 Receiver::Mailbox(name) => require_name(name)?,
             }
         }
+        if let Some(yields) = &effects.yields {
+            self.scheduler.growing_part(job)?;
+            require(yields.value.is_none() || outcome.is_some(), "a value comes with the outcome")?;
+            yields.additions.tasks.iter().try_for_each(NamedTask::check)?;
+        }
         self.adopt(|adoption| {
+            let yields = effects.yields.map(|yields| adoption.yields(*yields)).transpose()?.map(Box::new);
             let files = adoption.ops(effects.files)?;
             let log = effects.log.map(|log| adoption.log(*log)).transpose()?;
             let sends = effects
                 .sends
                 .into_iter()
                 .map(|send| Ok(Outgoing { to: send.to, body: adoption.body(send.body)? }));
-            Ok(Effects { files, sends: sends.collect::<Result<_, Refusal>>()?, log })
+            Ok(Effects { files, sends: sends.collect::<Result<_, Refusal>>()?, log, yields })
         })
     }
 }

@@ -9,7 +9,8 @@
 //! 5. [`parts`] reports to the map partition, which ends the job.
 //!
 //! [`grants`] keeps the capacity rows and expires the silent ones, and [`market`] moves workers to the
-//! partitions that have a backlog.
+//! partitions that have a backlog. In a growing job, [`growth`] takes the place of [`submit`], and [`values`]
+//! reads what the tasks have returned.
 
 mod commit;
 mod dispatch;
@@ -17,6 +18,7 @@ mod drain;
 mod exchange;
 mod grants;
 mod graph;
+mod growth;
 mod inspect;
 mod logs;
 mod mailbags;
@@ -25,8 +27,10 @@ mod orders;
 mod parts;
 mod submit;
 mod task;
+mod values;
 
 pub use grants::{Finished, Grant, Lease, Presence, Visitor};
+pub use growth::{Share, Tally};
 pub use market::Want;
 pub use parts::Part;
 pub use task::{Fate, Pending, Task};

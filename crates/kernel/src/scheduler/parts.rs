@@ -2,6 +2,7 @@
 
 use super::Scheduler;
 use super::dispatch::Place;
+use super::growth::Growth;
 use super::mailbags::Bag;
 use super::task::Task;
 use crate::Kernel;
@@ -34,6 +35,7 @@ pub struct Part {
     pub(crate) ready: Tree<Place, ()>,
     /// The chunks that have been saved.
     pub(super) chunks: Tree<u32, ()>,
+    pub(super) growth: Growth,
     pub progress: Progress,
     pub busy_slots: u64,
     pub leases: u32,
@@ -49,7 +51,7 @@ pub struct Part {
 
 tablestack_tables::persist!(Part {
     values: unconsumed, progress, busy_slots, leases, stopped, removed, round, last_lease, unreported;
-    tables: tasks, bags, logs, workers, ids, ready, chunks
+    tables: tasks, bags, logs, workers, ids, ready, chunks, growth
 });
 
 impl Part {
@@ -162,7 +164,8 @@ impl Kernel {
         contents.extend(last.flat_map(|pending| pending.bag.contents()));
         part.logs.drain_from(&end, |_| true, |_, log| contents.extend([log.stdout.start, log.stderr.start]));
         part.tasks.drop_last(ROWS_A_STEP);
-        if part.bags.is_empty() && part.tasks.end() == 0 {
+        part.growth.drop_values(ROWS_A_STEP, &mut contents);
+        if part.bags.is_empty() && part.growth.values.is_empty() && part.tasks.end() == 0 {
             self.scheduler.parts.remove(&job);
         } else {
             self.post(self.partition, Record::ContinueRemoval(job));
@@ -186,6 +189,7 @@ impl Kernel {
                     round: part.round,
                     halted: part.is_halted(),
                     progress: part.progress.clone(),
+                    tally: part.growth.tally.clone(),
                 };
                 reports.push(Record::Progress(*job, Box::new(report)));
             }

@@ -26,6 +26,7 @@ impl Run for Submit {
             kernel.require_task_ref(later)?;
         }
         let part = kernel.scheduler.part(self.job).filter(|part| !part.removed).ok_or(Refusal::NoSuchJob)?;
+        require(!part.growth.is_in_use(), "a growing job takes no file")?;
         let backlog = Backlog { ready: part.ready.len() as u32, running: part.leases };
         if part.chunks.contains(&self.chunk) {
             return Ok(backlog);
@@ -47,7 +48,7 @@ impl Kernel {
         require(exists && task.number < MAX_TASK_NUMBER, "a reference to a task is out of range")
     }
 
-    fn define(&mut self, job: JobId, new: NewTask) {
+    pub(super) fn define(&mut self, job: JobId, new: NewTask) {
         let now = self.now();
         let Some(part) = self.scheduler.part(job) else { return };
         if part.tasks.get(new.number).is_some_and(Task::is_defined) {
@@ -64,7 +65,7 @@ impl Kernel {
     }
 
     /// `earlier` may have ended already, or not have been defined yet.
-    fn add_follower(&mut self, job: JobId, earlier: TaskNumber, later: TaskRef) {
+    pub(super) fn add_follower(&mut self, job: JobId, earlier: TaskNumber, later: TaskRef) {
         let Some(part) = self.scheduler.part(job) else { return };
         let task = part.tasks.edit(earlier);
         let Some(pending) = task.pending_mut() else {

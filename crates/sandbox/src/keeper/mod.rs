@@ -20,6 +20,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::process::Stdio;
 use tablestack_protocol::codec;
 use tablestack_worker::sandbox::Mishap;
 
@@ -87,8 +88,14 @@ impl Keeper {
                 Request::Append { name, bytes } => line.answer(self.append(&name, &bytes))?,
                 Request::Run(command) => {
                     let folder = self.folder();
-                    let ended = self.watch.run(command, &folder, line);
+                    let ended = self.watch.run(command, Stdio::null(), &folder, line);
                     line.answer(ended)?
+                }
+                Request::RunResident(command) => {
+                    let folder = self.folder();
+                    let ended = self.watch.run(command, io::stdout().into(), &folder, line);
+                    // Its exit closes the last copy of the program's socket.
+                    return line.answer(ended);
                 }
                 Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,

@@ -48,8 +48,14 @@ impl Watch {
         Ok(Watch { deaths, buffer: vec![0; PIPE_BYTES] })
     }
 
-    pub fn run(&mut self, command: Command, folder: &Path, line: &mut Line) -> Result<Ended, Mishap> {
-        let mut child = start(&command, folder)?;
+    pub fn run(
+        &mut self,
+        command: Command,
+        input: Stdio,
+        folder: &Path,
+        line: &mut Line,
+    ) -> Result<Ended, Mishap> {
+        let mut child = start(&command, input, folder)?;
         let program = Pid::from_raw(child.id() as i32);
         let mut streams = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)]
             .map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() });
@@ -128,13 +134,13 @@ impl Stream {
     }
 }
 
-fn start(Command { argv, env, .. }: &Command, folder: &Path) -> Result<process::Child, Mishap> {
+fn start(Command { argv, env, .. }: &Command, input: Stdio, folder: &Path) -> Result<process::Child, Mishap> {
     let (name, arguments) = argv.split_first().ok_or_else(|| Mishap::Failed("it names no program".into()))?;
     let mut command = process::Command::new(name);
     command.args(arguments).current_dir(folder).env("PWD", folder).env_remove(crate::pool::SMALL_PAGES);
     // In a group of its own, its `kill 0` spares the keeper.
     command.envs(env.iter().cloned()).process_group(0);
-    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped());
     command.spawn().map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => Mishap::Failed(format!(
             "cannot run {name}: the worker has no such program, or not its interpreter"

@@ -29,9 +29,9 @@ const EFFECT_BYTES: usize = 64;
 #[derive(Default)]
 pub(super) struct Draft {
     part: u32,
-    effects: Effects,
+    pub effects: Effects,
     attachment: Attachment,
-    size: usize,
+    pub size: usize,
     room: Room,
     uploads: Option<Box<Uploads>>,
     turn: Turn,
@@ -98,19 +98,30 @@ impl Attempt {
         } else {
             (Box::pin(self.upload_filled(size, fill)).await?, 0)
         };
-        self.link(path, content, attached).await
+        self.link(path, content, attached, false).await
     }
 
-    /// Writes a new file of `size` bytes, which come in whole blocks.
+    /// Writes a file of `size` bytes, which come in whole blocks.
     pub async fn write_blocks(
         &mut self,
         path: Path,
         size: u64,
-        mut blocks: BoxStream<'_, Result<Bytes, Setback>>,
+        blocks: BoxStream<'_, Result<Bytes, Setback>>,
+        replace: bool,
     ) -> Result<(), Setback> {
+        let (content, attached) = self.save_blocks(size, blocks).await?;
+        self.link(path, content, attached, replace).await
+    }
+
+    /// Also returns how many of the bytes it has attached to the report.
+    pub(super) async fn save_blocks(
+        &mut self,
+        size: u64,
+        mut blocks: BoxStream<'_, Result<Bytes, Setback>>,
+    ) -> Result<(NewContent, usize), Setback> {
         if size <= ATTACHED_BYTES as u64 {
             let content = self.draft.attachment.add(&blocks.try_next().await?.unwrap_or_default());
-            return self.link(path, content, size as usize).await;
+            return Ok((content, size as usize));
         }
         // The upload only needs to know that it must stop.
         let mut cause = None;
@@ -119,7 +130,7 @@ impl Attempt {
             io::Error::from(io::ErrorKind::Interrupted).into()
         });
         let content = self.upload(size, blocks.boxed()).await.map_err(|setback| cause.unwrap_or(setback))?;
-        self.link(path, content, 0).await
+        Ok((content, 0))
     }
 
     /// Keeps what a program has printed, whatever the attempt's outcome.
@@ -131,9 +142,15 @@ impl Attempt {
         self.draft.log = Some(Box::new(Log { attempt: self.assignment.attempt, exit_code, stdout, stderr }));
     }
 
-    async fn link(&mut self, path: Path, content: NewContent, attached: usize) -> Result<(), Setback> {
+    async fn link(
+        &mut self,
+        path: Path,
+        content: NewContent,
+        attached: usize,
+        replace: bool,
+    ) -> Result<(), Setback> {
         let bytes = path.as_str().len() + attached;
-        self.draft.effects.files.push(FileOp::Write { path, content, replace: false });
+        self.draft.effects.files.push(FileOp::Write { path, content, replace });
         self.added(bytes).await
     }
 
@@ -189,7 +206,7 @@ impl Attempt {
         Ok(uploads.write(blocks, Some(size), WINDOW).await?)
     }
 
-    async fn added(&mut self, bytes: usize) -> Result<(), Setback> {
+    pub(super) async fn added(&mut self, bytes: usize) -> Result<(), Setback> {
         self.draft.size += bytes + EFFECT_BYTES;
         self.draft.turn.spend(bytes).await;
         if self.draft.size >= CALL_BYTES { Box::pin(self.send_part()).await } else { Ok(()) }

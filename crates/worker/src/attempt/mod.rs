@@ -7,6 +7,7 @@
 //! whatever is large or rare is boxed where it is awaited, which keeps the future of an attempt small.
 
 mod effects;
+mod growth;
 mod inputs;
 
 pub use inputs::Reader;
@@ -85,6 +86,14 @@ impl Attempt {
         assignment: Assignment,
     ) -> Attempt {
         Attempt { assignment, workshop, partition, grant, draft: Draft::default() }
+    }
+
+    pub fn host(&self) -> Arc<Host> {
+        self.workshop.host.clone()
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.workshop.client
     }
 
     pub async fn open_sandbox(&self) -> Result<Box<dyn Sandbox>, Setback> {

@@ -93,7 +93,7 @@ async fn copy_out(
             Ok::<_, Setback>(Some((sandbox.read(name, offset, len as usize).await?, (sandbox, offset + len))))
         });
         let blocks = blocks.inspect_ok(|bytes: &Bytes| _ = file.update(bytes));
-        attempt.write_blocks(path, size, Box::pin(blocks)).await?;
+        attempt.write_blocks(path, size, Box::pin(blocks), false).await?;
         result.update(file.finalize().as_bytes());
     }
     Ok(result.finalize().into())

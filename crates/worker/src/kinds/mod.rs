@@ -3,6 +3,7 @@
 mod collect;
 mod derived;
 mod exec;
+mod python;
 mod sim;
 
 use crate::attempt::{Attempt, Setback};
@@ -14,6 +15,7 @@ pub async fn run(attempt: &mut Attempt) -> Result<Outcome, Setback> {
         Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
         Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
         Ok(Work::Exec(program)) => Box::pin(exec::run(attempt, *program)).await,
+        Ok(Work::Python { call }) => Box::pin(python::run(attempt, call)).await,
         Err(error) => Err(Setback::Failed(format!("this worker does not know that kind of task ({error})"))),
     }
 }

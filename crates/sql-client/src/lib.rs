@@ -1,8 +1,7 @@
-//! A small client of the SQL port, for the command line. It sends simple queries, and reads text.
+//! A small client of the SQL port, for the command line and for Python. It sends simple queries, and reads text.
 //!
 //! An access file holds no password. Its certificate gets one from any store, on the store's own port.
 
-use crate::error::{FORBIDDEN, UNAVAILABLE};
 use bytes::{Buf, BytesMut};
 use futures::future::{join_all, select_ok};
 use pgwire::api::Type;
@@ -29,8 +28,14 @@ const DATABASE: &str = "tablestack";
 /// How long one store is given to let a client in.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
+/// The SQLSTATE of a statement that needs a partition which is down.
+pub const UNAVAILABLE: &str = "57P03";
+/// The SQLSTATE of a statement that the role may not run.
+pub const FORBIDDEN: &str = "42501";
+
+/// What a store tells a client that has shown its certificate.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Login {
+pub struct Login {
     pub port: u16,
     pub password: String,
 }
@@ -83,6 +88,8 @@ pub enum Piece {
 pub struct Column {
     pub name: String,
     pub kind: ColumnKind,
+    /// As PostgreSQL calls it, such as `int8`.
+    pub type_name: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +135,7 @@ fn user_of(password: &str) -> &str {
 
 pub async fn directions(access: &Access, patience: Duration) -> Result<Directions, Error> {
     let connector = connector(access)?;
-    let logins = patiently(patience, async || {
+    let logins = patiently(patience, || async {
         let outcomes = join_all(access.stores.iter().map(|store| ask_for_login(&connector, store))).await;
         let (logins, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
         if logins.is_empty() {
@@ -148,7 +155,7 @@ impl Client {
     /// Logs in at whichever store answers first.
     pub async fn connect(access: &Access, patience: Duration) -> Result<Client, Error> {
         let connector = connector(access)?;
-        patiently(patience, async || {
+        patiently(patience, || async {
             let asked = access.stores.iter().map(|store| Box::pin(ask_for_login(&connector, store)));
             let ((address, password), _) = select_ok(asked).await?;
             promptly(Client::log_in(&connector, &address, &password)).await
@@ -276,7 +283,10 @@ async fn promptly<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, 
     timeout(ANSWERS_WITHIN, work).await.map_err(io::Error::from)?
 }
 
-async fn patiently<T>(patience: Duration, attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+async fn patiently<T, F>(patience: Duration, attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
     let started = Instant::now();
     loop {
         match attempt().await {
@@ -311,7 +321,8 @@ fn column(field: FieldDescription) -> Column {
         Some(Type::BOOL) => ColumnKind::Boolean,
         _ => ColumnKind::Other,
     };
-    Column { name: field.name, kind }
+    let type_name = Type::from_oid(field.type_id).unwrap_or(Type::TEXT).name().into();
+    Column { name: field.name, kind, type_name }
 }
 
 fn cells(DataRow { mut data, field_count, .. }: DataRow) -> Option<Vec<Option<String>>> {

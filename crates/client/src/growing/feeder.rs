@@ -1,0 +1,138 @@
+//! Adding tasks without waiting for each.
+//!
+//! One call is in flight at a time, and takes all that has queued up behind the last. So a lone task leaves
+//! at once, a flood goes in large batches, and the tasks that are saved are always the first so many: a
+//! program that dies leaves no task waiting for another that it never got to send.
+
+use super::WINDOW;
+use crate::content::{Attachment, Uploads};
+use crate::task::Owned;
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use futures::future::Shared;
+use futures::{FutureExt, stream};
+use std::sync::Arc;
+use tablestack_protocol::growing::{Additions, ConstantId, Grow, NamedTask, ValueName, home};
+use tablestack_protocol::jobs::Job;
+use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, CALL_BYTES};
+use tablestack_protocol::mail::Body;
+use tablestack_protocol::{JobId, PartitionId};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+/// What may wait for its call. Whoever adds more waits for room.
+const QUEUE_BYTES: usize = 4 * CALL_BYTES;
+
+/// After one failure it adds nothing more, and gives that error to every caller.
+pub struct Feeder {
+    client: Client,
+    job: JobId,
+    homes: Vec<PartitionId>,
+    /// It is bounded by `room`.
+    queue: mpsc::UnboundedSender<Queued>,
+    room: Arc<Semaphore>,
+    failure: Shared<Owned<Arc<Error>>>,
+}
+
+enum Queued {
+    Task(NamedTask),
+    Constant(ConstantId, Bytes),
+    Flush(oneshot::Sender<()>),
+}
+
+impl Queued {
+    fn bytes(&self) -> usize {
+        match self {
+            Queued::Task(task) => task.bytes().min(QUEUE_BYTES),
+            Queued::Constant(_, bytes) => size_of::<ConstantId>() + bytes.len(),
+            Queued::Flush(_) => 1,
+        }
+    }
+}
+
+impl Feeder {
+    pub fn new(client: &Client, job: &Job) -> Feeder {
+        let ((queue, queued), room) = (mpsc::unbounded_channel(), Arc::new(Semaphore::new(QUEUE_BYTES)));
+        let sending = send_queued(client.clone(), job.id, job.partitions.clone(), queued, room.clone());
+        let failure = Owned::spawn(sending.map(Arc::new)).shared();
+        Feeder { client: client.clone(), job: job.id, homes: job.partitions.clone(), queue, room, failure }
+    }
+
+    /// Queues a task, which should have been [checked](NamedTask::check).
+    pub async fn add(&self, task: NamedTask) -> Result<(), Arc<Error>> {
+        self.enqueue(Queued::Task(task)).await
+    }
+
+    /// Queues a small constant, or saves a large one.
+    pub async fn add_constant(&self, id: ConstantId, bytes: Bytes) -> Result<(), Arc<Error>> {
+        if bytes.len() <= ATTACHED_BYTES {
+            return self.enqueue(Queued::Constant(id, bytes)).await;
+        }
+        let (partition, size) = (ValueName::Constant(id).home(&self.homes), bytes.len());
+        let block = |start: usize| Ok(bytes.slice(start..size.min(start + BLOCK_BYTES)));
+        let uploads = Uploads::new(&self.client, partition);
+        let blocks = stream::iter((0..size).step_by(BLOCK_BYTES).map(block));
+        let content = uploads.write(blocks, Some(size as u64), WINDOW).await?;
+        let additions = Additions { constants: vec![(id, Body::Stored(content))], tasks: Vec::new() };
+        Ok(self.client.call(partition, Grow { job: self.job, additions }).await?)
+    }
+
+    /// Returns once all that was added before is saved.
+    pub async fn flush(&self) -> Result<(), Arc<Error>> {
+        let (confirm, confirmed) = oneshot::channel();
+        self.enqueue(Queued::Flush(confirm)).await?;
+        match confirmed.await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(self.failure().await),
+        }
+    }
+
+    /// Ends if the feeder fails.
+    pub async fn failure(&self) -> Arc<Error> {
+        self.failure.clone().await
+    }
+
+    async fn enqueue(&self, item: Queued) -> Result<(), Arc<Error>> {
+        let room = self.room.acquire_many(item.bytes() as u32).await;
+        match room.map(|room| room.forget()).is_ok() && self.queue.send(item).is_ok() {
+            true => Ok(()),
+            false => Err(self.failure().await),
+        }
+    }
+}
+
+/// Ends only by failing.
+async fn send_queued(
+    client: Client,
+    job: JobId,
+    homes: Vec<PartitionId>,
+    mut queued: mpsc::UnboundedReceiver<Queued>,
+    room: Arc<Semaphore>,
+) -> Error {
+    loop {
+        let (mut additions, mut attachment) = (Additions::default(), Attachment::default());
+        let (mut next, mut bytes, mut flushes) = (queued.recv().await, 0, Vec::new());
+        if next.is_none() {
+            return std::future::pending().await;
+        }
+        while let Some(item) = next {
+            bytes += item.bytes();
+            match item {
+                Queued::Task(task) => additions.tasks.push(task),
+                Queued::Constant(id, bytes) => additions.constants.push((id, attachment.add_body(bytes))),
+                Queued::Flush(confirm) => flushes.push(confirm),
+            }
+            next = (bytes < CALL_BYTES).then(|| queued.try_recv().ok()).flatten();
+        }
+        if !additions.tasks.is_empty() || !additions.constants.is_empty() {
+            let partition = home(&homes, additions.tasks.first().map_or("", |task| &task.id));
+            if let Err(error) =
+                client.call_with(partition, Grow { job, additions }, attachment.into_bytes()).await
+            {
+                room.close();
+                return error;
+            }
+        }
+        room.add_permits(bytes);
+        flushes.into_iter().for_each(|confirm| _ = confirm.send(()));
+    }
+}

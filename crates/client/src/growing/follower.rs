@@ -1,0 +1,111 @@
+//! Hearing how a job's tasks end, from the first on.
+//!
+//! Each partition lists its tasks in the order that they ended, so a follower is only a position in each
+//! list, with a read waiting there. It consumes nothing, and a failover costs it nothing but time.
+
+use crate::task::Owned;
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use futures::future::{Shared, try_join, try_join_all};
+use futures::{FutureExt, channel::oneshot};
+use std::sync::Arc;
+use tablestack_protocol::content::Striped;
+use tablestack_protocol::growing::{Ending, ReadEndings};
+use tablestack_protocol::jobs::{GetJob, Job};
+use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{JobId, Name, PartitionId, Refusal};
+use tokio::sync::mpsc;
+
+/// Pages that have been read, and not yet taken.
+const PAGES_AHEAD: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct Ended {
+    pub id: Name,
+    /// Done, failed or skipped.
+    pub state: TaskState,
+    pub error: Option<Name>,
+    pub value: Option<Value>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Value {
+    Small(Bytes),
+    /// For [`Client::stream_value`], until the job is removed.
+    Large(Arc<Striped>),
+}
+
+pub struct Follower {
+    pages: mpsc::Receiver<Result<Vec<Ended>>>,
+    _reading: Owned,
+}
+
+impl Follower {
+    pub fn new(client: &Client, job: &Job) -> Follower {
+        let ((reader, pages), client, job) = (mpsc::channel(PAGES_AHEAD), client.clone(), job.clone());
+        let reading = Owned::spawn(async move {
+            if let Err(error) = read_all(&client, &job, &reader).await {
+                let is_gone = matches!(error, Error::Refused(Refusal::NoSuchJob));
+                let _ = reader.send(Err(if is_gone { Error::NoSuchJob(job.name) } else { error })).await;
+            }
+        });
+        Follower { pages, _reading: reading }
+    }
+
+    /// Some tasks that have ended; or `None`, once the job has settled and all have been told.
+    /// To drop this future loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Vec<Ended>>> {
+        self.pages.recv().await.transpose()
+    }
+}
+
+type Reader = mpsc::Sender<Result<Vec<Ended>>>;
+
+async fn read_all(client: &Client, job: &Job, reader: &Reader) -> Result<()> {
+    let (settle, settled) = oneshot::channel();
+    let watch = async {
+        let found =
+            client.wait_for(PartitionId::MAP, GetJob { name: job.name.clone(), settled: true }).await?;
+        let _ = settle.send(());
+        if found.id == job.id { Ok(()) } else { Err(Refusal::NoSuchJob.into()) }
+    };
+    let settled = settled.shared();
+    let read = |&partition| read_partition(client, job.id, partition, settled.clone(), reader);
+    try_join(watch, try_join_all(job.partitions.iter().map(read))).await.map(drop)
+}
+
+async fn read_partition(
+    client: &Client,
+    job: JobId,
+    partition: PartitionId,
+    mut settled: Shared<oneshot::Receiver<()>>,
+    reader: &Reader,
+) -> Result<()> {
+    let (mut from, mut wait) = (0, true);
+    loop {
+        let page = tokio::select! {
+            biased;
+            _ = &mut settled, if wait => {
+                wait = false;
+                continue;
+            }
+            page = client.wait_for(partition, ReadEndings { job, from, wait }) => page?,
+        };
+        if page.next == from || reader.send(Ok(open(client, page.endings).await?)).await.is_err() {
+            return Ok(());
+        }
+        from = page.next;
+    }
+}
+
+pub(super) async fn open(client: &Client, endings: Vec<Ending>) -> Result<Vec<Ended>> {
+    let bodies = endings.iter().filter_map(|ending| ending.value.clone()).collect();
+    let mut values = client.open_values(bodies).await?.into_iter();
+    let ended = |Ending { id, state, error, value }| Ended {
+        id,
+        state,
+        error,
+        value: value.and_then(|_| values.next()),
+    };
+    Ok(endings.into_iter().map(ended).collect())
+}

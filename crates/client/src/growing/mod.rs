@@ -1,0 +1,100 @@
+//! [Growing jobs](tablestack_protocol::growing): a [`Feeder`] adds tasks to one, and a [`Follower`]
+//! hears how they end. Any number of either may come and go while the job runs.
+
+mod feeder;
+mod follower;
+
+pub use feeder::Feeder;
+pub use follower::{Ended, Follower, Value};
+
+use crate::content::Blocks;
+use crate::jobs::Jobs;
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, stream};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tablestack_protocol::content::{Content, Striped};
+use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, ReadValues, ValueName, home};
+use tablestack_protocol::jobs::Job;
+use tablestack_protocol::limits::PAGE_ROWS;
+use tablestack_protocol::mail::Body;
+use tablestack_protocol::{JobId, PartitionId};
+
+/// How many blocks of one value are in flight at a time.
+const WINDOW: usize = 8;
+
+impl Jobs<'_> {
+    /// Makes a growing job. It is refused if the name is taken.
+    pub async fn begin(self, name: &str) -> Result<Job> {
+        self.0.call(PartitionId::MAP, BeginJob { name: name.into() }).await
+    }
+
+    /// Lets a growing job end when its tasks have, with all that they add.
+    pub async fn close(self, job: JobId) -> Result<()> {
+        self.0.call(PartitionId::MAP, CloseJob { job }).await
+    }
+
+    /// How a task of a growing job has ended, if it has.
+    pub async fn ending(self, job: &Job, id: &str) -> Result<Option<Ended>> {
+        let found =
+            self.0.wait_for(home(&job.partitions, id), FindEnding { job: job.id, id: id.into() }).await?;
+        Ok(follower::open(self.0, found.into_iter().collect()).await?.pop())
+    }
+
+    /// Where these values are, in the order given. It waits for those that are still on their way.
+    pub async fn values(self, job: JobId, homes: &[PartitionId], names: &[ValueName]) -> Result<Vec<Body>> {
+        let mut positions = BTreeMap::<PartitionId, Vec<usize>>::new();
+        names
+            .iter()
+            .enumerate()
+            .for_each(|(position, name)| positions.entry(name.home(homes)).or_default().push(position));
+        let from_home = |(&home, positions): (&PartitionId, &Vec<usize>)| {
+            self.values_at(job, home, positions.iter().map(|&position| names[position].clone()).collect())
+        };
+        let found = try_join_all(positions.iter().map(from_home)).await?;
+        let mut ordered = vec![Body::Inline(Bytes::new()); names.len()];
+        for (&position, body) in positions.values().flatten().zip(found.into_iter().flatten()) {
+            ordered[position] = body;
+        }
+        Ok(ordered)
+    }
+
+    async fn values_at(self, job: JobId, home: PartitionId, names: Vec<ValueName>) -> Result<Vec<Body>> {
+        let mut found = Vec::with_capacity(names.len());
+        while found.len() < names.len() {
+            let names = names[found.len()..].iter().take(PAGE_ROWS).cloned().collect();
+            found.extend(self.0.wait_for(home, ReadValues { job, names }).await?);
+        }
+        Ok(found)
+    }
+}
+
+impl Client {
+    /// Fetches the small values among these, together.
+    pub async fn open_values(&self, bodies: Vec<Body>) -> Result<Vec<Value>> {
+        let small = bodies.iter().filter_map(|body| match *body {
+            Body::Stored(Content::Small { partition, extent }) => Some((partition, extent)),
+            _ => None,
+        });
+        let mut fetched = self.fetch_scattered(&small.collect::<Vec<_>>()).await?.into_iter();
+        let value = |body| match body {
+            Body::Inline(bytes) => Value::Small(bytes),
+            Body::Stored(Content::Empty) => Value::Small(Bytes::new()),
+            Body::Stored(Content::Small { .. }) => Value::Small(fetched.next().unwrap_or_default()),
+            Body::Stored(Content::Large(striped)) => Value::Large(striped),
+        };
+        Ok(bodies.into_iter().map(value).collect())
+    }
+
+    /// The blocks of a large value, in order.
+    pub fn stream_value(&self, striped: Arc<Striped>) -> impl Stream<Item = Result<Bytes, Error>> + use<> {
+        let (count, blocks) = (striped.blocks(), Arc::new(Blocks::new(self, striped)));
+        let read = move |block| {
+            let blocks = blocks.clone();
+            async move { blocks.read(block).await }
+        };
+        stream::iter(0..count).map(read).buffered(WINDOW)
+    }
+}

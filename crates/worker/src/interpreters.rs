@@ -1,0 +1,155 @@
+//! A process's Python interpreters. They are started when first needed, and stay warm from task to task.
+//!
+//! A task has an interpreter to itself, so to stop the task is to end the interpreter. There may be fewer
+//! interpreters than slots. The other tasks then wait here, and the next starts the moment that one ends,
+//! without a round trip to its partition.
+
+use crate::attempt::Setback;
+use crate::sandbox::{Duplex, Ended, Exit, Mishap, Resident, Sandboxes};
+use bytes::Bytes;
+use std::num::NonZeroU32;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use tablestack_client::task::Owned;
+use tablestack_protocol::codec;
+use tablestack_protocol::interpreter::{
+    INTERPRETER_VERSION, MAX_MESSAGE_FRAME, ToInterpreter, ToWorker, frame,
+};
+use tablestack_protocol::programs::Command;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+/// How long an interpreter that has hung up is given to exit.
+const LAST_BREATH: Duration = Duration::from_secs(10);
+/// How much of its standard error an error quotes.
+const QUOTED_BYTES: usize = 1000;
+
+#[derive(Clone, Debug)]
+pub struct Python {
+    /// It must have the package `tablestack`.
+    pub program: String,
+    /// The most that run at a time. A task takes up one for each of its slots, or all.
+    pub interpreters: NonZeroU32,
+}
+
+pub(crate) struct Interpreters {
+    python: Python,
+    turns: Semaphore,
+    /// The one that was used last is on top.
+    idle: Mutex<Vec<Interpreter>>,
+}
+
+/// Dropping it ends its process.
+pub(crate) struct Interpreter {
+    line: BufReader<Box<dyn Duplex>>,
+    ended: Owned<Result<Ended, Mishap>>,
+}
+
+impl Interpreters {
+    pub fn new(python: Python) -> Interpreters {
+        Interpreters {
+            turns: Semaphore::new(python.interpreters.get() as usize),
+            idle: Mutex::default(),
+            python,
+        }
+    }
+
+    pub async fn await_turn(&self, slots: u32) -> Option<SemaphorePermit<'_>> {
+        self.turns.acquire_many(slots.min(self.python.interpreters.get())).await.ok()
+    }
+
+    /// Gives a task to an interpreter. One that has died while it was idle is no fault of the task's.
+    pub async fn assign(
+        &self,
+        sandboxes: &dyn Sandboxes,
+        task: &ToInterpreter,
+    ) -> Result<Interpreter, Setback> {
+        let task = frame(task);
+        while let Some(mut interpreter) = self.take_idle() {
+            if interpreter.line.write_all(&task).await.is_ok() {
+                return Ok(interpreter);
+            }
+        }
+        let mut interpreter = Box::pin(self.start(sandboxes)).await?;
+        interpreter.pour(&task).await?;
+        Ok(interpreter)
+    }
+
+    pub fn give_back(&self, interpreter: Interpreter) {
+        self.idle().push(interpreter);
+    }
+
+    fn take_idle(&self) -> Option<Interpreter> {
+        self.idle().pop()
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Vec<Interpreter>> {
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn start(&self, sandboxes: &dyn Sandboxes) -> Result<Interpreter, Setback> {
+        let program = &self.python.program;
+        let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
+        let Resident { line, ended } =
+            sandboxes.start_resident(Command { argv, ..Command::default() }).await?;
+        let mut interpreter = Interpreter { line: BufReader::new(line), ended };
+        let why = match interpreter.hear().await {
+            Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => return Ok(interpreter),
+            Ok(_) => "its package tablestack is of another version".into(),
+            Err(Setback::Failed(why)) => why,
+            Err(hindered) => return Err(hindered),
+        };
+        let advice = "give the worker a --python that has the package tablestack";
+        Err(Setback::Failed(format!("the worker cannot use {program}: {why}; {advice}")))
+    }
+}
+
+impl Interpreter {
+    pub async fn hear(&mut self) -> Result<ToWorker, Setback> {
+        let garbled = || Setback::Failed("its interpreter has sent the worker nonsense".into());
+        let len = match self.line.read_u32_le().await {
+            Ok(len) if len as usize <= MAX_MESSAGE_FRAME => len,
+            Ok(_) => return Err(garbled()),
+            Err(_) => return Err(self.cause_of_death().await),
+        };
+        codec::decode(&self.take(len as usize).await?).map_err(|_| garbled())
+    }
+
+    /// Some of the bytes that follow a message.
+    pub async fn take(&mut self, len: usize) -> Result<Bytes, Setback> {
+        let mut bytes = vec![0; len];
+        match self.line.read_exact(&mut bytes).await {
+            Ok(_) => Ok(bytes.into()),
+            Err(_) => Err(self.cause_of_death().await),
+        }
+    }
+
+    /// Says that `size` bytes follow, and sends the first of them.
+    pub async fn announce(&mut self, size: u64, first: &[u8]) -> Result<(), Setback> {
+        self.pour(&[&frame(&ToInterpreter::Bytes(size)), first].concat()).await
+    }
+
+    pub async fn pour(&mut self, bytes: &[u8]) -> Result<(), Setback> {
+        match self.line.write_all(bytes).await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(self.cause_of_death().await),
+        }
+    }
+
+    async fn cause_of_death(&mut self) -> Setback {
+        let Ended { exit, stderr, .. } = match timeout(LAST_BREATH, &mut self.ended).await {
+            Ok(Ok(ended)) => ended,
+            Ok(Err(mishap)) => return mishap.into(),
+            Err(_) => return Mishap::Interrupted.into(),
+        };
+        let how = match exit {
+            Exit::Code(code) => format!("exited with code {code}"),
+            Exit::Signal(signal) => format!("was killed by signal {signal}"),
+            Exit::TimedOut => "timed out".into(),
+        };
+        let words = stderr.kept.trim_ascii_end();
+        let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);
+        Setback::Failed(format!("the interpreter {how}{}{words}", if words.is_empty() { "" } else { ": " }))
+    }
+}

@@ -1,0 +1,157 @@
+//! `python`, a call of a function. An interpreter makes the call, and the attempt does as it asks.
+
+use super::derived::hasher_of;
+use crate::attempt::{Attempt, Setback};
+use crate::interpreters::Interpreter;
+use crate::sandbox::Captured;
+use blake3::Hasher;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tablestack_client::Error;
+use tablestack_client::content::batch_len;
+use tablestack_client::growing::Value;
+use tablestack_protocol::exchange::{Assignment, Outcome};
+use tablestack_protocol::growing::ValueName;
+use tablestack_protocol::interpreter::{ToInterpreter, ToWorker};
+use tablestack_protocol::limits::{BLOCK_BYTES, LOG_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::mail::Receiver;
+use tablestack_protocol::{Path, Refusal};
+
+pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, Setback> {
+    let host = attempt.host();
+    let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &host.settings.sandboxes) else {
+        return Err(Setback::Failed("its worker cannot run Python".into()));
+    };
+    let Assignment { id, attempt: number, slots, inputs, .. } = &attempt.assignment;
+    let _turn = interpreters.await_turn(*slots).await;
+    let sizes = inputs.iter().map(|input| input.content.size()).collect();
+    let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
+    let mut interpreter = interpreters.assign(&**sandboxes, &task).await?;
+    let outcome = serve(attempt, &mut interpreter).await?;
+    interpreters.give_back(interpreter);
+    Ok(outcome)
+}
+
+async fn serve(attempt: &mut Attempt, interpreter: &mut Interpreter) -> Result<Outcome, Setback> {
+    let mut printed = None;
+    loop {
+        match interpreter.hear().await? {
+            ToWorker::Printed(streams) => printed = Some(streams),
+            ToWorker::End { error, size } => {
+                if let Some(streams) = printed {
+                    let [stdout, stderr] = streams
+                        .map(|(size, kept)| Captured { size, kept: kept.slice(..kept.len().min(LOG_BYTES)) });
+                    attempt.keep_log(error.is_some().into(), stdout, stderr);
+                }
+                return end(attempt, interpreter, error, size).await;
+            }
+            request => Box::pin(grant(attempt, interpreter, request)).await?,
+        }
+    }
+}
+
+async fn grant(
+    attempt: &mut Attempt,
+    interpreter: &mut Interpreter,
+    request: ToWorker,
+) -> Result<(), Setback> {
+    match request {
+        ToWorker::Get(names) => send_values(attempt, interpreter, &names).await,
+        ToWorker::Read { input, offset, len } => send_input(attempt, interpreter, input, offset, len).await,
+        ToWorker::Write { path, size, replace } => {
+            attempt.write_blocks(path, size, blocks(interpreter, size), replace).await
+        }
+        ToWorker::Rename { from, to } => attempt.rename(from, to).await,
+        ToWorker::Delete { path } => attempt.delete(path).await,
+        ToWorker::Send { mailbox, body } if body.len() <= MAX_MESSAGE_BYTES => {
+            attempt.send(Receiver::Mailbox(mailbox), body.len(), |room| room.copy_from_slice(&body)).await
+        }
+        ToWorker::Constant { id, size } => attempt.add_constant(id, size, blocks(interpreter, size)).await,
+        ToWorker::Spawn(task) => attempt.spawn(task).await,
+        _ => Err(Setback::Failed("its interpreter has asked for what no task may".into())),
+    }
+}
+
+/// The result is `H(id ‖ 0x00 ‖ H(value))`.
+async fn end(
+    attempt: &mut Attempt,
+    interpreter: &mut Interpreter,
+    error: Option<String>,
+    size: u64,
+) -> Result<Outcome, Setback> {
+    let mut value = Hasher::new();
+    let blocks = blocks(interpreter, size).inspect_ok(|bytes| _ = value.update(bytes));
+    attempt.return_value(size, blocks.boxed()).await?;
+    let result = || hasher_of(&attempt.assignment.id).update(value.finalize().as_bytes()).finalize().into();
+    Ok(error.map_or_else(|| Outcome::Done { result: result() }, |error| Outcome::Failed { error }))
+}
+
+/// The `size` bytes that follow a message.
+fn blocks(interpreter: &mut Interpreter, size: u64) -> BoxStream<'_, Result<Bytes, Setback>> {
+    let blocks = stream::try_unfold((interpreter, size), |(interpreter, left)| async move {
+        let len = left.min(BLOCK_BYTES as u64);
+        if len == 0 {
+            return Ok(None);
+        }
+        Ok(Some((interpreter.take(len as usize).await?, (interpreter, left - len))))
+    });
+    blocks.boxed()
+}
+
+async fn send_values(
+    attempt: &Attempt,
+    interpreter: &mut Interpreter,
+    names: &[ValueName],
+) -> Result<(), Setback> {
+    let (client, mut bodies) = (attempt.client(), attempt.find_values(names).await?);
+    while !bodies.is_empty() {
+        let count = batch_len(bodies.iter().map(|body| body.size() as usize));
+        for value in client.open_values(bodies.drain(..count).collect()).await? {
+            match value {
+                Value::Small(bytes) => interpreter.announce(bytes.len() as u64, &bytes).await?,
+                Value::Large(striped) => {
+                    pour(interpreter, striped.size, client.stream_value(striped).boxed()).await?
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn send_input(
+    attempt: &Attempt,
+    interpreter: &mut Interpreter,
+    input: u32,
+    offset: u64,
+    len: u64,
+) -> Result<(), Setback> {
+    let input = attempt.assignment.inputs.get(input as usize);
+    let input =
+        input.ok_or_else(|| Setback::Failed("it has read a file that is not among its reads".into()))?;
+    let range = offset..offset.saturating_add(len).min(input.content.size()).max(offset);
+    if let Some(bytes) =
+        input.bytes.as_ref().and_then(|bytes| bytes.get(range.start as usize..range.end as usize))
+    {
+        return interpreter.announce(bytes.len() as u64, bytes).await;
+    }
+    let file = attempt.client().files().open_content(&Path::root(), input.content.clone());
+    let pieces = file.stream(range.clone()).map_err(|error| match error {
+        // The file has no path here, and its partition knows better whether it has changed.
+        Error::FileChanged(_) | Error::FileDamaged(_) => Refusal::NoBytes.into(),
+        error => error,
+    });
+    pour(interpreter, range.end - range.start, pieces.boxed()).await
+}
+
+async fn pour(
+    interpreter: &mut Interpreter,
+    size: u64,
+    mut pieces: BoxStream<'_, Result<Bytes, Error>>,
+) -> Result<(), Setback> {
+    interpreter.announce(size, &[]).await?;
+    while let Some(bytes) = pieces.try_next().await? {
+        interpreter.pour(&bytes).await?;
+    }
+    Ok(())
+}

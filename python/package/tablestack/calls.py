@@ -1,0 +1,123 @@
+"""Turning a call into a task. Programs and running tasks do it alike.
+
+The function is saved as one of the job's *constants*, which an interpreter fetches once. Small arguments
+go in the task's row, and large ones in a constant too. An argument that stands for another task makes this
+one wait for it, and is replaced by its value.
+"""
+
+from __future__ import annotations
+
+import json
+import pickle
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Protocol
+
+from . import _native, pickling
+
+if TYPE_CHECKING:
+    from .futures import Future
+
+# Rows are kept in memory, and constants on disk.
+_ROW_BYTES = 4096
+# How many constants are remembered as sent. To send one again is only a waste.
+_REMEMBERED = 65536
+
+
+@dataclass(frozen=True)
+class TaskId:
+    """Stands for a task of the same job, wherever a future could."""
+
+    id: str
+
+
+class Options:
+    """How a task is to be run. `Job.options` explains each."""
+
+    def __init__(
+        self,
+        id: str | None = None,
+        after: Iterable[Future[Any] | TaskId] = (),
+        slots: int = 1,
+        priority: int = 0,
+        retries: int = 0,
+        reads: Iterable[str] = (),
+    ) -> None:
+        if isinstance(reads, str):
+            raise TypeError("`reads` is a list of paths")
+        self.id, self.after, self.reads = id, list(after), list(reads)
+        self.needs = _native.Needs(slots, priority, retries, self.reads)
+
+
+DEFAULTS = Options()
+
+
+class Destination(Protocol):
+    def add(self, id: str, what: bytes | str, after: list[str], needs: _native.Needs) -> None: ...
+    def add_constant(self, id: bytes, bytes: bytes) -> None: ...
+
+
+class Caller:
+    """Adds tasks to a job. `task_of` gives the id of the task that an object stands for, if it does."""
+
+    def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
+        self._destination, self._task_of = destination, task_of
+        self._sent: set[bytes] = set()
+
+    def function(self, function: Callable[..., object]) -> bytes:
+        if not callable(function):
+            raise TypeError(f"{function!r} is not callable")
+        return self._constant(*pickling.dump_function(function))
+
+    def call(
+        self, id: str, function: bytes, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
+    ) -> None:
+        used: dict[str, None] = {}
+        if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
+            arguments = pickle.dumps((args, kwargs), 5)
+        else:
+            arguments = pickling.dump_arguments((args, kwargs), lambda item: self._note(item, used))
+        is_large = len(arguments) > _ROW_BYTES
+        if is_large:
+            arguments = self._constant(_native.constant_id(arguments), arguments)
+        call = pickle.dumps((function, is_large, arguments, (*used,), options.reads), 5)
+        self._destination.add(id, call, [*used, *self._after(options)], options.needs)
+
+    def program(
+        self,
+        id: str,
+        argv: Sequence[str],
+        inputs: Mapping[str, str] | None,
+        outputs: Mapping[str, str] | None,
+        env: Mapping[str, str] | None,
+        timeout: float | None,
+        options: Options,
+    ) -> None:
+        if isinstance(argv, str):
+            raise TypeError('`argv` is a list of words; for a shell, use ["sh", "-c", command]')
+        if options.reads:
+            raise ValueError("a program's files are named by `inputs`, and not by `reads`")
+        files = {"inputs": dict(inputs or {}), "outputs": dict(outputs or {})}
+        exec = {"argv": list(argv), "env": dict(env or {}), "timeout_s": timeout, **files}
+        self._destination.add(id, json.dumps(exec), self._after(options), options.needs)
+
+    def _after(self, options: Options) -> list[str]:
+        return [self._require_task(earlier) for earlier in options.after] if options.after else []
+
+    def _require_task(self, item: object) -> str:
+        if (id := self._task_of(item)) is None:
+            raise TypeError(f"`after` takes futures and task ids, and not {item!r}")
+        return id
+
+    def _note(self, item: object, used: dict[str, None]) -> str | None:
+        if (id := self._task_of(item)) is not None:
+            used[id] = None
+        return id
+
+    def _constant(self, id: bytes, pickled: bytes) -> bytes:
+        if id not in self._sent:
+            self._destination.add_constant(id, pickled)
+            if len(self._sent) >= _REMEMBERED:
+                self._sent.clear()
+            self._sent.add(id)
+        return id

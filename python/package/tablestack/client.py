@@ -1,0 +1,103 @@
+"""The connection to a cluster, from which everything else is reached."""
+
+from __future__ import annotations
+
+import atexit
+import functools
+import os
+import sys
+from pathlib import Path
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from . import _native
+from .errors import Unavailable
+from .job import Job
+from .mail import Mailbox
+
+if TYPE_CHECKING:
+    from .files import FileSystem
+
+Self = TypeVar("Self", bound="Client")
+
+
+def find_access_file(given: str | os.PathLike[str] | None) -> Path:
+    """Looks where the command line does."""
+    if named := given or os.environ.get("TABLESTACK_CLUSTER"):
+        return Path(named).absolute()
+    data = os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share"
+    if not (default := Path(data, "tablestack/local/access.toml")).exists():
+        raise Unavailable("there is no local cluster; use LocalCluster(), or name a cluster's access file")
+    return default
+
+
+class Client:
+    """Connects to the cluster of an access file: this one, `$TABLESTACK_CLUSTER`, or that of `tablestack up`.
+
+    It retries through failovers, and raises `Unavailable` after `timeout` seconds without progress. Threads
+    may share it.
+    """
+
+    def __init__(self, access_file: str | os.PathLike[str] | None = None, *, timeout: float = 30) -> None:
+        self.access_file, self._timeout = find_access_file(access_file), timeout
+        self._connection = _native.Connection(self.access_file, timeout)
+        self._jobs: set[Job] = set()
+        self._process = os.getpid()
+        atexit.register(self._close_at_exit)
+
+    def executor(self, name: str | None = None) -> Job:
+        """Begins a job. With a name, it outlives this program, and keeps its results until it is removed."""
+        job = self._connection.begin(f"python-{os.urandom(6).hex()}" if name is None else name)
+        return Job(job, owners=self._jobs, is_named=name is not None)
+
+    def attach(self, name: str) -> Job:
+        """A job that exists, whoever began it."""
+        return Job(self._connection.attach(name))
+
+    def submit_file(self, file: str | os.PathLike[str], name: str) -> Job:
+        """Submits a job file, and returns once it is saved."""
+        return Job(self._connection.submit_file(name, file))
+
+    def mailbox(self, name: str) -> Mailbox:
+        return Mailbox(name, self._connection.mailbox(name))
+
+    @functools.cached_property
+    def files(self) -> FileSystem:
+        """The cluster's files, for fsspec."""
+        from .files import FileSystem
+
+        return FileSystem(str(self.access_file), timeout=self._timeout)
+
+    def query(self, sql: str) -> Any:
+        """Runs SQL on one snapshot of the cluster. Returns a `pyarrow.Table`, which has `to_pandas()`."""
+        from .tables import to_arrow
+
+        return to_arrow(self._connection.query(sql))
+
+    def close(self) -> None:
+        """Waits for the jobs that it began without a name. Those with one are closed, and run on."""
+        self._close(is_interrupted=False)
+
+    def __enter__(self: Self) -> Self:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        self._close(isinstance(error, KeyboardInterrupt))
+
+    def _close_at_exit(self) -> None:
+        if os.getpid() == self._process:
+            self._close(isinstance(getattr(sys, "last_value", None), KeyboardInterrupt))
+
+    def _close(self, is_interrupted: bool) -> None:
+        atexit.unregister(self._close_at_exit)
+        jobs = list(self._jobs)
+        try:
+            for job in jobs:
+                job._leave(is_interrupted)
+        except KeyboardInterrupt:
+            if not is_interrupted:
+                for job in jobs:
+                    job._leave(is_interrupted=True)
+            raise

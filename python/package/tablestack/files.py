@@ -1,0 +1,191 @@
+"""The cluster's files, for fsspec, and so for pandas, Arrow, Zarr and the rest.
+
+A file appears whole when it is closed, or not at all. A reader keeps the version that it opened. Nothing
+about names is cached, so what one client has done, every other sees at once.
+"""
+
+from __future__ import annotations
+
+import errno
+import os
+import posixpath
+from datetime import datetime, timezone
+from glob import has_magic
+from typing import TYPE_CHECKING, Any
+
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+
+from . import _native
+from .client import find_access_file
+
+if TYPE_CHECKING:
+    from ._native import _Stat
+
+_COPY_BYTES = 16 << 20
+
+
+def _details(path: str, stat: _Stat) -> dict[str, Any]:
+    size, inode, written = stat
+    kind = "directory" if size is None else "file"
+    return {"name": path, "type": kind, "size": size or 0, "ino": inode, "mtime": written}
+
+
+def _copy(source: _native.Reader, target: _native.Writer) -> None:
+    for start in range(0, source.size, _COPY_BYTES):
+        target.write(source.read(start, start + _COPY_BYTES))
+
+
+class FileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """Serves `tablestack:///path`. It finds its cluster as `Client` does."""
+
+    protocol = "tablestack"
+    root_marker = "/"
+    # The same arguments can mean another cluster later, since the environment has a say.
+    cachable = False
+
+    def __init__(self, access_file: str | None = None, *, timeout: float = 30, **options: Any) -> None:
+        super().__init__(**options)
+        self._connection = _native.Connection(find_access_file(access_file), timeout)
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(each) for each in path]
+        return posixpath.normpath("/" + super()._strip_protocol(path).lstrip("/"))
+
+    def info(self, path: str, **options: Any) -> dict[str, Any]:
+        path = self._strip_protocol(path)
+        try:
+            return _details(path, self._connection.stat(path))
+        except NotADirectoryError as error:
+            raise FileNotFoundError(errno.ENOENT, error.strerror) from None
+
+    def _kind(self, path: str) -> str | None:
+        """fsspec's own `exists` takes any error for a no, and so an outage for a missing file."""
+        try:
+            return self.info(path)["type"]  # type: ignore[no-any-return]
+        except FileNotFoundError:
+            return None
+
+    def exists(self, path: str, **options: Any) -> bool:
+        return self._kind(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._kind(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._kind(path) == "directory"
+
+    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        path = self._strip_protocol(path)
+        try:
+            found = [
+                _details(posixpath.join(path, name), stat) for name, stat in self._connection.entries(path)
+            ]
+        except NotADirectoryError:
+            found = [self.info(path)]
+        return found if detail else [details["name"] for details in found]
+
+    def modified(self, path: str) -> datetime:
+        return datetime.fromtimestamp(self.info(path)["mtime"], timezone.utc)
+
+    def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
+        if not create_parents:
+            self.info(self._parent(path))
+        self._connection.make_directory(self._strip_protocol(path), False)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        self._connection.make_directory(self._strip_protocol(path), exist_ok)
+
+    def rmdir(self, path: str) -> None:
+        """The cluster deletes only whole trees. So this moves the directory aside before its last look."""
+        path = self._strip_protocol(path)
+        if not self._connection.entries(path):
+            aside = posixpath.join(posixpath.dirname(path), f".removing-{os.urandom(8).hex()}")
+            self._connection.rename(path, aside)
+            if not self._connection.entries(aside):
+                return self._connection.delete(aside, True)
+            self._connection.rename(aside, path)
+        raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), path)
+
+    def rm_file(self, path: str) -> None:
+        self._connection.delete(self._strip_protocol(path), False)
+
+    def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Without `maxdepth`, each directory goes with all that it holds, in one transaction."""
+        found = self.expand_path(path, recursive=recursive and maxdepth is not None, maxdepth=maxdepth)
+        for each in reversed(found):
+            if maxdepth is None or not self.isdir(each):
+                self._connection.delete(each, recursive and maxdepth is None)
+            elif not self.ls(each):
+                self.rmdir(each)
+
+    def mv(
+        self, path1: Any, path2: Any, recursive: bool = False, maxdepth: Any = None, **options: Any
+    ) -> None:
+        """One file or directory moves atomically, and keeps its bytes where they are."""
+        if isinstance(path1, list) or has_magic(str(path1)) or maxdepth or str(path1).endswith("/"):
+            return super().mv(path1, path2, recursive, maxdepth, **options)  # type: ignore[no-any-return]
+        source, target = self._strip_protocol(path1), self._strip_protocol(path2)
+        if source != target and (str(path2).endswith("/") or self.isdir(target)):
+            target = posixpath.join(target, posixpath.basename(source))
+        self._connection.rename(source, target)
+
+    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+        try:
+            source = self._connection.open(self._strip_protocol(path1))
+        except IsADirectoryError:
+            return self.makedirs(path2, exist_ok=True)
+        target = self._connection.create(self._strip_protocol(path2), True)
+        _copy(source, target)
+        target.commit()
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
+        file = self._connection.open(self._strip_protocol(path))
+        return file.read(*slice(start, end).indices(file.size)[:2])
+
+    def _open(self, path: str, mode: str = "rb", block_size: int | None = None, **options: Any) -> File:
+        return File(self, path, mode, block_size or "default", **options)
+
+
+class File(AbstractBufferedFile):  # type: ignore[misc]
+    """To append is to write the file anew, so of two programs that do so at once, only the last counts."""
+
+    def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
+        self._writer: _native.Writer | None = None
+        if mode == "rb":
+            self._reader = fs._connection.open(path)
+            options["size"] = self._reader.size
+        elif mode == "xb" and fs.exists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        super().__init__(fs, path, mode, block_size, **options)
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._reader.read(start, end)
+
+    def _initiate_upload(self) -> None:
+        writer = self.fs._connection.create(self.path, self.mode != "xb")
+        if self.mode == "ab" and self.fs.exists(self.path):
+            _copy(self.fs._connection.open(self.path), writer)
+        self._writer = writer
+
+    def _upload_chunk(self, final: bool = False) -> bool:
+        if self._writer:
+            self._writer.write(self.buffer.getvalue())
+        if final and self.autocommit:
+            self.commit()
+        return True
+
+    def commit(self) -> None:
+        if self._writer:
+            writer, self._writer = self._writer, None
+            writer.commit()
+
+    def discard(self) -> None:
+        self._writer, self.forced, self.closed = None, True, True
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        """A block that raises leaves no half of a file."""
+        if kind is not None and self.writable():
+            self.discard()
+        self.close()

@@ -1,0 +1,266 @@
+"""A job, which is also a `concurrent.futures.Executor`.
+
+The job lives in the cluster, and this object only looks at it. One without a name is removed when it is
+shut down, and cancelled by Ctrl-C, since nobody could get its results. One with a name outlives its program.
+"""
+
+from __future__ import annotations
+
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from types import TracebackType
+from typing import Any, Literal, NamedTuple, TypeVar
+
+from . import _native
+from .calls import DEFAULTS, Caller, Options, TaskId
+from .errors import Error
+from .futures import Future, Resolver
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Report:
+    """How a job stands. The counts lag a little until it has ended."""
+
+    state: Literal["running", "done", "failed", "invalid", "cancelled"]
+    flaw: str | None
+    tasks: int
+    done: int
+    failed: int
+    skipped: int
+    digest: str
+
+
+class Log(NamedTuple):
+    exit_code: int
+    stdout: bytes
+    stderr: bytes
+
+
+class Submitter:
+    """Adds tasks to a job, all with the same options."""
+
+    def __init__(self, job: Job, options: Options) -> None:
+        self._job, self._options = job, options
+
+    def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+        """Has a worker call `fn`, once the futures among its arguments have their results.
+
+        It returns before the task is saved. See `Job.flush`.
+        """
+        caller = self._job._open_caller()
+        return self._add(fn, caller.call, caller.function(fn), args, kwargs)
+
+    def map(
+        self, fn: Callable[..., T], *iterables: Iterable[Any], timeout: float | None = None, **_: Any
+    ) -> Iterator[T]:
+        """Submits all the calls at once, and yields their results in order. Each is a task of its own."""
+        deadline = None if timeout is None else time.monotonic() + timeout
+        caller = self._job._open_caller()
+        function = caller.function(fn)
+        futures = [self._add(fn, caller.call, function, args, {}) for args in zip(*iterables)]
+
+        def results() -> Iterator[T]:
+            futures.reverse()
+            while futures:
+                yield futures.pop().result(None if deadline is None else deadline - time.monotonic())
+
+        return results()
+
+    def run(
+        self,
+        argv: Sequence[str],
+        *,
+        inputs: Mapping[str, str] | None = None,
+        outputs: Mapping[str, str] | None = None,
+        env: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+    ) -> Future[None]:
+        """Has a worker run a program in a fresh folder, like an `exec` task of a job file."""
+        return self._add(None, self._job._open_caller().program, argv, inputs, outputs, env, timeout)
+
+    def _add(self, fn: object, add: Callable[..., None], *what: Any) -> Future[Any]:
+        job, id = self._job, self._options.id
+        if id is None:
+            id = f"{getattr(fn, '__name__', 'task')[:32]}-{job._token}-{next(job._numbers)}"
+        elif job._resolver.is_pending(id):
+            # Only the first task of an id counts, but nobody may have added that one yet.
+            add(id, *what, self._options)
+            return job._resolver.find(id)
+        future = job._resolver.expect(id)
+        try:
+            add(id, *what, self._options)
+        except BaseException:
+            job._resolver.forget(id)
+            raise
+        return future
+
+
+class Job(Submitter, concurrent.futures.Executor):
+    """Made by `Client.executor`, `Client.attach` or `Client.submit_file`."""
+
+    def __init__(self, job: _native.Job, *, owners: set[Job] | None = None, is_named: bool = True) -> None:
+        super().__init__(self, DEFAULTS)
+        self._native, self._is_named, self._owners = job, is_named, owners
+        self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
+        self._token, self._numbers = os.urandom(6).hex(), itertools.count()
+        self._is_closed = self._is_removed = False
+        if owners is not None:
+            owners.add(self)
+
+    @property
+    def name(self) -> str:
+        return self._native.name
+
+    def __repr__(self) -> str:
+        return f"<tablestack.Job {self.name}>"
+
+    def options(
+        self,
+        *,
+        id: str | None = None,
+        after: Iterable[Future[Any] | TaskId] = (),
+        slots: int = 1,
+        priority: int = 0,
+        retries: int = 0,
+        reads: Iterable[str] = (),
+    ) -> Submitter:
+        """Use it as `job.options(retries=2).submit(...)`.
+
+        `id` names the task. A second task of the same id is taken for a repeat, and shares its result.
+        `after` adds tasks to wait for. `reads` lists the files that the task may open.
+        The rest are as in a job file.
+        """
+        return Submitter(self, Options(id, after, slots, priority, retries, reads))
+
+    def future(self, id: str | TaskId) -> Future[Any]:
+        """The future of any of the job's tasks, whoever added it or is yet to."""
+        return self._resolver.find(id if isinstance(id, str) else id.id)
+
+    def completed(self) -> Iterator[Future[Any]]:
+        """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
+        self._close_if_ours()
+        follower, seen = self._native.follow(), set()
+        while (endings := follower.next()) is not None:
+            for ending in endings:
+                if ending[0] not in seen:
+                    seen.add(ending[0])
+                    yield self._resolver.resolved(ending)
+
+    def log(self, task: str | Future[Any] | TaskId) -> Log | None:
+        """What a task printed in its last attempt, if anything."""
+        log = self._native.log(task if isinstance(task, str) else task.id)
+        return log and Log(*log)
+
+    def report(self) -> Report:
+        return Report(*self._native.report())  # type: ignore[arg-type]
+
+    def flush(self) -> None:
+        """Returns once all the tasks submitted so far are saved, and so will run whatever becomes of us."""
+        self._native.flush()
+
+    def close(self) -> None:
+        """Lets the job end when its tasks have. From now on, only they can add to it."""
+        if self._native.grows and not self._is_closed:
+            try:
+                self.flush()
+            except Error:
+                if self.report().state == "running":
+                    raise
+            self._native.close()
+            self._is_closed = True
+
+    def wait(self, timeout: float | None = None) -> Report:
+        """Waits for the job's end. It closes a job that is ours."""
+        self._close_if_ours()
+        if (report := self._native.wait(timeout)) is None:
+            raise TimeoutError(f"job {self.name} is still running")
+        self._resolver.finish()
+        return Report(*report)  # type: ignore[arg-type]
+
+    def cancel(self) -> None:
+        """Starts nothing more, and stops what runs. The futures that are left are cancelled."""
+        self._native.cancel()
+        self._is_closed = True
+
+    def retry(self) -> None:
+        """Runs again what failed or was skipped in a failed job. `future` gives the new results."""
+        self._native.retry()
+
+    def remove(self) -> None:
+        """Frees a job that has ended, with its results. Its files stay."""
+        self._resolver.fetch_large()
+        self._native.remove()
+        self._is_closed = self._is_removed = True
+        self._disown()
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """Closes or cancels the job, and waits for its end."""
+        if self._is_removed:
+            return
+        if cancel_futures:
+            self.cancel()
+        self.close()
+        if wait:
+            self._conclude()
+        else:
+            threading.Thread(target=self._conclude_quietly, name="tablestack-shutdown", daemon=True).start()
+
+    def __enter__(self) -> Job:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        if isinstance(error, KeyboardInterrupt):
+            return self._leave(is_interrupted=True)
+        try:
+            self.shutdown()
+        except KeyboardInterrupt:
+            self._leave(is_interrupted=True)
+            raise
+
+    def _leave(self, is_interrupted: bool) -> None:
+        """The program has no more use for the job."""
+        self._disown()
+        # An error here would hide the interruption.
+        with contextlib.suppress(Error) if is_interrupted else contextlib.nullcontext():
+            if self._is_named:
+                self._close_if_ours()
+            else:
+                self.shutdown(cancel_futures=is_interrupted)
+
+    def _conclude(self) -> None:
+        self.wait()
+        self._disown()
+        if not self._is_named and not self._is_removed:
+            self.remove()
+
+    def _conclude_quietly(self) -> None:
+        with contextlib.suppress(Error):
+            self._conclude()
+
+    def _disown(self) -> None:
+        if self._owners is not None:
+            self._owners.discard(self)
+
+    def _close_if_ours(self) -> None:
+        if self._owners is not None:
+            self.close()
+
+    def _open_caller(self) -> Caller:
+        if self._is_closed or not self._native.grows:
+            raise RuntimeError(f"job {self.name} takes no more tasks")
+        return self._caller
+
+    def _task_of(self, item: object) -> str | None:
+        if isinstance(item, Future) and item._job is not self._native:
+            raise ValueError(f"task {item.id} is of another job; pass its result instead")
+        return item.id if isinstance(item, (Future, TaskId)) else None

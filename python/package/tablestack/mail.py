@@ -1,0 +1,116 @@
+"""Mailboxes: queues of messages, each with a piece of state.
+
+Receiving consumes nothing. The receiver works out what the messages mean, and then commits a *step*, which
+consumes them, replaces the state and sends further messages: all or nothing. So each message counts exactly
+once, whoever crashes.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable, Iterable
+from types import TracebackType
+from typing import NamedTuple
+
+from . import _native
+from .errors import MailboxChanged
+
+
+class Letter(NamedTuple):
+    sender: str
+    seq: int
+    body: bytes
+
+
+def _bytes(body: bytes | str) -> bytes:
+    return body.encode() if isinstance(body, str) else body
+
+
+class Step:
+    """A mailbox's state and its oldest messages, at one instant, and what to do about them.
+
+    As a context manager it is committed at the end of the block, unless that raises.
+    """
+
+    def __init__(self, mailbox: _native.Mailbox, delivery: _native.Delivery) -> None:
+        self._mailbox, self._delivery = mailbox, delivery
+        self._sends: list[tuple[str, bytes]] = []
+        self.letters = [Letter(*letter) for letter in delivery.letters]
+        self.waiting = delivery.waiting
+        """All the messages in the mailbox, `letters` included."""
+        self.state = delivery.state
+        """Empty in a new mailbox. Assign the new state to it."""
+        self.consume = len(self.letters)
+        """How many of the oldest letters the step consumes."""
+
+    def send(self, mailbox: str, body: bytes | str) -> None:
+        """Adds a message to the step. Its sender is this mailbox."""
+        self._sends.append((mailbox, _bytes(body)))
+
+    def commit(self) -> None:
+        """Raises `MailboxChanged`, and does nothing, if another receiver has taken a step meanwhile."""
+        self._mailbox.commit(self._delivery, self.consume, self.state, self._sends)
+
+    def __enter__(self) -> Step:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        if kind is None:
+            self.commit()
+
+
+class Mailbox:
+    """Made by `Client.mailbox`. A mailbox exists from its first use."""
+
+    def __init__(self, name: str, mailbox: _native.Mailbox) -> None:
+        self.name, self._mailbox = name, mailbox
+
+    def send(self, body: bytes | str, *, sender: str = "python") -> None:
+        """Returns once the message is saved."""
+        self.send_all([body], sender=sender)
+
+    def send_all(self, bodies: Iterable[bytes | str], *, sender: str = "python") -> None:
+        """Sends many in order. After an error, those that were saved are the first so many."""
+        self._mailbox.send(sender, [_bytes(body) for body in bodies])
+
+    def receive(self, limit: int = 1000, *, timeout: float | None = None) -> Step:
+        """Waits until there is a message, and returns up to `limit` of the oldest."""
+        if (delivery := self._mailbox.receive(limit, timeout)) is None:
+            # The time may have been too short even to look.
+            if (step := self.peek(limit)).waiting:
+                return step
+            raise TimeoutError(f"no message has come to mailbox {self.name}")
+        return Step(self._mailbox, delivery)
+
+    def peek(self, limit: int = 1000) -> Step:
+        """Like `receive`, but returns at once even if there is no message."""
+        return Step(self._mailbox, self._mailbox.peek(limit))
+
+    def serve(
+        self,
+        handle: Callable[[Step], object],
+        *,
+        until: Callable[[bytes], bool] = lambda state: False,
+        limit: int = 1000,
+    ) -> bytes:
+        """Has `handle` fill in one step after another, until the saved state passes `until`, and returns it.
+
+        Any number of programs may serve one mailbox. `handle` is then at times called for a step that
+        another takes first, so it should do nothing outside the step.
+        """
+        step = self.peek(limit)
+        while not until(step.state):
+            if step.letters:
+                with contextlib.suppress(MailboxChanged), step:
+                    handle(step)
+            else:
+                # Another receiver may take the last messages, so this looks at the state now and then.
+                self._mailbox.receive(0, 1.0)
+            step = self.peek(limit)
+        return step.state
+
+    def remove(self) -> None:
+        """Deletes the mailbox, with its state and messages."""
+        self._mailbox.remove()

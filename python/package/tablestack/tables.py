@@ -1,0 +1,35 @@
+"""The answer to a query, as an Arrow table."""
+
+from __future__ import annotations
+
+from typing import Any
+
+try:
+    import pyarrow
+except ImportError as missing:
+    raise ImportError("queries need Arrow: pip install pyarrow, and pandas if you want it") from missing
+
+# By PostgreSQL's names. What is not here, such as a list or an interval, stays text.
+_TYPES = {
+    "char": pyarrow.int8(),
+    "int2": pyarrow.int16(),
+    "int4": pyarrow.int32(),
+    "int8": pyarrow.int64(),
+    "float4": pyarrow.float32(),
+    "float8": pyarrow.float64(),
+    "numeric": pyarrow.float64(),
+    "date": pyarrow.date32(),
+    "timestamp": pyarrow.timestamp("us"),
+    "timestamptz": pyarrow.timestamp("us", "UTC"),
+}
+
+
+def _array(kind: str, cells: list[str | None]) -> Any:
+    if kind == "bool":
+        return pyarrow.array([cell and cell == "t" for cell in cells], pyarrow.bool_())
+    return pyarrow.array(cells, pyarrow.string()).cast(_TYPES.get(kind, pyarrow.string()))
+
+
+def to_arrow(columns: list[tuple[str, str, list[str | None]]]) -> Any:
+    arrays = [_array(kind, cells) for _, kind, cells in columns]
+    return pyarrow.Table.from_arrays(arrays, names=[name for name, _, _ in columns])

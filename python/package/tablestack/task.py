@@ -1,0 +1,193 @@
+"""What a function can do from inside its task.
+
+Nothing here takes effect when it is called. It all takes effect when the function has returned, in the one
+transaction that records its result. If the function raises, or its worker is lost, none of it does.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import io
+import itertools
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import IO, Any
+
+from . import _native
+from .calls import DEFAULTS, Caller, Options, TaskId
+from .errors import Error
+
+_BLOCK_BYTES = 1 << 20
+# Leaves room in an id for the number of a child.
+_PARENT_BYTES = _native.MAX_ID_BYTES - 12
+
+# Whoever uses the line to the worker holds this.
+lock = threading.RLock()
+# The line; the task's id, attempt and slots; and its reads, with their sizes.
+_Running = tuple[_native.Worker, str, int, int, list[str], list[int]]
+# Few tasks ask for their `Task`, so it is made from this when they do.
+running: _Running | None = None
+_made: Task | None = None
+
+
+def current_task() -> Task:
+    """The task that this function is running as."""
+    global _made
+    with lock:
+        if running is None:
+            raise Error("this code is not running as a task")
+        if _made is None or _made._running is not running:
+            _made = Task(running)
+        return _made
+
+
+class Spawner:
+    """Adds tasks to the running task's job, all with the same options."""
+
+    def __init__(self, task: Task, options: Options) -> None:
+        self._task, self._options = task, options
+
+    def spawn(self, fn: Callable[..., object], /, *args: Any, **kwargs: Any) -> TaskId:
+        """Like `Job.submit`. The new task exists only once this one is done, so it cannot be waited for."""
+        with self._task._line():
+            id, caller = self._next_id(), self._task._caller
+            caller.call(id, caller.function(fn), args, kwargs, self._options)
+        return TaskId(id)
+
+    def run(
+        self,
+        argv: Sequence[str],
+        *,
+        inputs: Mapping[str, str] | None = None,
+        outputs: Mapping[str, str] | None = None,
+        env: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+    ) -> TaskId:
+        """Like `Job.run`."""
+        with self._task._line():
+            id = self._next_id()
+            self._task._caller.program(id, argv, inputs, outputs, env, timeout, self._options)
+        return TaskId(id)
+
+    def _next_id(self) -> str:
+        if self._options.id is not None:
+            return self._options.id
+        parent = self._task.id
+        if len(parent.encode()) > _PARENT_BYTES:
+            parent = _native.constant_id(parent.encode()).hex()
+        return f"{parent}/{next(self._task._children)}"
+
+
+class Task(Spawner):
+    """One attempt at a task."""
+
+    def __init__(self, running: _Running) -> None:
+        super().__init__(self, DEFAULTS)
+        self._running = running
+        worker, self.id, self.attempt, self.slots, reads, sizes = running
+        self._reads = {path: (input, size) for input, (path, size) in enumerate(zip(reads, sizes))}
+        self._caller = Caller(worker, lambda item: item.id if isinstance(item, TaskId) else None)
+        self._children = itertools.count()
+
+    def options(
+        self,
+        *,
+        id: str | None = None,
+        after: Iterable[TaskId] = (),
+        slots: int = 1,
+        priority: int = 0,
+        retries: int = 0,
+        reads: Iterable[str] = (),
+    ) -> Spawner:
+        """Like `Job.options`."""
+        return Spawner(self, Options(id, after, slots, priority, retries, reads))
+
+    def open(self, path: str) -> IO[bytes]:
+        """Opens one of the task's `reads`. If that is replaced before the task ends, the task runs again."""
+        if path not in self._reads:
+            raise Error(f"{path} is not among the task's reads; submit it with options(reads=[{path!r}])")
+        return io.BufferedReader(_Input(self, *self._reads[path]), _BLOCK_BYTES)
+
+    def read(self, path: str) -> bytes:
+        with self.open(path) as file:
+            return file.read()
+
+    def write(self, path: str, data: bytes | str | IO[bytes], *, replace: bool = False) -> None:
+        """Makes a file, of bytes, of text, or of the rest of an open file that can seek."""
+        if not hasattr(data, "read"):
+            data = io.BytesIO(data.encode() if isinstance(data, str) else data)
+        file: IO[bytes] = data  # type: ignore[assignment]
+        if isinstance(getattr(file, "raw", None), _Input):
+            # The line to the worker cannot carry both files at once.
+            file = io.BytesIO(file.read())
+        if not isinstance(file.read(0), bytes):
+            raise TypeError("the file must be open in binary mode")
+        start = file.tell()
+        left = max(file.seek(0, os.SEEK_END) - start, 0)
+        file.seek(start)
+        with self._line() as worker:
+            worker.write(path, left, replace)
+            try:
+                while left and (block := file.read(min(left, _BLOCK_BYTES))):
+                    worker.pour(block)
+                    left -= len(block)
+            finally:
+                if left:
+                    # The worker waits for bytes that will never come, and a short file must not be saved.
+                    os.write(2, f"the source of {path} could not be read to its end\n".encode())
+                    os._exit(1)
+
+    def rename(self, source: str, target: str) -> None:
+        with self._line() as worker:
+            worker.rename(source, target)
+
+    def delete(self, path: str) -> None:
+        """Deletes a file, or a whole directory."""
+        with self._line() as worker:
+            worker.delete(path)
+
+    def send(self, mailbox: str, body: bytes | str) -> None:
+        """Sends a message, whose sender is the task's id."""
+        with self._line() as worker:
+            worker.send(mailbox, body.encode() if isinstance(body, str) else body)
+
+    @contextlib.contextmanager
+    def _line(self) -> Iterator[_native.Worker]:
+        """A thread that the function left behind must not add to the effects of the next task."""
+        with lock:
+            if running is not self._running:
+                raise Error(f"task {self.id} has ended")
+            yield self._running[0]
+
+
+class _Input(io.RawIOBase):
+    def __init__(self, task: Task, input: int, size: int) -> None:
+        self._task, self._input, self._size, self._position = task, input, size, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        position = (0, self._position, self._size)[whence] + offset
+        if position < 0:
+            raise ValueError("a position cannot be negative")
+        self._position = position
+        return position
+
+    def readall(self) -> bytes:
+        return self._take(self._size)
+
+    def readinto(self, buffer: Any) -> int:
+        taken = self._take(len(buffer))
+        buffer[: len(taken)] = taken
+        return len(taken)
+
+    def _take(self, count: int) -> bytes:
+        with self._task._line() as worker:
+            taken = worker.read(self._input, self._position, count)
+        self._position += len(taken)
+        return taken

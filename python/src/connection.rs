@@ -1,0 +1,149 @@
+//! The connection to a cluster, from which all else is made.
+
+use crate::errors::{self, path};
+use crate::files::{Reader, Stat, Writer, stat};
+use crate::job::Job;
+use crate::mail::Mailbox;
+use crate::runtime::Home;
+use futures::{TryStreamExt, stream};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+use std::fs::File;
+use std::io::BufReader;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tablestack_client::submit::{Pace, Submission};
+use tablestack_client::{Client, Error, Options};
+use tablestack_jobfile::plan::plan_in_parallel;
+use tablestack_net::{Access, Connector};
+use tablestack_sql_client::{self as sql, Piece};
+
+#[pyclass(frozen, module = "tablestack._native")]
+pub struct Connection {
+    home: Home,
+    client: Client,
+    access: Access,
+}
+
+/// A column's name, its type as PostgreSQL calls it, and its values as text.
+type Column = (String, String, Vec<Option<String>>);
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(python: Python<'_>, access_file: PathBuf, timeout: f64) -> PyResult<Connection> {
+        let unusable = |error: &dyn std::error::Error| errors::Error::new_err(error.to_string());
+        let access = Access::load(&access_file).map_err(|error| unusable(&error))?;
+        let connector = Arc::new(Connector::new(&access).map_err(|error| unusable(&error))?);
+        let timeout = Duration::try_from_secs_f64(timeout).ok().filter(|timeout| !timeout.is_zero());
+        let timeout =
+            timeout.ok_or_else(|| PyValueError::new_err("a timeout is a positive number of seconds"))?;
+        let options = Options { timeout, seed: OsRng.try_next_u64().map_err(std::io::Error::other)? };
+        let (home, addresses) = (Home::here()?, access.stores.iter().map(Into::into).collect::<Vec<_>>());
+        let client = home.wait(python, Client::connect(connector, &addresses, options))?;
+        Ok(Connection { home, client, access })
+    }
+
+    fn begin(&self, python: Python<'_>, name: &str) -> PyResult<Job> {
+        Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().begin(name))?))
+    }
+
+    fn attach(&self, python: Python<'_>, name: &str) -> PyResult<Job> {
+        Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().get(name))?))
+    }
+
+    fn submit_file(&self, python: Python<'_>, name: &str, file: PathBuf) -> PyResult<Job> {
+        let file = BufReader::new(File::open(file)?);
+        let submitting = async {
+            let submission = Submission::open(&self.client, name, Pace::default()).await?;
+            let plan = plan_in_parallel(file, submission.layout());
+            // Planning blocks, and this thread must stay free to notice Ctrl-C.
+            let (planner, mut planned) = tokio::sync::mpsc::channel(1);
+            std::thread::spawn(move || {
+                plan.into_iter().try_for_each(|block| planner.blocking_send(block).ok())
+            });
+            submission.send(stream::poll_fn(|context| planned.poll_recv(context))).await
+        };
+        Ok(Job::new(self.home, &self.client, self.home.wait(python, submitting)?))
+    }
+
+    fn mailbox(&self, name: &str) -> Mailbox {
+        Mailbox { home: self.home, mailbox: self.client.mailbox(name) }
+    }
+
+    /// The columns of the last statement that has any. Goes to another store if this one fails, unless
+    /// that could do something twice.
+    fn query(&self, python: Python<'_>, statements: &str) -> PyResult<Vec<Column>> {
+        let mut words = statements.split(|letter: char| !letter.is_alphabetic());
+        let (started, only_reads) = (Instant::now(), !words.any(|word| word.eq_ignore_ascii_case("call")));
+        self.home.wait(python, async {
+            loop {
+                match self.query_once(statements).await {
+                    Err(sql::Error::Broken(_)) if only_reads && started.elapsed() < self.client.timeout() => {
+                    }
+                    outcome => return outcome,
+                }
+            }
+        })
+    }
+
+    fn stat(&self, python: Python<'_>, at: &str) -> PyResult<Stat> {
+        Ok(stat(&self.home.wait(python, self.client.files().stat(&path(at)?))?))
+    }
+
+    fn entries(&self, python: Python<'_>, at: &str) -> PyResult<Vec<(String, Stat)>> {
+        let at = path(at)?;
+        self.home.wait(python, async {
+            let entries = self.client.files().list(&at).await?;
+            entries.map_ok(|entry| (entry.name.to_string(), stat(&entry.node))).try_collect::<Vec<_>>().await
+        })
+    }
+
+    fn make_directory(&self, python: Python<'_>, at: &str, existing_ok: bool) -> PyResult<()> {
+        self.home.wait(python, self.client.files().make_directory(&path(at)?, existing_ok))
+    }
+
+    fn rename(&self, python: Python<'_>, source: &str, target: &str) -> PyResult<()> {
+        self.home.wait(python, self.client.files().rename(&path(source)?, &path(target)?, true))
+    }
+
+    fn delete(&self, python: Python<'_>, at: &str, recursive: bool) -> PyResult<()> {
+        self.home.wait(python, self.client.files().delete(&path(at)?, recursive))
+    }
+
+    fn open(&self, python: Python<'_>, at: &str) -> PyResult<Reader> {
+        let at = path(at)?;
+        let file = self.home.wait::<_, Error>(python, self.client.files().open(&at))?;
+        Ok(Reader { home: self.home, file })
+    }
+
+    fn create(&self, at: &str, replace: bool) -> PyResult<Writer> {
+        Ok(Writer::new(self.home, self.client.clone(), path(at)?, replace))
+    }
+}
+
+impl Connection {
+    async fn query_once(&self, statements: &str) -> Result<Vec<Column>, sql::Error> {
+        let mut client = sql::Client::connect(&self.access, self.client.timeout()).await?;
+        client.send(statements).await?;
+        let mut columns: Vec<Column> = Vec::new();
+        let silent =
+            |_| sql::Error::Unreachable("nothing came in time; a long query needs a longer timeout".into());
+        while let Some(piece) =
+            tokio::time::timeout(self.client.timeout(), client.next()).await.map_err(silent)??
+        {
+            match piece {
+                Piece::Columns(all) => {
+                    columns =
+                        all.into_iter().map(|column| (column.name, column.type_name, Vec::new())).collect()
+                }
+                Piece::Row(row) => columns.iter_mut().zip(row).for_each(|(column, cell)| column.2.push(cell)),
+                Piece::Complete(_) => {}
+            }
+        }
+        Ok(columns)
+    }
+}

@@ -1,0 +1,239 @@
+//! A job: adding to it, hearing how its tasks end, and steering it.
+
+use crate::errors::{Raise, path};
+use crate::runtime::{Home, within};
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedStr;
+use pyo3::types::PyBytes;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use tablestack_client::growing::{self, Ended, Feeder, Value};
+use tablestack_client::{Client, Error};
+use tablestack_protocol::codec::Encoded;
+use tablestack_protocol::content::Striped;
+use tablestack_protocol::growing::{ConstantId, NamedTask};
+use tablestack_protocol::path::Paths;
+use tablestack_protocol::tasks::Work;
+use tablestack_protocol::{Name, Refusal, jobs};
+
+/// What a task asks of the scheduler.
+#[pyclass(frozen, module = "tablestack._native")]
+pub struct Needs {
+    slots: u32,
+    priority: i8,
+    retries: u32,
+    reads: Paths,
+}
+
+#[pymethods]
+impl Needs {
+    #[new]
+    fn new(slots: u32, priority: i8, retries: u32, reads: Vec<PyBackedStr>) -> PyResult<Needs> {
+        reads.iter().try_for_each(|read| path(read).map(drop))?;
+        Ok(Needs { slots, priority, retries, reads: reads.iter().map(|read| &**read).collect() })
+    }
+}
+
+/// A pickled call, or the `exec` of a job file's line.
+#[derive(FromPyObject)]
+pub enum What<'py> {
+    Call(Bound<'py, PyBytes>),
+    Program(PyBackedStr),
+}
+
+impl Needs {
+    pub fn task(&self, id: &str, what: What<'_>, after: Vec<PyBackedStr>) -> PyResult<NamedTask> {
+        let (work, reads) = match what {
+            What::Call(call) => {
+                (Work::Python { call: Bytes::copy_from_slice(call.as_bytes()) }, self.reads.clone())
+            }
+            What::Program(exec) => tablestack_jobfile::parse_exec(&exec).map_err(PyValueError::new_err)?,
+        };
+        let Needs { slots, priority, retries, .. } = *self;
+        let after = after.iter().map(|id| Name::new(&**id)).collect();
+        let task =
+            NamedTask { id: id.into(), slots, priority, retries, after, reads, work: Encoded::new(&work) };
+        task.check().map_err(|refusal| refusal.raise())?;
+        Ok(task)
+    }
+}
+
+#[pyfunction]
+pub fn constant_id(bytes: &[u8]) -> [u8; 16] {
+    ConstantId::of(bytes).0
+}
+
+#[pyclass(frozen, module = "tablestack._native")]
+pub struct Job {
+    home: Home,
+    client: Client,
+    job: jobs::Job,
+    feeder: Feeder,
+    /// Whether a follower has passed on the feeder's failure.
+    has_told_failure: AtomicBool,
+}
+
+/// The job's state and flaw; its tasks, and those done, failed and skipped; and its digest.
+type Report = (String, Option<String>, u64, u64, u64, u64, String);
+/// A task's id, its state, its error, and its value: bytes, a [`LargeValue`] or `None`.
+type Ending = (String, &'static str, Option<String>, Py<PyAny>);
+/// The exit code, and what was printed on each stream.
+type Log = (u8, Vec<u8>, Vec<u8>);
+
+fn report(jobs::Job { state, flaw, progress, .. }: jobs::Job) -> Report {
+    let jobs::Progress { tasks, done, failed, skipped, digest, .. } = progress;
+    (state.to_string(), flaw, tasks, done, failed, skipped, digest.to_string())
+}
+
+impl Job {
+    pub fn new(home: Home, client: &Client, job: jobs::Job) -> Job {
+        let feeder = home.enter(|| Feeder::new(client, &job));
+        Job { home, client: client.clone(), job, feeder, has_told_failure: AtomicBool::new(false) }
+    }
+
+    fn convert(&self, python: Python<'_>, Ended { id, state, error, value }: Ended) -> PyResult<Ending> {
+        let value = match value {
+            None => python.None(),
+            Some(Value::Small(bytes)) => PyBytes::new(python, &bytes).into_py_any(python)?,
+            Some(Value::Large(striped)) => {
+                LargeValue { home: self.home, client: self.client.clone(), striped }.into_py_any(python)?
+            }
+        };
+        Ok((id.into(), state.as_str(), error.map(Into::into), value))
+    }
+
+    /// Tasks that were never saved will never end. If the job was stopped, its follower finds that out.
+    async fn feeder_failure(&self) -> Arc<Error> {
+        let failure = self.feeder.failure().await;
+        let is_stopped = matches!(*failure, Error::Refused(Refusal::JobIs(_)));
+        if is_stopped || self.has_told_failure.swap(true, Ordering::Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        failure
+    }
+}
+
+#[pymethods]
+impl Job {
+    #[getter]
+    fn name(&self) -> &str {
+        &self.job.name
+    }
+
+    #[getter]
+    fn grows(&self) -> bool {
+        self.job.grows
+    }
+
+    fn add(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        what: What<'_>,
+        after: Vec<PyBackedStr>,
+        needs: &Needs,
+    ) -> PyResult<()> {
+        self.home.seldom_wait(python, self.feeder.add(needs.task(id, what, after)?))
+    }
+
+    fn add_constant(&self, python: Python<'_>, id: [u8; 16], bytes: &[u8]) -> PyResult<()> {
+        self.home.wait(python, self.feeder.add_constant(ConstantId(id), Bytes::copy_from_slice(bytes)))
+    }
+
+    fn flush(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.feeder.flush())
+    }
+
+    fn follow(this: Py<Job>) -> Follower {
+        let Job { home, client, job, .. } = this.get();
+        Follower { follower: home.enter(|| growing::Follower::new(client, job)), job: this }
+    }
+
+    fn ending(&self, python: Python<'_>, id: &str) -> PyResult<Option<Ending>> {
+        let ended = self.home.wait(python, self.client.jobs().ending(&self.job, id))?;
+        ended.map(|ended| self.convert(python, ended)).transpose()
+    }
+
+    fn log(&self, python: Python<'_>, id: &str) -> PyResult<Option<Log>> {
+        let log = self.home.wait(python, self.client.jobs().log(&self.job, id))?;
+        Ok(log.map(|log| (log.exit_code, log.stdout, log.stderr)))
+    }
+
+    fn report(&self, python: Python<'_>) -> PyResult<Report> {
+        let found = self.home.wait(python, self.client.jobs().get(&self.job.name))?;
+        if found.id == self.job.id { Ok(report(found)) } else { Err(Error::NoSuchJob(found.name).raise()) }
+    }
+
+    /// `None` if it has not settled in time.
+    fn wait(&self, python: Python<'_>, timeout: Option<f64>) -> PyResult<Option<Report>> {
+        let waiting = within(timeout, self.client.jobs().wait(&self.job, |_| {})).map(Option::transpose);
+        Ok(self.home.wait(python, waiting)?.map(report))
+    }
+
+    fn close(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.client.jobs().close(self.job.id))
+    }
+
+    /// It does nothing to a job that has ended.
+    fn cancel(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, async {
+            match self.client.jobs().cancel(self.job.id).await {
+                Err(Error::Refused(Refusal::JobIs(_))) => Ok(()),
+                outcome => outcome,
+            }
+        })
+    }
+
+    fn retry(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.client.jobs().retry(self.job.id))
+    }
+
+    fn remove(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.client.jobs().remove(self.job.id))
+    }
+}
+
+#[pyclass(module = "tablestack._native")]
+pub struct Follower {
+    follower: growing::Follower,
+    job: Py<Job>,
+}
+
+#[pymethods]
+impl Follower {
+    /// Some tasks that have ended; or `None`, once the job has settled and all have been told.
+    fn next(&mut self, python: Python<'_>) -> PyResult<Option<Vec<Ending>>> {
+        let (job, follower) = (self.job.get(), &mut self.follower);
+        let page = job.home.wait(python, async {
+            tokio::select! {
+                page = follower.next() => page.map_err(Arc::new),
+                failure = job.feeder_failure() => Err(failure),
+            }
+        })?;
+        page.map(|page| page.into_iter().map(|ended| job.convert(python, ended)).collect()).transpose()
+    }
+}
+
+/// A value that stays in the cluster until it is wanted.
+#[pyclass(frozen, module = "tablestack._native")]
+pub struct LargeValue {
+    home: Home,
+    client: Client,
+    striped: Arc<Striped>,
+}
+
+#[pymethods]
+impl LargeValue {
+    fn read<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        PyBytes::new_with(python, self.striped.size as usize, |mut room| {
+            let fill = |block: Bytes| {
+                std::future::ready(std::io::Write::write_all(&mut room, &block).map_err(Error::from))
+            };
+            self.home.wait(python, self.client.stream_value(self.striped.clone()).try_for_each(fill))
+        })
+    }
+}

@@ -1,0 +1,32 @@
+//! `tablestack._native`: the Rust client, for the Python package beside it.
+//!
+//! All that touches the cluster is here, and all that touches Python objects, such as pickling, is in
+//! the package. Every method that waits lets go of the interpreter's lock, and gives way to Ctrl-C.
+//! `_native.pyi` has the types, and a test holds the two together.
+
+mod connection;
+mod errors;
+mod files;
+mod job;
+mod mail;
+mod runtime;
+mod worker;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        connection::Connection,
+        files::{Reader, Writer},
+        job::{Follower, Job, LargeValue, Needs, constant_id},
+        mail::{Delivery, Mailbox},
+        worker::Worker,
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    const LOG_BYTES: usize = tablestack_protocol::limits::LOG_BYTES;
+    #[pymodule_export]
+    const MAX_ID_BYTES: usize = tablestack_protocol::limits::MAX_ID_BYTES;
+}

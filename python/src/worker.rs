@@ -1,0 +1,147 @@
+//! An interpreter's end of [its line to the worker](tablestack_protocol::interpreter).
+
+use crate::errors::{Raise, path};
+use crate::job::{Needs, What};
+use bytes::Bytes;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedStr;
+use pyo3::types::PyBytes;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use tablestack_client::Error;
+use tablestack_protocol::codec;
+use tablestack_protocol::growing::{ConstantId, ValueName};
+use tablestack_protocol::interpreter::{INTERPRETER_VERSION, ToInterpreter, ToWorker, frame};
+use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES};
+
+#[pyclass(module = "tablestack._native")]
+pub struct Worker {
+    reader: BufReader<UnixStream>,
+    writer: BufWriter<UnixStream>,
+}
+
+/// A task's id, attempt and slots; its call; and its reads, each with its size.
+type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>);
+
+impl Worker {
+    fn tell(&mut self, message: &ToWorker) -> io::Result<()> {
+        self.writer.write_all(&frame(message))
+    }
+
+    fn hear(&mut self) -> io::Result<ToInterpreter> {
+        self.writer.flush()?;
+        let mut len = [0; 4];
+        self.reader.read_exact(&mut len)?;
+        let mut frame = vec![0; u32::from_le_bytes(len) as usize];
+        self.reader.read_exact(&mut frame)?;
+        codec::decode(&frame).map_err(io::Error::other)
+    }
+
+    fn hear_bytes<'py>(&mut self, python: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        let ToInterpreter::Bytes(size) = python.detach(|| self.hear())? else {
+            return Err(io::Error::other("the worker did not send the bytes that were asked for").into());
+        };
+        PyBytes::new_with(python, size as usize, |room| Ok(self.reader.read_exact(room)?))
+    }
+}
+
+#[pymethods]
+impl Worker {
+    /// Takes over standard input, which the caller must then replace.
+    #[new]
+    fn new() -> io::Result<Worker> {
+        let socket = || io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
+        let mut worker = Worker { reader: BufReader::new(socket()?), writer: BufWriter::new(socket()?) };
+        worker.tell(&ToWorker::Hello { version: INTERPRETER_VERSION })?;
+        Ok(worker)
+    }
+
+    /// `None` if the worker has hung up.
+    fn next<'py>(&mut self, python: Python<'py>) -> PyResult<Option<Task<'py>>> {
+        let next = python.detach(|| {
+            self.writer.flush()?;
+            if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) }
+        });
+        match next? {
+            Some(ToInterpreter::Run { id, attempt, slots, call, sizes }) => {
+                Ok(Some((id.into(), attempt, slots, PyBytes::new(python, &call), sizes)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn constant<'py>(&mut self, python: Python<'py>, id: [u8; 16]) -> PyResult<Bound<'py, PyBytes>> {
+        self.tell(&ToWorker::Get(vec![ValueName::Constant(ConstantId(id))]))?;
+        self.hear_bytes(python)
+    }
+
+    fn values<'py>(
+        &mut self,
+        python: Python<'py>,
+        ids: Vec<PyBackedStr>,
+    ) -> PyResult<Vec<Bound<'py, PyBytes>>> {
+        self.tell(&ToWorker::Get(ids.iter().map(|id| ValueName::Task((&**id).into())).collect()))?;
+        ids.iter().map(|_| self.hear_bytes(python)).collect()
+    }
+
+    fn read<'py>(
+        &mut self,
+        python: Python<'py>,
+        input: u32,
+        offset: u64,
+        len: u64,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        self.tell(&ToWorker::Read { input, offset, len })?;
+        self.hear_bytes(python)
+    }
+
+    /// Exactly `size` bytes must be [poured](Worker::pour) next.
+    fn write(&mut self, at: &str, size: u64, replace: bool) -> PyResult<()> {
+        Ok(self.tell(&ToWorker::Write { path: path(at)?, size, replace })?)
+    }
+
+    fn pour(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.writer.write_all(bytes)
+    }
+
+    fn rename(&mut self, source: &str, target: &str) -> PyResult<()> {
+        Ok(self.tell(&ToWorker::Rename { from: path(source)?, to: path(target)? })?)
+    }
+
+    fn delete(&mut self, at: &str) -> PyResult<()> {
+        Ok(self.tell(&ToWorker::Delete { path: path(at)? })?)
+    }
+
+    fn send(&mut self, mailbox: &str, body: &[u8]) -> PyResult<()> {
+        if body.len() > MAX_MESSAGE_BYTES {
+            return Err(
+                Error::TooLarge { what: "a message", size: body.len(), limit: MAX_MESSAGE_BYTES }.raise()
+            );
+        }
+        if !(1..=MAX_ID_BYTES).contains(&mailbox.len()) || mailbox.contains('\0') {
+            return Err(PyValueError::new_err("a mailbox's name has 1 to 200 bytes, and no NUL"));
+        }
+        Ok(self.tell(&ToWorker::Send { mailbox: mailbox.into(), body: Bytes::copy_from_slice(body) })?)
+    }
+
+    fn add_constant(&mut self, id: [u8; 16], bytes: &[u8]) -> io::Result<()> {
+        self.tell(&ToWorker::Constant { id: ConstantId(id), size: bytes.len() as u64 })?;
+        self.pour(bytes)
+    }
+
+    fn add(&mut self, id: &str, what: What<'_>, after: Vec<PyBackedStr>, needs: &Needs) -> PyResult<()> {
+        Ok(self.tell(&ToWorker::Spawn(needs.task(id, what, after)?))?)
+    }
+
+    /// For each stream, how many bytes were printed, and those that are kept.
+    fn log(&mut self, stdout: (u64, Vec<u8>), stderr: (u64, Vec<u8>)) -> io::Result<()> {
+        self.tell(&ToWorker::Printed([stdout, stderr].map(|(size, kept)| (size, kept.into()))))
+    }
+
+    fn end(&mut self, error: Option<String>, value: &[u8]) -> io::Result<()> {
+        self.tell(&ToWorker::End { error, size: value.len() as u64 })?;
+        self.pour(value)
+    }
+}

@@ -1,0 +1,113 @@
+"""A tree of tasks grows while workers and stores are killed, and every effect must happen exactly once."""
+
+import collections
+import concurrent.futures
+import os
+import signal
+import subprocess
+import time
+
+from helpers import is_alive, scalar, until
+
+import tablestack
+from tablestack import current_task
+
+ROOTS, FAN_OUT, DEPTH = 24, 4, 3
+TASKS = ROOTS * sum(FAN_OUT**level for level in range(DEPTH + 1))
+
+
+def grow(depth):
+    """Each attempt has a mark of its own, in all its effects, so effects of two attempts cannot pass for one's."""
+    task, mark = current_task(), os.urandom(8).hex()
+    time.sleep(0.01)
+    task.send("marks", mark)
+    task.write(f"/marks/{mark}", task.id)
+    for number in range(FAN_OUT if depth else 0):
+        task.options(id=f"{mark}/{number}").spawn(grow, depth - 1)
+    return mark
+
+
+def forward(step):
+    step.state = b"%d" % (int(step.state or 0) + len(step.letters))
+    for letter in step.letters:
+        step.send("forwarded", f"{letter.sender} {letter.body.decode()}")
+
+
+def is_over(state):
+    return int(state or 0) >= TASKS
+
+
+def kill(cluster, name):
+    (pid,) = [node["pid"] for node in cluster.nodes() if node["name"] == name]
+    os.kill(pid, signal.SIGKILL)
+    until(lambda: not is_alive(pid))
+
+
+def is_healthy(cluster):
+    command = [cluster.program, "status", "--cluster", cluster.access_file]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def drain(mailbox, count):
+    bodies = []
+    while len(bodies) < count:
+        with mailbox.receive() as step:
+            bodies += [letter.body.decode() for letter in step.letters]
+    return bodies
+
+
+def test_effects_happen_once_while_workers_and_stores_are_killed():
+    with (
+        concurrent.futures.ThreadPoolExecutor(2) as threads,
+        tablestack.LocalCluster(workers=2, interpreters=2, slots=16, timeout=60) as cluster,
+    ):
+        job, marks, roots = cluster.executor("tree"), cluster.mailbox("marks"), []
+        receivers = [threads.submit(marks.serve, forward, until=is_over, limit=50) for _ in range(2)]
+        rounds = [["worker-1", "store-1"], ["store-2"], ["worker-2", "store-1", "store-2", "store-3"]]
+        for victims in rounds:
+            done = job.report().done
+            roots += [job.submit(grow, DEPTH) for _ in range(ROOTS // len(rounds))]
+            until(lambda done=done: job.report().done >= done + 100)
+            for victim in victims:
+                kill(cluster, victim)
+            if len(victims) < 3:
+                # The work goes on without them.
+                done = job.report().done
+                until(lambda done=done: job.report().done > done)
+            cluster.revive()
+            until(lambda: is_healthy(cluster))
+
+        results = {future.id: future.result() for future in job.completed()}
+        assert job.report().state == "done" and len(results) == job.report().tasks == TASKS
+        assert all(root.result() == results[root.id] for root in roots)
+        children = collections.Counter(
+            id.split("/")[0] for id in results.keys() - {root.id for root in roots}
+        )
+        assert children.keys() <= set(results.values()) and set(children.values()) == {FAN_OUT}
+        assert sorted(cluster.files.ls("/marks", detail=False)) == sorted(
+            f"/marks/{m}" for m in results.values()
+        )
+        assert all(
+            cluster.files.cat(f"/marks/{mark}") == id.encode() for id, mark in list(results.items())[::20]
+        )
+        assert [receiver.result() for receiver in receivers] == [b"%d" % TASKS] * 2
+        forwarded = drain(cluster.mailbox("forwarded"), TASKS)
+        assert sorted(forwarded) == sorted(f"{id} {mark}" for id, mark in results.items())
+        assert scalar(cluster, "select count(*) from messages") == 0
+        assert scalar(cluster, "select max(attempts) from tasks") > 1, "no fault hit a running task"
+
+
+def test_an_interpreter_ends_with_its_worker_and_its_task_runs_elsewhere(tmp_path):
+    def linger():
+        if current_task().attempt == 1:
+            (tmp_path / str(os.getpid())).touch()
+            time.sleep(1000)
+        return "second"
+
+    with tablestack.LocalCluster(stores=1) as cluster:
+        future = cluster.executor().submit(linger)
+        (note,) = until(lambda: list(tmp_path.iterdir()))
+        kill(cluster, "worker-1")
+        until(lambda: not is_alive(note.name))
+        cluster.revive()
+        assert future.result() == "second"

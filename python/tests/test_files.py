@@ -1,0 +1,106 @@
+import os
+from datetime import datetime, timedelta, timezone
+
+import fsspec
+import pandas
+import pytest
+from fsspec.tests import abstract
+
+
+@pytest.fixture
+def files(cluster):
+    return cluster.files
+
+
+class Fixtures(abstract.AbstractFixtures):
+    @pytest.fixture
+    def fs(self, files):
+        return files
+
+    @pytest.fixture
+    def fs_path(self, files, name):
+        files.mkdir(f"/{name}")
+        return f"/{name}"
+
+
+class TestCopy(abstract.AbstractCopyTests, Fixtures):
+    pass
+
+
+class TestGet(abstract.AbstractGetTests, Fixtures):
+    pass
+
+
+class TestPut(abstract.AbstractPutTests, Fixtures):
+    pass
+
+
+class TestOpen(abstract.AbstractOpenTests, Fixtures):
+    pass
+
+
+class TestPipe(abstract.AbstractPipeTests, Fixtures):
+    pass
+
+
+def test_pandas_finds_it_by_its_scheme(cluster, name):
+    frame = pandas.DataFrame({"n": range(100_000)})
+    frame.to_parquet(f"tablestack:///{name}/frame.parquet")
+    assert pandas.read_parquet(f"tablestack:///{name}/frame.parquet").equals(frame)
+    with fsspec.open(f"tablestack:///{name}/text.gz", "wt", compression="infer") as file:
+        file.write("zipped")
+    assert cluster.files.read_text(f"/{name}/text.gz", compression="gzip") == "zipped"
+
+
+def test_a_large_file_is_streamed_and_read_in_ranges(files, name):
+    data = os.urandom(12_345_678)
+    with files.open(name, "wb", block_size=1 << 20) as file:
+        for start in range(0, len(data), 700_001):
+            file.write(data[start : start + 700_001])
+        assert not files.exists(name)
+    with files.open(name, "ab") as file:
+        file.write(b"tail")
+    assert files.cat_file(name) == data + b"tail"
+    assert files.cat_file(name, -6, -2) == data[-2:] + b"ta"
+    assert files.cat_file(name, 10, 5) == files.cat_file(name, 1 << 40) == b""
+    with files.open(name) as file:
+        files.mv(name, f"{name}.moved")
+        file.seek(3_000_000)
+        assert file.read(2_000_000) == data[3_000_000:5_000_000]
+
+
+def test_a_write_that_is_given_up_leaves_the_old_file(files, name):
+    files.pipe(name, b"old")
+    for size in [1, 6_000_000]:
+        with pytest.raises(KeyError), files.open(name, "wb") as file:
+            file.write(bytes(size))
+            raise KeyError
+    with pytest.raises(KeyError), files.transaction:
+        files.pipe(name, b"new")
+        raise KeyError
+    assert files.cat(name) == b"old"
+    with files.transaction:
+        files.pipe(name, b"new")
+        assert files.cat(name) == b"old"
+    assert files.cat(name) == b"new"
+
+
+def test_errors_are_those_of_any_file_system(files, name):
+    files.pipe(f"/{name}/file", b"")
+    assert abs(files.modified(f"/{name}/file") - datetime.now(timezone.utc)) < timedelta(hours=1)
+    cases = [
+        (FileNotFoundError, files.cat_file, "/missing"),
+        (FileNotFoundError, files.ls, "/missing"),
+        (FileNotFoundError, files.rm, "/missing"),
+        (FileExistsError, files.mkdir, ""),
+        (IsADirectoryError, files.cat_file, ""),
+        (IsADirectoryError, files.rm, ""),
+        (NotADirectoryError, files.touch, "/file/below"),
+        (OSError, files.rmdir, ""),
+    ]
+    for error, action, path in cases:
+        with pytest.raises(error):
+            action(f"/{name}{path}")
+    files.rm(f"/{name}/file")
+    files.rmdir(f"/{name}")
+    assert not files.exists(f"/{name}")

@@ -1,0 +1,48 @@
+import concurrent.futures
+
+import pytest
+
+import tablestack
+
+
+def test_a_step_is_all_or_nothing(cluster, name):
+    mailbox, out = cluster.mailbox(name), cluster.mailbox(f"{name}/out")
+    mailbox.send_all([b"a", "b", bytes(60_000)], sender="me")
+    with pytest.raises(KeyError), mailbox.receive() as step:
+        step.state = b"lost"
+        step.send(out.name, b"lost")
+        raise KeyError
+    stale = mailbox.receive()
+    with mailbox.receive() as step:
+        assert [letter.body for letter in step.letters] == [b"a", b"b", bytes(60_000)]
+        step.state, step.consume = b"kept", 2
+        step.send(out.name, b"kept")
+    with pytest.raises(tablestack.MailboxChanged):
+        stale.commit()
+    assert (mailbox.peek().state, mailbox.peek().waiting) == (b"kept", 1)
+    assert out.receive().letters == [(name, 0, b"kept")]
+
+
+def test_limits_and_timeouts(cluster, name):
+    mailbox = cluster.mailbox(name)
+    with pytest.raises(TimeoutError):
+        mailbox.receive(timeout=0.05)
+    with pytest.raises(ValueError, match="at most 65536"):
+        mailbox.send(bytes(65_537))
+    mailbox.send(b"")
+    assert mailbox.receive(timeout=0).waiting == 1
+    mailbox.remove()
+    assert mailbox.peek().waiting == 0
+
+
+def test_rival_receivers_count_each_message_once(cluster, executor, name):
+    def add(step):
+        step.state = b"%d" % (int(step.state or 0) + sum(int(letter.body) for letter in step.letters))
+
+    def serve(_):
+        return cluster.mailbox(name).serve(add, until=lambda state: int(state or 0) >= 125_250, limit=25)
+
+    executor.map(lambda number: tablestack.current_task().send(name, str(number)), range(1, 501))
+    with concurrent.futures.ThreadPoolExecutor(3) as threads:
+        assert list(threads.map(serve, range(3))) == [b"125250"] * 3
+    assert cluster.mailbox(name).peek().waiting == 0
