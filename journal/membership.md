@@ -23,6 +23,8 @@ to whoever has an older one. The price is that nothing moves while the map parti
 - The next is issued only when this one has *settled*: a majority of it has it on disk, and has acknowledged an
   entry logged in it. That majority holds all that was committed, and it meets every majority of the generation
   before, in which it no longer votes.
+- A learner is made a voter only once it has this generation, and giving up a move begins a new one with the same voters.
+  So no map that drops that replica can still be on its way to its store.
 - Replicas vote, and count testimony, only within their own generation, and listen only to its voters.
 - A suspect ignores a leader of a later generation, since its earlier life may have helped to settle that one.
 

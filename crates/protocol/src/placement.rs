@@ -111,6 +111,8 @@ impl ClusterMap {
         let is_removed = |node| self.stores.get(&node).is_none_or(|it| it.state == StoreState::Removed);
         if partition.learner().is_some_and(|learner| !self.takes_replicas(learner)) {
             partition.moving = None;
+            // Its store will drop that replica, so no report on it may count for a later move.
+            partition.begin_generation();
         }
         // A store that is removed never answers again, and an inquiry would wait for it.
         if let Some(rank) = partition.replicas.iter().position(|&node| is_removed(node))

@@ -156,6 +156,20 @@ fn a_report_on_another_generation_changes_nothing() {
 }
 
 #[test]
+fn a_report_on_a_move_that_was_given_up_does_not_advance_the_next() {
+    let mut map = found("aa ab ac", 5);
+    join(&mut map, "ad");
+    map.plan();
+    let (&partition, row) = map.partitions.iter().find(|(_, it)| it.moving.is_some()).unwrap();
+    let late = MoveReport { partition, generation: 0, leader: NodeId(1), caught_up: row.learner() };
+    for health in [Health::Dead, Health::Up] {
+        edit(&mut map, 4).health = health;
+        map.plan();
+    }
+    assert!(!map.advance(late));
+}
+
+#[test]
 fn what_one_store_leads_is_shared_out_when_it_fails() {
     let map = found("aa ab ac", 23);
     let led = || map.partitions.values().filter(|it| it.replicas[0] == NodeId(1));

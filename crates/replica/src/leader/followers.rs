@@ -174,6 +174,10 @@ impl Followers {
         })
     }
 
+    pub(super) fn generation_of(&self, node: NodeId) -> Option<u64> {
+        self.all.get(&node).map(|follower| follower.standing.generation)
+    }
+
     /// Every follower has the log up to here.
     pub fn everywhere(&self) -> u64 {
         self.all.values().map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)

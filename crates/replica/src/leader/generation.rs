@@ -8,8 +8,8 @@ use super::followers::Followers;
 use crate::context::Context;
 use crate::log::Raft;
 use crate::peer::Says;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::membership::MoveReport;
+use tablestack_protocol::{NodeId, PartitionId};
 
 pub(super) struct Generation {
     partition: PartitionId,
@@ -34,7 +34,12 @@ impl Generation {
             self.settled = 1 + has_it.count() > members.replicas.len() / 2;
         }
         if self.settled && cx.beat && !members.is_at_rest() {
-            let caught_up = members.learner().filter(|&learner| followers.keeps_up(cx, learner));
+            // A replica of an earlier generation may yet be dropped, by a map that its store has not kept.
+            let is_ready = |&learner: &NodeId| {
+                followers.keeps_up(cx, learner)
+                    && followers.generation_of(learner) == Some(members.generation)
+            };
+            let caught_up = members.learner().filter(is_ready);
             let (partition, generation, leader) = (self.partition, members.generation, cx.node);
             cx.send_to_map(Says::Moved(MoveReport { partition, generation, leader, caught_up }));
         }

@@ -28,6 +28,8 @@ pub struct Store {
     pub stalled: bool,
     /// Its disk finishes only checkpoints.
     pub log_stalled: bool,
+    /// While this is some, new maps gather in it and do not reach the disk.
+    pub late_maps: Option<Vec<Arc<ClusterMap>>>,
     /// It does nothing, and its messages wait.
     pub paused: bool,
     writes: VecDeque<Write>,
@@ -176,7 +178,7 @@ impl Cluster {
         }
     }
 
-    fn carry_out(&mut self, node: NodeId, effect: Effect) {
+    pub fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Respond { response: Response { stamp, tell }, .. } => {
                 self.stamp =
@@ -197,6 +199,9 @@ impl Cluster {
                 self.disk(node, partition).release(below, &keep)
             }
             Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
+            Effect::KeepMap(map) if self.store(node).late_maps.is_some() => {
+                self.store(node).late_maps.get_or_insert_default().push(map)
+            }
             Effect::KeepMap(map) if map.version > self.shard(node).map().version => {
                 self.store(node).map = Some(map.clone());
                 let now = self.now;

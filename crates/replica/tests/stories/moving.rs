@@ -4,6 +4,7 @@ use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
 use tablestack_protocol::membership::{AddStore, SetStoreState};
 use tablestack_protocol::procedures::Call;
 use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::Effect;
 
 impl Cluster {
     fn administer(&mut self, call: impl Into<Call> + Clone) {
@@ -144,4 +145,25 @@ fn a_leader_whose_disk_is_stuck_makes_way_though_its_generation_has_not_settled(
     cluster.store(A).stalled = true;
     cluster.run_until(|cluster| cluster.leader().is_some_and(|leader| leader != A));
     cluster.save(cluster.leader().unwrap(), "saved without A");
+}
+
+#[test]
+fn a_store_is_not_made_a_voter_for_a_replica_that_it_has_yet_to_drop() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(A, "kept");
+    cluster.shard(C).leave();
+    cluster.store(C).late_maps = Some(Vec::new());
+    cluster.replace(C, D);
+    cluster.await_drained(C);
+    cluster.administer(SetStoreState { store: C, state: StoreState::Active });
+    cluster.administer(SetStoreState { store: D, state: StoreState::Draining });
+    cluster.run(seconds(5.0));
+    assert!(cluster.newest_map().partitions.values().any(|it| it.learner() == Some(C)));
+    assert!(cluster.newest_map().partitions.values().all(|it| !it.replicas.contains(&C)));
+
+    for map in cluster.store(C).late_maps.take().unwrap() {
+        cluster.carry_out(C, Effect::KeepMap(map));
+    }
+    cluster.await_drained(D);
+    assert_eq!(cluster.words(), ["kept"]);
 }
