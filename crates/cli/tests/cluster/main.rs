@@ -10,6 +10,7 @@ mod membership;
 mod nodes;
 mod programs;
 mod recovery;
+mod roles;
 mod room;
 mod sql;
 mod steering;

@@ -1,0 +1,146 @@
+//! Noise, oversized frames and connections that never finish cost bounded memory, and stop nothing.
+
+use super::{Line, block_on};
+use crate::harness::{Cluster, noise};
+use futures::future::{join_all, try_join_all};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+use tablestack_net::{Access, Allowance, ConnectError, Role, Service};
+use tablestack_protocol::limits::MAX_FRAME_BYTES;
+use tablestack_protocol::wire::Ask;
+use tablestack_protocol::{Refusal, codec};
+
+/// More than any port has seats for strangers.
+const STRANGERS: usize = 4500;
+/// What a store may grow by under any of this. Far more than that is sent.
+const BOUND_BYTES: u64 = 256 << 20;
+
+fn lone_store() -> Cluster {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    Cluster::start(&["--stores=1", "--workers=1"])
+}
+
+fn peak_memory(cluster: &Cluster) -> u64 {
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.node("store-1").pid.unwrap())).unwrap();
+    let kilobytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    kilobytes.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+}
+
+/// With new connections to both ports.
+fn check_service(cluster: &Cluster, job: &str) {
+    let writes = [json!({"path": format!("/{job}"), "bytes": 2_000_000})];
+    cluster.with_job("run", job, [json!({"id": "task", "sim": {"writes": writes}})]).ok();
+    let query = format!("select state from tasks where job = '{job}'");
+    assert_eq!(cluster.run(&["sql", &query, "--format=csv"]).ok().text(), "state\ndone\n");
+}
+
+fn header(len: usize, checksum: u32) -> Vec<u8> {
+    [(len as u32).to_le_bytes(), checksum.to_le_bytes()].concat()
+}
+
+#[test]
+fn strangers_get_no_answer_and_keep_nobody_out() {
+    let cluster = lone_store();
+    check_service(&cluster, "before");
+    let before = peak_memory(&cluster);
+    // The starts of a TLS record, of a request for TLS and of a login of 2 GB, as PostgreSQL has them.
+    let openings: [&[u8]; 4] =
+        [b"", b"\x16\x03\x01\x3f\xff", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\x7f\xff\xff\xff\0\x03\0\0"];
+    for port in cluster.node("store-1").ports {
+        let connect = |opening: &[u8]| {
+            let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+            socket.write_all(opening).map(|()| socket).unwrap()
+        };
+        for (seed, opening) in (0..40).zip(openings.iter().cycle()) {
+            let (mut socket, bytes) = (connect(opening), noise(seed, 1 << 20));
+            assert!((0..512).any(|_| socket.write_all(&bytes).is_err()), "port {port} takes endless noise");
+        }
+        let crowd = if port == cluster.node("store-1").ports[0] { STRANGERS } else { STRANGERS / 7 };
+        let idlers: Vec<_> =
+            openings[..3].iter().cycle().take(crowd).map(|opening| connect(opening)).collect();
+        check_service(&cluster, &format!("during-{port}"));
+        for mut idler in idlers {
+            let mut told = Vec::new();
+            let ended = idler.read_to_end(&mut told);
+            assert!(
+                !ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock),
+                "it is kept for ever"
+            );
+            assert!(told.len() < 512, "port {port} told a stranger {}", String::from_utf8_lossy(&told));
+        }
+    }
+    assert!(peak_memory(&cluster) < before + BOUND_BYTES);
+}
+
+#[test]
+fn bad_frames_end_only_their_own_connection() {
+    let cluster = lone_store();
+    let (admin, observer) = (cluster.issue(Role::Admin, "boss"), cluster.issue(Role::Observer, "watcher"));
+    let send = async |access: &Access, bytes: Vec<u8>| {
+        let mut line = Line::open(access, Service::Requests).await.unwrap();
+        let _ = line.connection.writer.send_framed(&bytes).await;
+        line
+    };
+    block_on(async {
+        assert!(send(&admin, header(MAX_FRAME_BYTES + 1, 0)).await.ends().await);
+        assert!(send(&observer, header(Allowance::of(Role::Observer).frame_bytes + 1, 0)).await.ends().await);
+        assert!(send(&admin, [header(3, 0), vec![1, 2, 3]].concat()).await.ends().await);
+        // Noise of small numbers often gets some way into a request, and at times all the way.
+        for seed in 0..500 {
+            let body: Vec<_> = noise(seed, 200).iter().map(|byte| byte % 5).collect();
+            send(&observer, [header(body.len(), codec::checksum(&body)), body].concat()).await;
+        }
+    });
+    check_service(&cluster, "after");
+}
+
+#[test]
+fn one_credential_has_only_so_many_connections_and_unfinished_frames() {
+    let cluster = lone_store();
+    let (rogue, honest) = (cluster.issue(Role::Observer, "rogue"), cluster.issue(Role::Observer, "honest"));
+    check_service(&cluster, "before");
+    let (before, allowance) = (peak_memory(&cluster), Allowance::of(Role::Observer));
+    let unfinished = [header(allowance.frame_bytes, 0), vec![0; allowance.frame_bytes - 1]].concat();
+    block_on(async {
+        let mut lines = Vec::new();
+        for _ in 0..allowance.connections {
+            lines.push(Line::open(&rogue, Service::Requests).await.unwrap());
+        }
+        let another = Line::open(&rogue, Service::Requests).await;
+        assert!(matches!(another, Err(ConnectError::Refused(Refusal::Full(_)))));
+        let sending = join_all(lines.iter_mut().map(|line| line.connection.writer.send_framed(&unfinished)));
+        let _ = tokio::time::timeout(Duration::from_secs(3), sending).await;
+
+        Line::open(&honest, Service::Requests)
+            .await
+            .unwrap()
+            .ask(Ask::Status { known_map: 0 })
+            .await
+            .unwrap();
+        check_service(&cluster, "during");
+        assert!(join_all(lines.iter_mut().take(2).map(Line::ends)).await.into_iter().all(|ends| ends));
+    });
+    assert!(peak_memory(&cluster) < before + BOUND_BYTES);
+}
+
+#[test]
+fn two_thousand_workers_that_connect_at_once_all_get_in() {
+    let cluster = lone_store();
+    let access = Access::load(cluster.path("worker.toml").as_ref()).unwrap();
+    let connect = async |access: Access| {
+        let client = tablestack::global::connect(&access, Duration::from_secs(120)).await;
+        client.unwrap()
+    };
+    block_on(async {
+        let clients = try_join_all((0..2000).map(|_| tokio::spawn(connect(access.clone())))).await.unwrap();
+        check_service(&cluster, "during");
+        drop(clients);
+    });
+}

@@ -1,0 +1,206 @@
+//! Every role against every operation. What is expected comes from the tables in `docs/security.md`, and
+//! never from the code that decides.
+
+use super::{Line, block_on};
+use crate::driving::FOR_EVER;
+use crate::harness::Cluster;
+use bytes::Bytes;
+use serde_json::json;
+use std::collections::BTreeMap;
+use tablestack_net::{ConnectError, Role, Service};
+use tablestack_protocol::codec::{self, Encoded};
+use tablestack_protocol::exchange::{Claim, Exchange, Outcome, Report, WorkerKey};
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::procedures::{Answer, Call, CallName, Class, Invocation, ReadName};
+use tablestack_protocol::tasks::TaskFilter;
+use tablestack_protocol::wire::Ask;
+use tablestack_protocol::{Epoch, GrantId, PartitionId, Refusal, Stamp, Time};
+
+const SECURITY: &str = include_str!("../../../../../docs/security.md");
+/// What is allowed is refused here for another reason, and so does nothing.
+const NOWHERE: PartitionId = PartitionId(9999);
+
+/// Each operation that the page names, with the roles that its row lists.
+fn documented() -> BTreeMap<&'static str, Vec<Role>> {
+    let rows = SECURITY.lines().filter_map(|line| match line.split('|').collect::<Vec<_>>()[..] {
+        [_, _, roles, operations, _] => {
+            let roles: Result<Vec<Role>, _> = roles.split(',').map(|role| role.trim().parse()).collect();
+            Some((roles.ok()?, operations))
+        }
+        _ => None,
+    });
+    let each = |(roles, names): (Vec<Role>, &'static str)| {
+        names.split('`').skip(1).step_by(2).map(move |name| (name, roles.clone()))
+    };
+    rows.flat_map(each).collect()
+}
+
+fn call(partition: PartitionId, invocation: Bytes, orders_for: Option<Claim>) -> Ask {
+    let (invocation, attachment) = (Encoded::from_bytes(invocation), Bytes::new());
+    Ask::Call { partition, class: Class::Vital, orders_for, invocation, attachment }
+}
+
+fn encode(call: impl Into<Call>) -> Bytes {
+    codec::encode(&Invocation { id: None, call: call.into() })
+}
+
+/// One request of every kind. A procedure's arguments are all zeros, unless they decide.
+fn requests() -> Vec<(String, Ask)> {
+    let numbered = |position: usize| [&[position as u8], &[0; 256][..]].concat();
+    let calls = CallName::ALL.iter().enumerate().map(|(position, name)| {
+        let invocation = match name {
+            CallName::Transact => {
+                let (path, recursive) = ("/a".parse().unwrap(), true);
+                encode(Transact { ops: vec![stat(), FileOp::Delete { path, recursive }] })
+            }
+            _ => [vec![0], numbered(position)].concat().into(),
+        };
+        (format!("{name:?}"), call(NOWHERE, invocation, None))
+    });
+    let reads = ReadName::ALL.iter().enumerate().map(|(position, name)| {
+        let read = codec::decode(&numbered(position)).unwrap();
+        (format!("{name:?}"), Ask::Read { partition: NOWHERE, read, wait_ms: 0 })
+    });
+    let others = [
+        ("Stat", call(NOWHERE, encode(Transact { ops: vec![stat()] }), None)),
+        ("Fetch", Ask::Fetch { partition: NOWHERE, extents: Vec::new() }),
+        ("Status", Ask::Status { known_map: 0 }),
+        ("Impose", Ask::Impose(Default::default())),
+    ];
+    calls.chain(reads).chain(others.map(|(name, ask)| (name.into(), ask))).collect()
+}
+
+fn stat() -> FileOp {
+    FileOp::Stat { path: "/".parse().unwrap() }
+}
+
+#[test]
+fn every_role_is_allowed_exactly_the_documented_requests_and_services() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    for role in Role::ALL {
+        let (access, mut documented) = (cluster.issue(role, &format!("a-{role}")), documented());
+        let mut expect = |name: &str, is_allowed: bool| {
+            let roles = documented.remove(name).unwrap_or_else(|| panic!("add {name} to docs/security.md"));
+            assert_eq!(is_allowed, roles.contains(&role), "{role} and {name}");
+        };
+        block_on(async {
+            let mut line = Line::open(&access, Service::Requests).await.unwrap();
+            for (name, ask) in requests() {
+                expect(&name, !matches!(line.ask(ask).await, Err(Refusal::Forbidden { .. })));
+            }
+            for service in [Service::Replication, Service::Queries, Service::SqlLogin] {
+                match Line::open(&access, service).await {
+                    Err(ConnectError::Refused(Refusal::Forbidden { .. })) => {
+                        expect(&format!("{service:?}"), false)
+                    }
+                    opened => expect(&format!("{service:?}"), opened.map(|_| true).unwrap()),
+                }
+            }
+        });
+        assert_eq!(documented, BTreeMap::new(), "these do not exist");
+    }
+}
+
+#[test]
+fn commands_and_sql_succeed_for_the_roles_that_may_and_tell_the_others_why_not() {
+    use Role::{Admin, Observer, Submitter, Worker};
+    let cluster = Cluster::start(&[]);
+    let tasks = [json!({"id": "task", "sim": {"writes": [{"path": "/made", "bytes": 3_000_000}]}})];
+    cluster.with_job("run", "done", tasks).ok();
+    cluster.with_job("submit", "long", [json!({"id": "task", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    let (done, long) = (cluster.path("done.jsonl"), cluster.path("long.jsonl"));
+    let (watchers, submitters) = (&[Observer, Submitter, Admin][..], &[Submitter, Admin][..]);
+    let commands: [(&[&str], &[Role]); 16] = [
+        (&["status"], &[Observer, Worker, Submitter, Admin]),
+        (&["fs", "get", "/made", "-"], &[Observer, Worker, Submitter, Admin]),
+        (&["fs", "ls", "/"], &[Observer, Worker, Submitter, Admin]),
+        (&["job", "list"], watchers),
+        (&["task", "explain", "done", "task"], watchers),
+        (&["verify", &done, "--name", "done"], watchers),
+        (&["sql", "select * from tasks"], watchers),
+        (&["sql", "--psql", "-c", "select * from jobs"], watchers),
+        (&["fs", "put", &done, "/ROLE"], &[Worker, Submitter, Admin]),
+        (&["mail", "send", "box", "hello"], &[Worker, Submitter, Admin]),
+        (&["submit", &long, "--name", "ROLE-1"], submitters),
+        (&["submit", &long, "--name", "ROLE-2"], submitters),
+        (&["job", "cancel", "ROLE-1"], submitters),
+        (&["sql", "call cancel_job('ROLE-2')"], submitters),
+        (&["node", "undrain", "store-1"], &[Admin]),
+        (&["credentials", "revoke", "observer-0123456789abcdef"], &[Admin]),
+    ];
+    for role in [Observer, Worker, Submitter, Admin] {
+        let name = format!("a-{role}");
+        cluster.issue(role, &name);
+        for (command, roles) in commands {
+            // Those who could not submit try to cancel another's job.
+            let own = |word: &str| match submitters.contains(&role) {
+                true => word.replace("ROLE", role.name()),
+                false => {
+                    word.replace("ROLE-1", "long").replace("ROLE-2", "long").replace("ROLE", role.name())
+                }
+            };
+            let mut words = vec!["--timeout=120".to_string()];
+            words.extend(command.iter().map(|word| own(word)));
+            let outcome = cluster.run_as(&name, &words.iter().map(String::as_str).collect::<Vec<_>>());
+            match roles.contains(&role) {
+                true => outcome.ok(),
+                false => outcome.fails(1, &format!("{role} credentials may not")),
+            };
+        }
+    }
+    cluster
+        .run_as("a-submitter", &["sql", "call drain_worker('any')"])
+        .fails(1, "may not change the cluster");
+    cluster.run_as("a-observer", &["sql", "call retry_job('long')"]).fails(1, "may not submit");
+    cluster.run_as("a-submitter", &["worker"]).fails(2, "may not run tasks");
+    assert_eq!(cluster.run(&["job", "show", "long", "--json"]).json()["state"], "running");
+}
+
+#[test]
+fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
+    let cluster = Cluster::start(&["--stores=1", "--partitions=1", "--workers=1"]);
+    cluster.with_job("submit", "long", [json!({"id": "task", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    cluster.await_state("long", "task", "running");
+    let access = tablestack_net::Access::load(cluster.path("worker.toml").as_ref()).unwrap();
+    let answers: Vec<Answer> = cluster.with_client(async |client| {
+        let (job, from, filter) = (client.jobs().get("long").await?.id, 0, TaskFilter::All);
+        let page =
+            client.read(PartitionId(1), tablestack_protocol::tasks::ListTasks { job, from, filter }).await?;
+        let victim = GrantId { worker: page.tasks[0].worker.unwrap(), stay: 1 };
+        let outcome = Some(Outcome::Done { result: [0; 32] });
+        let reports = vec![Report { ticket: 0, part: 0, effects: Default::default(), outcome }];
+        let finish =
+            Exchange { grant: victim, opening: None, lent: 0, leaving: false, resend_from: None, reports };
+        let (key, mut line) = (WorkerKey(7), Line::open(&access, Service::Requests).await?);
+        let claim = |grant| Some(Claim { grant, key });
+        let mut answers = Vec::new();
+        for claim in [None, claim(victim), claim(GrantId { worker: key.worker(), stay: 1 })] {
+            answers.push(line.ask(call(PartitionId(1), encode(finish.clone()), claim)).await);
+        }
+        let steal_orders = call(PartitionId(1), encode(Transact { ops: vec![stat()] }), claim(victim));
+        answers.push(line.ask(steal_orders).await);
+        Ok(answers)
+    });
+    assert_eq!(answers, vec![Err(Refusal::NotYourGrant); 4]);
+    assert_eq!(cluster.explain("long", "task")["state"], "running");
+}
+
+#[test]
+fn an_observer_cannot_send_the_clock_or_the_epoch_to_their_ends() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let access = cluster.issue(Role::Observer, "watcher");
+    let stamp = Stamp { time: Time(u64::MAX), epoch: Epoch(u64::MAX) };
+    let read = Ask::Read {
+        partition: PartitionId::MAP,
+        read: tablestack_protocol::cluster::GetMap.into(),
+        wait_ms: 0,
+    };
+    block_on(async {
+        Line::open(&access, Service::Requests).await.unwrap().ask_stamped(stamp, read).await.unwrap()
+    });
+    let Stamp { time, epoch } = cluster.with_client(async |client| {
+        client.files().stat(&"/".parse().unwrap()).await?;
+        Ok(client.stamp())
+    });
+    assert!(time.0 < u64::MAX / 2 && epoch.0 < u64::MAX / 2);
+}

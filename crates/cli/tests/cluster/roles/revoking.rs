@@ -1,0 +1,137 @@
+//! A revoked credential is out at once, everywhere and for good; and secrets stay in their files.
+
+use super::{Line, block_on};
+use crate::driving::FOR_EVER;
+use crate::harness::{Cluster, STORES, eventually, files_under};
+use serde_json::json;
+use std::fs;
+use std::time::Duration;
+use tablestack_net::{Access, ConnectError, Gate, Role, Service};
+use tablestack_protocol::Refusal;
+use tablestack_sql::client::Client;
+
+#[test]
+fn revoking_ends_live_connections_and_outlasts_a_restart_and_a_wipe() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (alice, _) = (cluster.issue(Role::Submitter, "alice"), cluster.issue(Role::Submitter, "bob"));
+    let url = cluster.run_as("alice", &["sql", "--url"]).ok().text();
+    block_on(async {
+        let mut line = Line::open(&alice, Service::Requests).await.unwrap();
+        let mut session = Client::connect(&alice, Duration::from_secs(120)).await.unwrap();
+        assert_eq!(
+            cluster.run(&["credentials", "revoke", "alice", "--json"]).ok().json()["unaware"],
+            json!([])
+        );
+        assert!(line.ends().await);
+        assert!(session.rows("select 1").await.is_err());
+    });
+    let mut psql = std::process::Command::new("psql");
+    crate::harness::Outcome::of(psql.args([url.trim(), "-c", "select 1"]), &[]).fails(2, "has been revoked");
+    for command in [&["job", "list"][..], &["sql", "select 1"]] {
+        cluster.run_as("alice", command).fails(1, "has been revoked");
+        cluster.run_as("bob", command).ok();
+    }
+    let listed = cluster.run(&["credentials", "list"]).ok().text();
+    assert_eq!(listed.lines().filter(|line| line.ends_with("revoked")).count(), 1, "{listed}");
+    let event = cluster.session().query("select subject from events where kind = 'revoked'");
+    assert_eq!(event, alice.credential().unwrap().to_string());
+
+    cluster.kill_all();
+    cluster.heal();
+    let is_refused = || {
+        let opened = block_on(Line::open(&alice, Service::Requests));
+        matches!(opened, Err(ConnectError::Refused(Refusal::Revoked(_))))
+    };
+    assert!(is_refused());
+    cluster.wipe("store-1");
+    cluster.heal();
+    assert!(is_refused());
+    cluster.run(&["credentials", "issue", "submitter", "alice"]).fails(2, "has been used");
+    cluster.run(&["credentials", "revoke", "access"]).fails(2, "the credential in use");
+}
+
+#[test]
+fn a_revoked_workers_tasks_run_elsewhere() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    cluster.with_job("submit", "long", [json!({"id": "task", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    cluster.await_state("long", "task", "running");
+    cluster.issue(Role::Worker, "fresh");
+    cluster.run(&["credentials", "revoke", "worker"]).ok();
+    let _fresh = cluster.start_worker(&["--cluster", &cluster.path("fresh.toml"), "--name=fresh"]);
+    cluster.session().await_rows("select count(*) from leases where worker like 'fresh/%'", "1");
+    eventually("the worker says why", || cluster.log("worker-1").contains("has been revoked"));
+    cluster.run_as("worker", &["worker"]).fails(2, "has been revoked");
+}
+
+#[test]
+fn the_stores_credential_is_replaced_one_store_at_a_time() {
+    let cluster = Cluster::start(&[]);
+    let old = tablestack::founding::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
+    cluster.run(&["credentials", "issue", "store", "second"]).ok();
+    fs::copy(cluster.path("second.toml"), cluster.path("store.toml")).unwrap();
+    for store in STORES {
+        cluster.run(&["credentials", "revoke", "store"]).fails(2, "runs with that credential");
+        cluster.terminate(store);
+        cluster.heal();
+    }
+    cluster.run(&["credentials", "revoke", "store"]).ok();
+    let opened = block_on(Line::open(&old, Service::Replication));
+    assert!(matches!(opened, Err(ConnectError::Refused(Refusal::Revoked(_)))));
+    cluster.with_job("run", "after", [json!({"id": "task", "sim": {}})]).ok();
+    assert_eq!(cluster.session().query("select state from tasks"), "done");
+}
+
+#[test]
+fn a_password_cannot_be_turned_into_anothers() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let observer = cluster.issue(Role::Observer, "watcher").credential().unwrap();
+    let gate = Gate::new(
+        &tablestack::founding::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access,
+    );
+    let password = gate.password(observer);
+    assert_eq!(gate.admit_password(&password).map(|pass| pass.credential), Some(observer));
+    for forged in [&password.replace("observer", "admin"), &password[..password.len() - 1], ""] {
+        assert!(gate.admit_password(forged).is_none());
+    }
+    let url = cluster.run_as("watcher", &["sql", "--url"]).ok().text();
+    for forged in [url.replace("observer", "admin"), url.replacen("observer", "admin", 1)] {
+        let mut psql = std::process::Command::new("psql");
+        crate::harness::Outcome::of(psql.args([forged.trim(), "-c", "select 1"]), &[])
+            .fails(2, "authentication failed");
+    }
+}
+
+#[test]
+fn no_secret_is_in_a_log_a_table_a_data_folder_or_the_arguments_of_a_process() {
+    let cluster = Cluster::unstarted();
+    let mut up = cluster.command(&["up", "--dir", &cluster.path(""), "--partitions=2", "--disk-reserve=16M"]);
+    crate::harness::Outcome::of(up.env("TABLESTACK_LOG", "debug,raft=warn,sqlparser=warn"), &[]).ok();
+    cluster.with_job("run", "job", [json!({"id": "task", "sim": {}})]).ok();
+    let access = Access::load(cluster.path("access.toml").as_ref()).unwrap();
+    let password =
+        block_on(tablestack_sql::client::directions(&access, Duration::from_secs(120))).unwrap().password;
+    let mut secrets = vec![password.rsplit('-').next().unwrap().to_string()];
+    for file in ["access.toml", "worker.toml", "store.toml", "authority.toml"] {
+        let text = fs::read_to_string(cluster.path(file)).unwrap();
+        secrets
+            .push(text.lines().skip_while(|line| !line.contains("BEGIN PRIVATE KEY")).nth(2).unwrap().into());
+    }
+
+    let (mut session, mut seen) = (cluster.session(), format!("{access:?}"));
+    for table in session.query("select distinct table_name from columns").lines() {
+        seen += &session.query(&format!("select * from {table}"));
+    }
+    seen +=
+        &cluster.run(&["--timeout=120", "sql", "--psql", "-c", r"\! cat /proc/$PPID/cmdline"]).ok().text();
+    assert!(seen.contains("postgresql://"));
+    for node in cluster.nodes() {
+        seen += &fs::read_to_string(format!("/proc/{}/cmdline", node.pid.unwrap())).unwrap();
+        seen += &cluster.log(&node.name);
+        for file in files_under(&node.data) {
+            seen += &String::from_utf8_lossy(&fs::read(file).unwrap_or_default());
+        }
+    }
+    for (number, secret) in secrets.iter().enumerate() {
+        assert!(secret.len() >= 32 && !seen.contains(secret), "secret {number} has leaked");
+    }
+}
