@@ -43,6 +43,12 @@ pub struct Config {
     /// How much of its log a partition applies in one poll.
     pub apply_bytes: usize,
 
+    /// How often a busy leader sends its followers a [patch](crate::patch). Whoever takes over has at
+    /// most twice this much of the log to run.
+    pub patch_interval: Duration,
+    /// A partition is busy if its calls come to more than this in that time.
+    pub patch_from_bytes: u64,
+
     /// Reads that may wait at one partition.
     pub waiting_reads: usize,
     /// The longest that a read waits, whatever it asks for.
@@ -96,6 +102,8 @@ impl Default for Config {
             follower_window_bytes: 16 << 20,
             tail_bytes: 16 << 20,
             apply_bytes: 1 << 20,
+            patch_interval: Duration::from_secs(1),
+            patch_from_bytes: 512 << 10,
             waiting_reads: 16_384,
             longest_wait: Duration::from_secs(30),
             stream_window_bytes: 1 << 20,

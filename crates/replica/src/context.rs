@@ -101,10 +101,13 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, partition: PartitionId, says: Says) {
+        self.effects.push(Effect::Send { to, message: self.message(partition, says) });
+    }
+
+    pub fn message(&self, partition: PartitionId, says: Says) -> PeerMessage {
         let (from, stamp, life, map_version) =
             (self.node, self.stamp(), self.life(partition), self.map.version);
-        let message = PeerMessage { from, partition, stamp, life, map_version, says };
-        self.effects.push(Effect::Send { to, message });
+        PeerMessage { from, partition, stamp, life, map_version, says }
     }
 
     pub fn send_along(&mut self, route: Route, partition: PartitionId, news: StreamNews) {

@@ -3,7 +3,7 @@
 //! For each partition the host keeps four things: the latest [`LogState`], the log's [`Entry`]s, the
 //! latest [`Checkpoint`], and the tape. A host whose disk fails must stop, and report nothing as done.
 
-use crate::{Entry, Kernel, LogState, PeerMessage};
+use crate::{Entry, Kernel, LogState, PatchOrder, PeerMessage};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -39,6 +39,9 @@ pub enum Effect {
     /// It is the checkpoint that was written last. Until it has been sent, no other is written and no
     /// tape is released, unless the log outgrows [`Config::kept_log_bytes`](crate::Config).
     SendCheckpoint { to: NodeId, checkpoint: Checkpoint },
+    /// Away from the shard's thread, [make](PatchOrder::make) a patch and send it, by a way on which it
+    /// holds up no other message. Then call [`Shard::patch_sent`](crate::Shard::patch_sent).
+    SendPatch(Box<PatchOrder>),
     /// Unless the store has a newer map, make this one durable, and then give it to
     /// [`Shard::adopt`](crate::Shard::adopt) of every shard. Start from it after a restart.
     KeepMap(Arc<ClusterMap>),

@@ -1,6 +1,7 @@
 //! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
 use crate::log::Position;
+use crate::patch::Leap;
 use crate::{Entry, Shortage};
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
@@ -30,6 +31,7 @@ impl PeerMessage {
             Says::Raft(message) => message.entries.iter().map(|entry| entry.size() + 16).sum(),
             Says::Stream { news: StreamNews::Parcels(parcels), .. }
             | Says::PassOn { news: StreamNews::Parcels(parcels), .. } => parcels.deliver.len(),
+            Says::Patch(leap) => leap.patch.bytes(),
             _ => 0,
         }
     }
@@ -63,6 +65,7 @@ pub(crate) enum Says {
     /// It is echoed at once, with the sender's time in it.
     Ping(Duration),
     Echo(Duration),
+    Patch(Box<Leap>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +149,8 @@ pub(crate) struct Standing {
     pub applied: u64,
     /// As far as it knows, every replica has the log up to here.
     pub everywhere: u64,
+    /// From a leader: followers need not run the entries after this one, since a patch will cover them.
+    pub patched_after: Option<u64>,
     pub shortage: Option<Shortage>,
     /// Of the voters on its disk.
     pub generation: u64,

@@ -165,6 +165,8 @@ fn draw_config(random: &mut SmallRng) -> Config {
         checkpoint_interval: pick(random, &[seconds(3), seconds(10), usual.checkpoint_interval]),
         keep_log: pick(random, &[seconds(0), seconds(2), usual.keep_log]),
         kept_log_bytes: pick(random, &[32 << 10, usual.kept_log_bytes, usual.kept_log_bytes]),
+        patch_interval: pick(random, &[Duration::from_millis(100), usual.patch_interval]),
+        patch_from_bytes: pick(random, &[0, 2 << 10, usual.patch_from_bytes]),
         ..usual
     }
 }

@@ -2,8 +2,9 @@
 
 use crate::page::Page;
 use crate::persist::{LoadError, Persist, Sink, Source, load_value, save_value};
+use crate::{Patch, PatchWriter};
 use serde::de::DeserializeOwned;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 const PAGE_ROWS: usize = 64;
 
@@ -61,6 +62,14 @@ impl<T: Serialize> Serialize for Array<T> {
     }
 }
 
+/// What a patch says of one position.
+#[derive(Serialize, Deserialize)]
+enum Slot {
+    Empty,
+    Kept,
+    New,
+}
+
 impl<T: Serialize + DeserializeOwned> Persist for Array<T> {
     fn save(&self, sink: &mut dyn Sink) {
         save_value(&self.pages.iter().map(Option::is_some).collect::<Vec<_>>(), sink);
@@ -70,6 +79,31 @@ impl<T: Serialize + DeserializeOwned> Persist for Array<T> {
     fn load(source: &mut dyn Source) -> Result<Self, LoadError> {
         let present: Vec<bool> = load_value(source)?;
         let pages = present.into_iter().map(|present| present.then(|| Page::load(source)).transpose());
+        Ok(Array { pages: pages.collect::<Result<_, _>>()? })
+    }
+
+    fn diff(&self, earlier: &Self, patch: &mut PatchWriter) {
+        let slot = |(position, page): (usize, &Option<Page<T>>)| match (page, earlier.pages.get(position)) {
+            (None, _) => Slot::Empty,
+            (Some(page), Some(Some(before))) if page.is(before) => Slot::Kept,
+            (Some(_), _) => Slot::New,
+        };
+        let slots: Vec<Slot> = self.pages.iter().enumerate().map(slot).collect();
+        patch.put_value(&slots);
+        for (page, slot) in self.pages.iter().zip(slots) {
+            if let (Some(page), Slot::New) = (page, slot) {
+                patch.put_page(page);
+            }
+        }
+    }
+
+    fn patched(&self, patch: &mut Patch) -> Result<Self, LoadError> {
+        let slots: Vec<Slot> = patch.take_value()?;
+        let pages = slots.into_iter().enumerate().map(|(position, slot)| match slot {
+            Slot::Empty => Ok(None),
+            Slot::Kept => self.pages.get(position).cloned().filter(Option::is_some).ok_or(LoadError::Misfit),
+            Slot::New => patch.take_page(PAGE_ROWS).map(Some),
+        });
         Ok(Array { pages: pages.collect::<Result<_, _>>()? })
     }
 }

@@ -8,9 +8,11 @@
 
 mod array;
 mod page;
+mod patch;
 mod persist;
 mod tree;
 
 pub use array::Array;
+pub use patch::{Patch, PatchWriter};
 pub use persist::{LoadError, MemoryPages, PageId, Persist, Sink, Source, load_value, save_value};
 pub use tree::Tree;

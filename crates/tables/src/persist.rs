@@ -1,5 +1,8 @@
 //! Checkpoints. A checkpoint is a sequence of pages, most of which an earlier one has already written.
+//! Outside memory a page is *packed*: encoded, and then compressed.
 
+use crate::{Patch, PatchWriter};
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -30,15 +33,25 @@ pub enum LoadError {
     Damaged(String),
     #[error("a page of the checkpoint cannot be decoded: {0}")]
     Undecodable(#[from] postcard::Error),
+    #[error("a page of the checkpoint cannot be decompressed: {0}")]
+    Garbled(#[from] lz4_flex::block::DecompressError),
+    #[error("the patch does not fit these tables")]
+    Misfit,
 }
 
 pub trait Persist: Sized {
     fn save(&self, sink: &mut dyn Sink);
     fn load(source: &mut dyn Source) -> Result<Self, LoadError>;
+
+    /// Writes all that it does not share with `earlier`, which is an image of the same table.
+    fn diff(&self, earlier: &Self, patch: &mut PatchWriter);
+    /// The later image of a [`diff`](Persist::diff), made from any state between the two.
+    fn patched(&self, patch: &mut Patch) -> Result<Self, LoadError>;
 }
 
 /// Implements [`Persist`] for a struct. Its `values` are small, and written whole every time; its
-/// `tables` implement [`Persist`] themselves; its `scratch` fields are loaded as their defaults.
+/// `tables` implement [`Persist`] themselves; its `scratch` fields are loaded as their defaults,
+/// and cloned past a patch.
 #[macro_export]
 macro_rules! persist {
     ($name:ident { values: $($value:ident),*; tables: $($table:ident),* $(; scratch: $($scratch:ident),*)? }) => {
@@ -56,23 +69,42 @@ macro_rules! persist {
                     $($($scratch: Default::default(),)*)?
                 })
             }
+
+            fn diff(&self, earlier: &Self, patch: &mut $crate::PatchWriter) {
+                patch.put_value(&($(&self.$value,)*));
+                $($crate::Persist::diff(&self.$table, &earlier.$table, patch);)*
+            }
+
+            fn patched(&self, patch: &mut $crate::Patch) -> Result<Self, $crate::LoadError> {
+                let ($($value,)*) = patch.take_value()?;
+                Ok($name {
+                    $($value,)*
+                    $($table: $crate::Persist::patched(&self.$table, patch)?,)*
+                    $($($scratch: self.$scratch.clone(),)*)?
+                })
+            }
         }
     };
 }
 
-pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_io(value, Vec::with_capacity(8 << 10)).expect("rows have known lengths")
+pub(crate) fn pack<T: Serialize>(value: &T) -> Bytes {
+    let encoded = postcard::to_io(value, Vec::with_capacity(8 << 10)).expect("rows have known lengths");
+    lz4_flex::compress_prepend_size(&encoded).into()
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(packed: &[u8]) -> Result<T, LoadError> {
+    Ok(postcard::from_bytes(&lz4_flex::decompress_size_prepended(packed)?)?)
 }
 
 pub fn save_value<T: Serialize>(value: &T, sink: &mut dyn Sink) {
-    sink.put(&encode(value));
+    sink.put(&pack(value));
 }
 
 pub fn load_value<T: DeserializeOwned>(source: &mut dyn Source) -> Result<T, LoadError> {
-    Ok(postcard::from_bytes(source.next_page()?.1)?)
+    unpack(source.next_page()?.1)
 }
 
-impl<K: Ord + Serialize + DeserializeOwned, V: Persist> Persist for BTreeMap<K, V> {
+impl<K: Ord + Serialize + DeserializeOwned, V: Persist + Default> Persist for BTreeMap<K, V> {
     fn save(&self, sink: &mut dyn Sink) {
         save_value(&self.keys().collect::<Vec<_>>(), sink);
         self.values().for_each(|value| value.save(sink));
@@ -81,6 +113,19 @@ impl<K: Ord + Serialize + DeserializeOwned, V: Persist> Persist for BTreeMap<K, 
     fn load(source: &mut dyn Source) -> Result<Self, LoadError> {
         let keys: Vec<K> = load_value(source)?;
         keys.into_iter().map(|key| Ok((key, V::load(source)?))).collect()
+    }
+
+    fn diff(&self, earlier: &Self, patch: &mut PatchWriter) {
+        let none = V::default();
+        patch.put_value(&self.keys().collect::<Vec<_>>());
+        self.iter().for_each(|(key, value)| value.diff(earlier.get(key).unwrap_or(&none), patch));
+    }
+
+    fn patched(&self, patch: &mut Patch) -> Result<Self, LoadError> {
+        let (keys, none): (Vec<K>, _) = (patch.take_value()?, V::default());
+        keys.into_iter()
+            .map(|key| self.get(&key).unwrap_or(&none).patched(patch).map(|new| (key, new)))
+            .collect()
     }
 }
 

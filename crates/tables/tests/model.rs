@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use std::collections::BTreeMap;
-use tablestack_tables::{Array, MemoryPages, Tree};
+use tablestack_tables::{Array, MemoryPages, PatchWriter, Persist, Tree};
 
 /// Wide, so that leaves are short and split often.
 type Value = [u64; 32];
@@ -89,4 +89,64 @@ fn a_checkpoint_writes_only_what_changed() {
 
     let loaded: Array<u32> = disk.load().unwrap();
     assert_eq!((image.get(7), loaded.get(7), loaded.get(9_999)), (Some(&7), Some(&0), Some(&9_999)));
+}
+
+/// Removes a stretch of rows, or writes some with gaps between. Trees of these have many branches.
+fn change(tree: &mut Tree<u16, Value>, model: &mut BTreeMap<u16, Value>, (from, span, gap): (u16, u16, u16)) {
+    if gap == 0 {
+        tree.drain_from(&from, |&key| key < from + span, |_, _| {});
+        model.retain(|key, _| !(from..from + span).contains(key));
+    }
+    for key in (from..from + span).filter(|key| key.checked_rem(gap) == Some(0)) {
+        assert_eq!(tree.insert(key, [span.into(); 32]), model.insert(key, [span.into(); 32]));
+    }
+}
+
+fn patch<T: Persist>(follower: &T, earlier: &T, later: &T) -> T {
+    let mut writer = PatchWriter::new(usize::MAX);
+    later.diff(earlier, &mut writer);
+    follower.patched(&mut writer.finish().unwrap()).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// In each round the follower repeats some of the changes, and takes the rest from a patch.
+    #[test]
+    fn a_patch_fits_any_state_between_its_images(
+        rounds in prop::collection::vec(
+            (prop::collection::vec((0..6000u16, 0..1500u16, 0..4u16), 0..6), 0..6usize, any::<bool>()),
+            1..10,
+        )
+    ) {
+        let (mut leader, mut follower, mut model) = (Tree::default(), Tree::default(), BTreeMap::new());
+        for (changes, repeated, reloads) in rounds {
+            let (earlier, mut follower_model) = (leader.clone(), model.clone());
+            changes.iter().for_each(|&it| change(&mut leader, &mut model, it));
+            changes.iter().take(repeated).for_each(|&it| change(&mut follower, &mut follower_model, it));
+            if reloads {
+                let mut disk = MemoryPages::default();
+                disk.save(&follower);
+                follower = disk.load().unwrap();
+            }
+            follower = patch(&follower, &earlier, &leader);
+            prop_assert!(same(&leader, &model) && same(&follower.clone(), &model));
+            prop_assert!(model.iter().step_by(7).all(|(key, value)| follower.get(key) == Some(value)));
+        }
+    }
+}
+
+#[test]
+fn a_patch_holds_only_what_changed_and_is_given_up_beyond_its_bound() {
+    let mut array = Array::<u64>::default();
+    (0..10_000).for_each(|number| *array.edit(number) = u64::from(number).pow(4));
+    let earlier = array.clone();
+    *array.edit(7) = 0;
+    let fits = |earlier: &Array<u64>| {
+        let mut writer = PatchWriter::new(1000);
+        array.diff(earlier, &mut writer);
+        writer.finish().is_some()
+    };
+    assert!(fits(&earlier) && !fits(&Array::default()));
+    assert!(patch(&earlier, &earlier, &array).iter_from(0).eq(array.iter_from(0)));
 }

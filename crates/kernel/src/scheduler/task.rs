@@ -3,9 +3,9 @@
 use super::mailbags::Bag;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
 use tablestack_protocol::{Name, Time, WorkerId};
+use triomphe::Arc;
 
 /// Tens of millions of these outlive their tasks, so all that only an unfinished task needs is apart.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub(crate) struct Followers {
     all: BTreeMap<NodeId, Follower>,
     /// How far the log was committed at the last two checks, and when the later was.
     checks: ([u64; 2], Duration),
+    /// How far followers had to have run it then. They need not run what a patch will cover.
+    due: [u64; 2],
 }
 
 #[derive(Default)]
@@ -82,7 +84,7 @@ fn progress(raft: &mut Raft, node: NodeId) -> &mut Progress {
 impl Followers {
     pub fn new(cx: &Context, partition: PartitionId, raft: &Raft) -> Followers {
         let checks = ([raft.raft_log.last_index(); 2], cx.now);
-        let mut followers = Followers { partition, all: BTreeMap::new(), checks };
+        let mut followers = Followers { partition, all: BTreeMap::new(), checks, due: checks.0 };
         followers.adopt(cx, raft);
         followers
     }
@@ -167,11 +169,23 @@ impl Followers {
         alive.filter_map(|follower| follower.standing.shortage).chain(cx.shortage).max()
     }
 
-    /// Whether a follower is trusted and complete, and has applied what was committed a moment ago.
+    /// Whether a follower is trusted and complete, has what was committed a moment ago, and has run what it must.
     pub(super) fn keeps_up(&self, cx: &Context, node: NodeId) -> bool {
-        self.all.get(&node).is_some_and(|it| {
-            it.trusted && !it.standing.incomplete && it.is_alive(cx) && it.applied >= self.checks.0[0]
-        })
+        let is_level = |it: &Follower| it.acknowledged >= self.checks.0[0] && it.applied >= self.due[0];
+        self.all
+            .get(&node)
+            .is_some_and(|it| it.trusted && !it.standing.incomplete && it.is_alive(cx) && is_level(it))
+    }
+
+    /// Whether followers may have committed entries that they have been told not to run.
+    pub(super) fn may_be_deferring(&self) -> bool {
+        self.due != self.checks.0
+    }
+
+    /// Those that have the log up to `index`, and so have a use for a patch from there.
+    pub fn holding(&self, cx: &Context, index: u64) -> Vec<NodeId> {
+        let holding = self.all.iter().filter(|(_, it)| it.is_alive(cx) && it.acknowledged >= index);
+        holding.map(|(&node, _)| node).collect()
     }
 
     pub(super) fn generation_of(&self, node: NodeId) -> Option<u64> {
@@ -220,9 +234,10 @@ impl Followers {
         raft.mut_store().lend(Vec::new());
     }
 
-    pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft) {
+    pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, patched_after: Option<u64>) {
         if cx.since(self.checks.1) >= cx.config.election / 2 + cx.pace.delay {
             self.checks = ([self.checks.0[1], raft.raft_log.committed], cx.now);
+            self.due = [self.due[1], patched_after.unwrap_or(raft.raft_log.committed)];
         }
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {

@@ -29,6 +29,8 @@ pub(super) struct Handover {
 
 struct Attempt {
     to: NodeId,
+    /// The heir may have been waiting for patches. Calls go on until it has run the log up to here.
+    warm_up_to: Option<u64>,
     until: Duration,
     /// Whether the calls in flight are answered first.
     orderly: bool,
@@ -57,6 +59,10 @@ impl Handover {
 
     /// While it is, nothing more is logged.
     pub fn is_under_way(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.warm_up_to.is_none())
+    }
+
+    pub fn has_heir(&self) -> bool {
         self.attempt.is_some()
     }
 
@@ -68,6 +74,14 @@ impl Handover {
     /// No heir is chosen until the generation has `settled`, since an invitation skips the pre-vote,
     /// which is how the others would otherwise be sure to know of that generation.
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, followers: &Followers, settled: bool) {
+        let until = cx.now + cx.config.election / 2 + cx.pace.delay.min(cx.config.election);
+        if let Some(attempt) = &mut self.attempt
+            && let Some(index) = attempt.warm_up_to
+            && (cx.now >= attempt.until
+                || followers.fit(cx).any(|(node, it)| node == attempt.to && it.applied >= index))
+        {
+            (attempt.warm_up_to, attempt.until) = (None, until);
+        }
         if cx.beat {
             if self.attempt.take_if(|attempt| cx.now >= attempt.until).is_some() {
                 (self.keeping_up_since, self.not_before) = (cx.now, cx.now + cx.config.election);
@@ -80,11 +94,12 @@ impl Handover {
                 && let Some((to, orderly)) =
                     rescuer.or_else(|| may_choose.then(|| self.choose(cx, raft, followers))?)
             {
-                let until = cx.now + cx.config.election / 2 + cx.pace.delay.min(cx.config.election);
-                self.attempt.get_or_insert(Attempt { to, until, orderly, invited: false });
+                let warm_up_to = followers.may_be_deferring().then_some(raft.raft_log.committed);
+                self.attempt.get_or_insert(Attempt { to, warm_up_to, until, orderly, invited: false });
             }
         }
-        let Some(attempt) = self.attempt.as_mut().filter(|attempt| !attempt.invited) else { return };
+        let is_due = |attempt: &&mut Attempt| !attempt.invited && attempt.warm_up_to.is_none();
+        let Some(attempt) = self.attempt.as_mut().filter(is_due) else { return };
         let last = raft.raft_log.last_index();
         let caught_up = followers.fit(cx).any(|(node, it)| node == attempt.to && it.acknowledged == last);
         if caught_up && (!attempt.orderly || raft.raft_log.applied == last) {

@@ -7,6 +7,7 @@ mod generation;
 mod handover;
 mod images;
 mod orders;
+mod patches;
 mod reads;
 mod streams;
 mod tape;
@@ -61,6 +62,7 @@ pub(crate) struct Leader {
     pub followers: followers::Followers,
     pub reads: reads::Reads,
     pub images: images::Images,
+    pub patches: patches::Patches,
 }
 
 impl Leader {
@@ -86,6 +88,7 @@ impl Leader {
             followers: followers::Followers::new(cx, partition, raft),
             reads: reads::Reads::default(),
             images: images::Images::default(),
+            patches: patches::Patches::new(cx),
         }
     }
 
@@ -148,9 +151,12 @@ impl Leader {
     }
 
     pub fn poll(&mut self, cx: &mut Context, raft: &mut Raft, kernel: &Kernel) {
-        self.followers.poll(cx, raft);
+        self.followers.poll(cx, raft, self.patches.covered_after());
         self.generation.poll(cx, raft, &self.followers);
         self.handover.poll(cx, raft, &self.followers, self.generation.settled);
+        if self.handover.has_heir() {
+            self.patches.stop(cx);
+        }
         if !self.is_ready(raft) {
             return;
         }
@@ -263,6 +269,7 @@ impl Leader {
         // The map partition opens epochs itself, as the last act of an entry.
         self.images.freeze(cx, kernel, before.max(body.header.stamp.epoch), kernel.stamp().epoch);
 
+        self.patches.count(body);
         let mut closed = Vec::new();
         for answer in answers {
             match callers.next() {

@@ -7,7 +7,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::entry::Body;
 use crate::rejoin::Rejoin;
-use crate::{Effect, Entry, LogRead};
+use crate::{Effect, Entry, Kernel, LogRead, Mark};
 use std::collections::VecDeque;
 use tablestack_protocol::codec;
 use tablestack_protocol::content::Address;
@@ -29,7 +29,8 @@ impl Replay {
 
 impl Replica {
     fn appliable(&self) -> u64 {
-        self.raft.raft_log.committed.min(self.raft.raft_log.persisted)
+        let log = &self.raft.raft_log;
+        log.committed.min(log.persisted).min(self.deferred_after().unwrap_or(u64::MAX))
     }
 
     /// Whether another poll would get further without any input.
@@ -60,6 +61,13 @@ impl Replica {
         let evictable =
             self.applied().max(written.saturating_sub(2 * cx.config.entries_in_flight)).min(written);
         self.raft.mut_store().evict(unneeded, evictable, cx.config.tail_bytes);
+    }
+
+    /// Goes on from a later state of the tables, as if it had run the entries up to there.
+    pub(super) fn leap_to(&mut self, cx: &mut Context, mark: &Mark, kernel: Kernel) {
+        self.raft.raft_log.applied = mark.index;
+        (self.kernel, self.tape) = (kernel, mark.tape);
+        cx.hear(self.kernel.stamp());
     }
 
     fn next_entry(&mut self, cx: &mut Context) -> Option<Entry> {

@@ -84,6 +84,10 @@ impl Checkpoints {
         (self.has_tape, self.busy_at) = (true, Some(cx.now));
     }
 
+    pub fn logged(&self) -> u64 {
+        self.logged
+    }
+
     pub fn is_installing(&self) -> bool {
         self.installing || self.received.is_some()
     }
@@ -179,11 +183,11 @@ impl Replica {
         self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.stranded(cx, &self.raft))
     }
 
-    fn holds(&self, mark: &Mark) -> bool {
+    pub(super) fn holds(&self, mark: &Mark) -> bool {
         self.raft.raft_log.match_term(mark.index, mark.term)
     }
 
-    fn freeze(&self) -> Checkpoint {
+    pub(super) fn freeze(&self) -> Checkpoint {
         let (index, log) = (self.applied(), self.raft.store());
         let term = log.state.term_at(index).expect("the log is never compacted beyond what was applied");
         // Earlier terms have ended, so what they wrote and never committed can be released too.
@@ -214,10 +218,7 @@ impl Replica {
             self.raft.raft_log.stable_snap(mark.index);
             self.raft.on_persist_snap(mark.index);
         }
-        self.raft.raft_log.applied = mark.index;
-        self.kernel = Kernel::clone(kernel);
-        self.tape = mark.tape;
-        cx.hear(self.kernel.stamp());
+        self.leap_to(cx, mark, Kernel::clone(kernel));
     }
 
     fn compact_log(&mut self, cx: &Context) {

@@ -46,11 +46,12 @@ impl Replica {
         if !is_member || !self.admit(cx, from, life, &mut message) {
             return;
         }
-        let (kind, term, everywhere) = (message.kind, message.term, message.sender.everywhere);
+        let (kind, term, sender) = (message.kind, message.term, message.sender);
         // Raft's only errors are about proposals, and no peer sends those.
         let _ = self.raft.step(message.into_raft(from));
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.raft.term {
-            self.everywhere = everywhere;
+            self.everywhere = sender.everywhere;
+            self.deferral.hear_leader(cx, term, sender.patched_after);
             self.timer.heard_leader(cx, from);
         }
         self.settle(cx);
@@ -89,6 +90,7 @@ impl Replica {
             Kind::TakeOver => {
                 if this_term {
                     self.timer.invite(message.term);
+                    self.deferral.end();
                 }
                 false
             }
@@ -130,6 +132,7 @@ impl Replica {
             installing: self.checkpoints.is_installing(),
             applied: self.applied(),
             everywhere: self.everywhere,
+            patched_after: self.leader.as_ref().and_then(|leader| leader.patches.covered_after()),
             shortage: cx.shortage,
             generation: self.members().generation,
             delay_ms: cx.pace.delay.as_millis() as u32,

@@ -121,6 +121,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.senders.peer_lost(peer);
         } else if self.known_leader() == Some(peer) {
+            self.deferral.end();
             self.raft.election_elapsed = self.raft.election_timeout();
             self.timer.patience = self.timer.patience.min(2 * cx.config.beat + self.timer.courtesy);
         }

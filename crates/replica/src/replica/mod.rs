@@ -8,6 +8,7 @@ mod checkpoints;
 mod consensus;
 mod elections;
 mod members;
+mod patches;
 
 use crate::context::Context;
 use crate::leader::Leader;
@@ -39,6 +40,7 @@ pub(crate) struct Replica {
     writes: consensus::Writes,
     timer: elections::Timer,
     replay: apply::Replay,
+    deferral: patches::Deferral,
     checkpoints: checkpoints::Checkpoints,
 }
 
@@ -76,6 +78,7 @@ impl Replica {
             writes: consensus::Writes::default(),
             timer: elections::Timer::new(cx, partition),
             replay: apply::Replay::default(),
+            deferral: patches::Deferral::default(),
             checkpoints,
         }
     }
@@ -85,12 +88,14 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.followers.credit(&mut self.raft);
         }
+        self.take_patch(cx);
         self.apply(cx);
         self.keep_time(cx);
         if let Some(leader) = &mut self.leader {
             leader.poll(cx, &mut self.raft, &self.kernel);
         }
         self.settle(cx);
+        self.offer_patch(cx);
         self.tend_checkpoints(cx);
         self.finish_rejoining();
         self.write(cx);
@@ -102,6 +107,7 @@ impl Replica {
             (Says::Raft(message), _) => self.receive_raft(cx, from, life, message),
             (Says::Inquiry { round }, _) => self.testify(cx, from, life, round),
             (Says::Testimony(testimony), _) => self.hear_testimony(cx, from, life, testimony),
+            (Says::Patch(leap), _) => self.receive_patch(from, leap),
             (Says::Stream { origin, news }, _) => {
                 self.hear_stream(cx, Route { node: origin.unwrap_or(from), via: origin.map(|_| from) }, news);
             }

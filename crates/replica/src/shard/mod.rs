@@ -170,6 +170,13 @@ impl Shard {
         }
     }
 
+    /// Answers [`Effect::SendPatch`], with whether a patch was made.
+    pub fn patch_sent(&mut self, partition: PartitionId, made: bool) {
+        if let Ok((cx, leader)) = self.leader(partition) {
+            leader.patches.sent(cx, made);
+        }
+    }
+
     /// Takes another store's checkpoint, whose extents are on the tape here, synced or not. If the
     /// replica still wants it, it comes back in an [`Effect::Checkpoint`].
     pub fn checkpoint_received(&mut self, checkpoint: Checkpoint) {

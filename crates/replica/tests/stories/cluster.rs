@@ -199,6 +199,13 @@ impl Cluster {
                 self.disk(node, partition).release(below, &keep)
             }
             Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
+            Effect::SendPatch(order) => {
+                let message = order.make();
+                for (&to, message) in order.to.iter().zip(message.iter().cycle()) {
+                    self.carry_out(node, Effect::Send { to, message: message.clone() });
+                }
+                self.shard(node).patch_sent(order.partition(), message.is_some());
+            }
             Effect::KeepMap(map) if self.store(node).late_maps.is_some() => {
                 self.store(node).late_maps.get_or_insert_default().push(map)
             }

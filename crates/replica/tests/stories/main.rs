@@ -10,6 +10,7 @@ mod loss;
 mod mayhem;
 mod moving;
 mod orders;
+mod patching;
 mod rejoining;
 mod slowness;
 mod streams;

@@ -1,7 +1,8 @@
 //! Replicas are equal at equal indexes, in all their lives. Each keeps the kernel's invariants, and has
 //! the bytes that its rows refer to.
 //!
-//! A fingerprint reads every row, so it is taken only at some indexes. A difference does not go away.
+//! A fingerprint reads every row, so it is taken only at some indexes, and at all to which a patch leads.
+//! A difference does not go away.
 
 use crate::record::{self, count, ensure, violate};
 use crate::world::Store;
@@ -47,6 +48,9 @@ impl Replicas {
         for (partition, time) in store.released.drain(..) {
             self.released.entry(partition).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
         }
+        for image in store.patched.drain(..) {
+            self.compare(store.node, image.mark.index, &image.kernel);
+        }
         for &partition in &store.partitions {
             let Some((index, kernel)) = store.shard().and_then(|shard| shard.kernel(partition)) else {
                 continue;
@@ -69,7 +73,8 @@ impl Replicas {
                 self.time_stall(partition, now);
                 self.count_records(kernel);
             }
-            if index.is_multiple_of(FINGERPRINT_EVERY) {
+            if index.is_multiple_of(FINGERPRINT_EVERY) || self.fingerprints.contains_key(&(partition, index))
+            {
                 self.compare(store.node, index, kernel);
                 self.check_tape(store, kernel);
             }

@@ -16,7 +16,7 @@ use tablestack_protocol::content::Extent;
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{NodeId, PartitionId, Refusal, Stamp, Time, codec};
 use tablestack_replica::{
-    Checkpoint, Config, ConnectionId, Effect, Kernel, LogRead, Shard, Shortage, Start, Write,
+    Checkpoint, Config, ConnectionId, Effect, Kernel, LogRead, PatchOrder, Shard, Shortage, Start, Write,
 };
 use tokio::sync::oneshot;
 
@@ -30,6 +30,8 @@ pub struct Store {
     pub wear: Wear,
     /// The partitions whose tape it has just released, and the time of the last entry that counted.
     pub released: Vec<(PartitionId, Time)>,
+    /// The images to which it has just made patches.
+    pub patched: Vec<Checkpoint>,
     map: ClusterMap,
     config: Config,
     life: Option<Life>,
@@ -67,6 +69,7 @@ pub enum Chore {
     ReadLog(LogRead),
     Save(Checkpoint),
     Send(PartitionId, NodeId),
+    Patch(Box<PatchOrder>),
     KeepMap(Arc<ClusterMap>),
     Discard(PartitionId),
 }
@@ -93,6 +96,7 @@ impl Store {
             disk: Disk::default(),
             wear,
             released: Vec::new(),
+            patched: Vec::new(),
             map,
             config,
             life: None,
@@ -265,6 +269,15 @@ impl Store {
                 life.shard.checkpoint_written(partition);
             }
             Chore::Send(partition, to) => life.shard.checkpoint_sent(partition, to),
+            Chore::Patch(order) => {
+                let message = order.make();
+                count(if message.is_some() { "store: made a patch" } else { "store: gave up a patch" });
+                for (&to, message) in order.to.iter().zip(message.iter().cycle()) {
+                    network.send(Place::Store(self.node), Place::Store(to), message.clone(), Payload::Peer);
+                }
+                life.shard.patch_sent(order.partition(), message.is_some());
+                self.patched.push(order.later);
+            }
             Chore::KeepMap(map) if map.version > life.shard.map().version => {
                 self.disk.map = Some(map.clone());
                 life.majority.voters_changed(network, self.node, &map);
@@ -318,6 +331,7 @@ impl Store {
                 let at = network.now + self.begin(network, 8, Chore::Save(checkpoint));
                 self.life.iter_mut().for_each(|life| life.saved_at = life.saved_at.max(at));
             }
+            Effect::SendPatch(order) => _ = self.begin(network, 8, Chore::Patch(order)),
             Effect::KeepMap(map) => _ = self.begin(network, 2, Chore::KeepMap(map)),
             Effect::Discard(partition) => _ = self.begin(network, 2, Chore::Discard(partition)),
             Effect::ReleaseTape { partition, below, keep } => {

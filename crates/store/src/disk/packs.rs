@@ -1,5 +1,4 @@
-//! Packs: the files that hold checkpoints' pages, each compressed, end to end. A pack is written once
-//! and never changed.
+//! Packs: the files that hold checkpoints' pages, end to end. A pack is written once and never changed.
 
 use crate::error::{At, Result, StoreError};
 use rustix::fs::Advice;
@@ -102,7 +101,6 @@ impl Sink for PackWriter<'_> {
             self.flush();
             (self.pack, self.file, self.offset) = (self.pack + 1, None, 0);
         }
-        let bytes = &lz4_flex::compress_prepend_size(bytes);
         let (len, checksum) = (bytes.len() as u32, codec::checksum(bytes));
         let place = Place { pack: self.pack, offset: self.offset, len, checksum };
         self.pages.push(place);
@@ -144,13 +142,7 @@ impl PackReader {
         self.buffer.resize(page.len as usize, 0);
         let why = match self.packs[&page.pack].read_exact_at(&mut self.buffer, page.offset.into()) {
             Ok(()) if codec::checksum(&self.buffer) == page.checksum => {
-                match lz4_flex::decompress_size_prepended(&self.buffer) {
-                    Ok(rows) => {
-                        self.buffer = rows;
-                        return Ok(Some((page.id(), &self.buffer)));
-                    }
-                    Err(error) => error.to_string(),
-                }
+                return Ok(Some((page.id(), &self.buffer)));
             }
             Ok(()) => "a page does not match its checksum".into(),
             Err(error) => error.to_string(),

@@ -1,4 +1,4 @@
-//! The five threads that wait for the disk on a shard's behalf.
+//! The six threads that do a shard's slow work.
 //!
 //! - The *writer* takes every write that has gathered during its last sync, and syncs them as one.
 //! - The *saver* writes checkpoints and releases tape. Its work passes through the writer, so that it
@@ -6,6 +6,7 @@
 //! - The *reader* reads old entries.
 //! - The *sweeper* frees old log files, and syncs tapes a little at a time.
 //! - The *scrubber* looks for [damage](crate::damage).
+//! - The *patcher* packs what has changed in the tables, and sends it to the followers.
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
@@ -14,13 +15,14 @@ use crate::damage;
 use crate::disk::{ShardDisk, Span};
 use crate::error::Result;
 use crate::node::Node;
+use crate::sockets::Links;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{mem, thread};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::content::Address;
-use tablestack_replica::{Checkpoint, Kernel, LogRead, Write};
+use tablestack_replica::{Checkpoint, Kernel, LogRead, PatchOrder, PeerMessage, Write};
 
 /// A batch takes no more writes once it is this large.
 const BATCH_BYTES: usize = 16 << 20;
@@ -62,6 +64,7 @@ type Work = Box<dyn FnOnce(&ShardDisk, &Inbox) -> Result<()> + Send>;
 pub struct Crew {
     writer: Sender<Vec<DiskWork>>,
     reader: Sender<LogRead>,
+    patcher: Sender<PatchOrder>,
 }
 
 impl Crew {
@@ -69,6 +72,7 @@ impl Crew {
         let (writer, work) = channel();
         let (saver, saves) = channel();
         let (reader, reads) = channel();
+        let (patcher, orders) = channel();
         let spawn = |role: &str, work: Work| {
             node.spawn(format!("{role}-{number}"), move |node| {
                 work(node.shards[number].disk.wait(), &node.shards[number].inbox)
@@ -82,7 +86,8 @@ impl Crew {
         spawn("sweeper", Box::new(sweep));
         node.spawn(format!("reader-{number}"), move |node| read(node, number, reads));
         node.spawn(format!("scrubber-{number}"), move |node| damage::scrub(node, number));
-        Crew { writer, reader }
+        node.spawn(format!("patcher-{number}"), move |node| patch(node, orders));
+        Crew { writer, reader, patcher }
     }
 
     pub fn hand_over(&self, work: &mut Vec<DiskWork>) {
@@ -94,6 +99,24 @@ impl Crew {
     pub fn read_log(&self, read: LogRead) {
         let _ = self.reader.send(read);
     }
+
+    pub fn send_patch(&self, order: PatchOrder) {
+        let _ = self.patcher.send(order);
+    }
+}
+
+/// Patches are large, so they have links of their own.
+fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
+    let mut links = Links::new(node.clone());
+    for order in orders {
+        let (partition, message) = (order.partition(), order.make());
+        tracing::debug!(%partition, bytes = message.as_ref().map(PeerMessage::size), "packed a patch");
+        if let Some(message) = &message {
+            order.to.iter().for_each(|&to| links.to(to).send(message));
+        }
+        node.inbox_of(partition).push(Input::PatchSent(partition, message.is_some()));
+    }
+    Ok(())
 }
 
 fn write(disk: &ShardDisk, inbox: &Inbox, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {

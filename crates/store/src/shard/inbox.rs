@@ -35,6 +35,7 @@ pub enum Input {
     CheckpointWritten(PartitionId),
     CheckpointSent(PartitionId, NodeId),
     CheckpointReceived(Checkpoint),
+    PatchSent(PartitionId, bool),
     LogDamaged(PartitionId),
     Shortage(Option<Shortage>),
     /// A quick look at the replicas, for another thread.

@@ -115,6 +115,7 @@ impl Host<'_> {
             Input::CheckpointWritten(partition) => shard.checkpoint_written(partition),
             Input::CheckpointSent(partition, to) => shard.checkpoint_sent(partition, to),
             Input::CheckpointReceived(checkpoint) => shard.checkpoint_received(checkpoint),
+            Input::PatchSent(partition, made) => shard.patch_sent(partition, made),
             Input::LogDamaged(partition) => shard.log_damaged(partition),
             Input::Shortage(shortage) => shard.set_shortage(shortage),
             Input::Inspect(look) => look(shard),
@@ -147,6 +148,7 @@ impl Host<'_> {
             Effect::ReleaseTape { partition, below, keep } => {
                 self.disk_work.push(DiskWork::release_tape(partition, below, keep));
             }
+            Effect::SendPatch(order) => self.crew.send_patch(*order),
             Effect::KeepMap(map) => self.node.maps.offer(map),
             Effect::Discard(partition) => self.disk_work.push(DiskWork::Save(Save::Discard(partition))),
             Effect::SendCheckpoint { to, checkpoint } => {

@@ -1,0 +1,69 @@
+use crate::cluster::{Cluster, seconds};
+use crate::{A, B, C, HOME};
+use tablestack_protocol::NodeId;
+use tablestack_replica::Config;
+
+/// Any call makes a partition of this cluster busy.
+fn cluster() -> Cluster {
+    Cluster::with(3, Config { patch_from_bytes: 0, ..Config::default() })
+}
+
+/// Saves numbered words for a while, and returns how many states of its tables `follower` went through.
+fn keep_busy(cluster: &mut Cluster, words: &mut Vec<String>, time: f64, follower: NodeId) -> usize {
+    let (end, mut states) = (cluster.now + seconds(time), Vec::new());
+    while cluster.now < end {
+        words.push(words.len().to_string());
+        cluster.save(A, &words[words.len() - 1]);
+        states.push(cluster.statuses(HOME)[&follower].applied);
+    }
+    states.dedup();
+    states.len()
+}
+
+fn agree(cluster: &mut Cluster) -> bool {
+    let mailbox =
+        |node| cluster.shard(node).kernel(HOME).map(|(_, it)| it.mail.messages.iter().cloned().collect());
+    let [a, b, c]: [Option<Vec<_>>; 3] = [A, B, C].map(mailbox);
+    a == b && b == c
+}
+
+#[test]
+fn followers_leap_once_a_second_while_their_leader_is_busy_and_run_the_rest_when_it_is_not() {
+    let (mut cluster, mut words) = (cluster(), Vec::new());
+    keep_busy(&mut cluster, &mut words, 2.0, B);
+    assert!((4..=6).contains(&keep_busy(&mut cluster, &mut words, 4.0, B)));
+    cluster.run(seconds(2.5));
+    assert!(agree(&mut cluster));
+}
+
+#[test]
+fn a_follower_that_takes_over_runs_what_no_patch_has_covered() {
+    let (mut cluster, mut words) = (cluster(), Vec::new());
+    keep_busy(&mut cluster, &mut words, 3.5, B);
+    assert!(cluster.statuses(HOME)[&B].applied + 10 < cluster.statuses(HOME)[&A].applied);
+    cluster.kill(A);
+    assert!(cluster.run_until(|cluster| cluster.leader().is_some()) < seconds(1.3));
+    assert_eq!(cluster.words(), words);
+}
+
+#[test]
+fn a_follower_that_misses_patches_takes_them_again_once_it_has_caught_up() {
+    let (mut cluster, mut words) = (cluster(), Vec::new());
+    keep_busy(&mut cluster, &mut words, 2.5, C);
+    cluster.isolate(C);
+    keep_busy(&mut cluster, &mut words, 3.0, C);
+    cluster.heal();
+    keep_busy(&mut cluster, &mut words, 3.0, C);
+    assert!(keep_busy(&mut cluster, &mut words, 3.0, C) <= 5);
+    cluster.run(seconds(2.5));
+    assert!(agree(&mut cluster));
+}
+
+#[test]
+fn a_busy_leader_hands_over_without_waiting_for_a_patch() {
+    let (mut cluster, mut words) = (cluster(), Vec::new());
+    keep_busy(&mut cluster, &mut words, 3.5, B);
+    cluster.shard(A).leave();
+    assert!(cluster.run_until(|cluster| cluster.leader() == Some(B)) < seconds(0.3));
+    assert_eq!(cluster.words(), words);
+}
