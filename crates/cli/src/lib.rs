@@ -40,7 +40,8 @@ struct CommandLine {
 
 pub fn main() -> ExitCode {
     let CommandLine { global, command } = CommandLine::parse();
-    let filter = EnvFilter::try_from_env("TABLESTACK_LOG").unwrap_or_else(|_| "info,raft=warn".into());
+    let filter =
+        EnvFilter::try_from_env("TABLESTACK_LOG").unwrap_or_else(|_| "info,raft=warn,fuser=error".into());
     // A log that cannot be written, on a full disk say, must not stop the process.
     let logs = tracing_subscriber::fmt().log_internal_errors(false);
     logs.with_env_filter(filter).with_writer(std::io::stderr).init();

@@ -12,6 +12,7 @@ pub struct Node {
     pub inode: Inode,
     /// `None` for a directory.
     pub content: Option<Content>,
+    /// A file never changes, so this serves as its time of modification. [`FileOp::SetTime`] sets it.
     pub created_at: Time,
     /// The task that made it, if a task did.
     pub writer: Option<(JobId, TaskRef)>,
@@ -40,6 +41,10 @@ pub enum FileOp<C = NewContent> {
     Stat { path: Path },
     /// Adds the node of one name in a directory, or `None`, to the answer.
     Peek { directory: Inode, name: Name },
+    /// Fails unless the path still names this node. A file that is written anew is another node.
+    Expect { path: Path, inode: Inode },
+    /// Sets the time of a file or directory: with `None`, to the present.
+    SetTime { path: Path, at: Option<Time> },
 }
 
 impl<C> FileOp<C> {
@@ -69,6 +74,10 @@ pub enum FileError {
     IntoItself { from: String, to: String },
     #[error("the root directory cannot be moved, replaced or deleted")]
     Root,
+    #[error("{0}: has been replaced meanwhile")]
+    Changed(String),
+    #[error("{0}: directory not empty")]
+    NotEmpty(String),
 }
 
 /// Reads one page of the names that a partition keeps for a directory, in bytewise order. Start at

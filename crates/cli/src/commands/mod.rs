@@ -31,6 +31,7 @@ pub mod init;
 pub mod job;
 pub mod keeper;
 pub mod mail;
+pub mod mount;
 pub mod node;
 pub mod run;
 pub mod sql;
@@ -58,6 +59,7 @@ commands! {
     Task => task,
     Sql => sql,
     Fs => fs,
+    Mount => mount,
     Mail => mail,
     Generate => generate,
     Verify => verify,

@@ -7,6 +7,7 @@ mod harness;
 mod jobs;
 mod mailboxes;
 mod membership;
+mod mount;
 mod nodes;
 mod programs;
 mod recovery;

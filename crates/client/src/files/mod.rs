@@ -5,10 +5,12 @@
 
 mod list;
 mod read;
+mod transact;
 mod write;
 
 pub use list::Entry;
 pub use read::File;
+pub use transact::Staged;
 pub use write::WriteOptions;
 
 use crate::{Client, Error, Result};

@@ -117,6 +117,8 @@ impl Adoption<'_> {
                 FileOp::Delete { path, recursive } => FileOp::Delete { path, recursive },
                 FileOp::Stat { path } => FileOp::Stat { path },
                 FileOp::Peek { directory, name } => FileOp::Peek { directory, name },
+                FileOp::Expect { path, inode } => FileOp::Expect { path, inode },
+                FileOp::SetTime { path, at } => FileOp::SetTime { path, at },
             })
         };
         ops.into_iter().map(convert).collect()

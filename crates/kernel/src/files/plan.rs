@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::{iter, mem};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Node};
-use tablestack_protocol::{Inode, JobId, Name, Path, TaskRef, path};
+use tablestack_protocol::{Inode, JobId, Name, Path, TaskRef, Time, path};
 
 /// Why a transaction cannot take effect now.
 pub(crate) enum Stop {
@@ -141,6 +141,8 @@ impl<'a> Plan<'a> {
             FileOp::MakeDirectory { path, existing_ok } => plan.make_directory(path, *existing_ok),
             FileOp::Rename { from, to, replace } => plan.rename(from, to, *replace),
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
+            FileOp::Expect { path, inode } => plan.expect(path, *inode),
+            FileOp::SetTime { path, at } => plan.set_time(path, *at),
             FileOp::Stat { path } => plan.stat(path),
             FileOp::Peek { directory, name } => plan.peek(Key { directory: *directory, name: name.clone() }),
         });
@@ -218,6 +220,17 @@ impl<'a> Plan<'a> {
         }
         self.remove(key);
         self.changes.deleted.push(node);
+        Ok(())
+    }
+
+    fn expect(&mut self, path: &'a Path, inode: Inode) -> Result<(), Halt> {
+        let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
+    }
+
+    fn set_time(&mut self, path: &'a Path, at: Option<Time>) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        self.changes.rows.insert(key, Some(Node { created_at: at.unwrap_or(self.moment.now), ..node }));
         Ok(())
     }
 

@@ -1,0 +1,62 @@
+//! `tablestack mount`
+
+use crate::{Exit, Global, OrExit, block_on};
+use anyhow::Context;
+use std::env;
+use std::path::{self, PathBuf};
+use tablestack_mount::{Mount, Settings};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Show the cluster's files as a folder, until SIGTERM or Ctrl-C
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder that exists
+    folder: PathBuf,
+    /// Where files are kept while they are being written [default: $TMPDIR, or /tmp]
+    #[arg(long, value_name = "FOLDER")]
+    scratch: Option<PathBuf>,
+    /// Memory for what has been read
+    #[arg(long, default_value = "256", value_name = "MIB")]
+    cache: u32,
+    /// Refuse every change
+    #[arg(long)]
+    read_only: bool,
+    /// Let every user of this machine do in it all that your credentials allow
+    #[arg(long)]
+    allow_other: bool,
+}
+
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let (settings, folder) = (args.settings().or_exit(Exit::Usage)?, args.folder.display());
+    block_on(async {
+        let client = global.client().await?;
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let mut told_to_stop =
+            async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        let mut mount = Mount::new(client, &args.folder, settings).with_context(|| {
+            format!("cannot mount {folder}, which takes /dev/fuse, and fusermount3 or root")
+        })?;
+        eprintln!("the cluster's files are in {folder}");
+
+        let mut unmounter = mount.unmounter();
+        let mut served = tokio::task::spawn_blocking(|| mount.serve());
+        tokio::select! { ended = &mut served => return Ok(ended??), () = told_to_stop() => {} }
+        unmounter.unmount().with_context(|| format!("cannot unmount {folder}"))?;
+        eprintln!("unmounted; this ends when nothing in it is open, or at a second signal");
+        tokio::select! { ended = served => Ok(ended??), () = told_to_stop() => Ok(()) }
+    })
+}
+
+impl Args {
+    fn settings(&self) -> anyhow::Result<Settings> {
+        let advice = "if a mount there has died, `fusermount3 -u` clears it";
+        let listed = self.folder.read_dir().and_then(|_| self.folder.canonicalize());
+        let folder = listed.with_context(|| format!("cannot use {} ({advice})", self.folder.display()))?;
+        let scratch = path::absolute(self.scratch.clone().unwrap_or_else(env::temp_dir))?;
+        tempfile::tempfile_in(&scratch).with_context(|| format!("cannot write in {}", scratch.display()))?;
+        anyhow::ensure!(!scratch.canonicalize()?.starts_with(folder), "--scratch must lie outside the mount");
+        let (read_only, allow_other) = (self.read_only, self.allow_other);
+        Ok(Settings { scratch, cache_bytes: (self.cache as usize) << 20, read_only, allow_other })
+    }
+}
