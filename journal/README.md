@@ -24,6 +24,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Computing the right answers](expected-results.md)
 - [A thousand nodes](thousand-nodes.md)
 - [The simulator's shape](simulator.md)
+- [Roles: check at the socket, revoke through the map](roles.md)
 - [Bugs found by faults](bugs.md)
 
 [`spikes/`](spikes) has the throwaway programs behind the choice of engine.

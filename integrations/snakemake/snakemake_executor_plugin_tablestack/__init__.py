@@ -1,0 +1,152 @@
+"""`snakemake --executor tablestack`
+
+Snakemake keeps the graph, and hands over jobs as they become ready. Each becomes an `exec` task that runs
+Snakemake again for just that job, as on any cluster. Those that are handed over together are one
+Tablestack job, a *batch*, and one query a second follows all of them.
+"""
+
+import os
+import secrets
+import shlex
+from dataclasses import dataclass, field
+from typing import Optional
+
+from snakemake_interface_common.exceptions import WorkflowError
+from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
+from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
+from snakemake_interface_executor_plugins.settings import CommonSettings, ExecutorSettingsBase
+
+from .cluster import Cluster, Unavailable
+
+SECONDS_BETWEEN_QUERIES = 1
+UNFINISHED = ("waiting", "ready", "running")
+
+
+# Snakemake makes flags of these, and understands `Optional[str]` but not `str | None`.
+@dataclass
+class ExecutorSettings(ExecutorSettingsBase):
+    cluster: Optional[str] = field(
+        default=None,
+        metadata={"help": "The access file. Otherwise $TABLESTACK_CLUSTER, or the default local cluster."},
+    )
+    program: Optional[str] = field(default="tablestack", metadata={"help": "The tablestack command."})
+
+
+common_settings = CommonSettings(
+    non_local_exec=True,
+    implies_no_shared_fs=False,
+    job_deploy_sources=False,
+    # They may be secrets, so they go into the task's environment and not into its arguments.
+    pass_envvar_declarations_to_cmd=False,
+    auto_deploy_default_storage_provider=False,
+)
+
+
+class Executor(RemoteExecutor):
+    def __post_init__(self):
+        settings, start = self.executor_settings, self.workflow.workdir_init
+        # A Snakefile may have changed the folder since the command was typed.
+        access_file = settings.cluster or os.environ.get("TABLESTACK_CLUSTER")
+        program = os.path.join(start, settings.program) if os.sep in settings.program else settings.program
+        self.cluster = Cluster(program, access_file and os.path.join(start, access_file))
+        self.run_name = f"snakemake-{secrets.token_hex(4)}"
+        self.batches_made = 0
+        # The ids of each batch's unfinished tasks. `active_jobs` cannot tell what to cancel: it is empty
+        # during every check, and lacks a batch that is being submitted.
+        self.unfinished: dict[str, set[str]] = {}
+        self.widest = 1
+        self.next_seconds_between_status_checks = SECONDS_BETWEEN_QUERIES
+
+    def get_job_exec_prefix(self, job):
+        return f"cd {shlex.quote(str(self.workflow.workdir_init))}"
+
+    def run_job(self, job):
+        self.run_jobs([job])
+
+    def run_jobs(self, jobs):
+        jobs = list(jobs)
+        for job in jobs:
+            self.run_job_pre(job)
+        self.batches_made += 1
+        batch, tasks = f"{self.run_name}-{self.batches_made}", [self.task(job) for job in jobs]
+        self.unfinished[batch] = {task["id"] for task in tasks}
+        self.submit(batch, tasks)
+        for job, task in zip(jobs, tasks):
+            where = {"batch": batch, "id": task["id"]}
+            self.report_job_submission(SubmittedJobInfo(job, f"{batch} {task['id']}", where))
+        self.logger.info(f"Submitted as Tablestack job {batch}.")
+        self.warn_if_too_wide(max(task["slots"] for task in tasks))
+
+    def task(self, job) -> dict:
+        # The PATH goes along so that rules find the tools of the environment that Snakemake was run in.
+        environment = {"PATH": os.environ.get("PATH", os.defpath), **self.envvars()}
+        return {
+            "id": f"{job.name[:40]}/{job.jobid}",
+            "slots": max(1, int(job.threads)),
+            "priority": int(max(-100, min(100, job.priority))),
+            "exec": {"argv": ["sh", "-c", self.format_job_exec(job)], "env": environment},
+        }
+
+    def submit(self, batch: str, tasks: list[dict]):
+        """An outage ends a workflow only before it has begun, when the wrong cluster is the likelier cause."""
+        while True:
+            try:
+                return self.cluster.submit(batch, tasks)
+            except Unavailable as outage:
+                if self.batches_made == 1:
+                    raise
+                self.logger.warning(f"{outage}; trying again")
+
+    def warn_if_too_wide(self, slots: int):
+        if slots <= self.widest:
+            return
+        try:
+            [row] = self.cluster.query("select coalesce(max(slots), 0) as slots from workers")
+        except Unavailable:
+            return
+        self.widest = max(slots, row["slots"])
+        if slots > row["slots"]:
+            self.logger.warning(
+                f"A job has {slots} threads, and waits for a worker with as many slots. "
+                f"The widest has {row['slots']}; --max-threads limits all rules."
+            )
+
+    async def check_active_jobs(self, active_jobs):
+        try:
+            rows = self.look_up({info.aux["batch"] for info in active_jobs})
+        except Unavailable as outage:
+            self.logger.warning(f"{outage}; trying again")
+            rows = None
+        for info in active_jobs:
+            batch, task = info.aux["batch"], info.aux["id"]
+            row = None if rows is None else rows.get((batch, task), {"state": "removed", "error": None})
+            if row is None or row["state"] in UNFINISHED:
+                yield info
+                continue
+            self.unfinished[batch].discard(task)
+            if row["state"] == "done":
+                self.report_job_success(info)
+            else:
+                self.report_job_error(info, msg=self.explain(batch, task, row))
+
+    def look_up(self, batches: set[str]) -> dict:
+        if not batches:
+            return {}
+        names = ", ".join(f"'{batch}'" for batch in batches)
+        rows = self.cluster.query(f"select job, id, state, error from tasks where job in ({names})")
+        return {(row["job"], row["id"]): row for row in rows}
+
+    def explain(self, batch: str, task: str, row: dict) -> str:
+        if row["state"] != "failed":
+            return f"Its Tablestack job, {batch}, was {row['state']}. "
+        return (
+            f"Its Tablestack task failed: {row['error']}\n{self.cluster.printed(batch, task)}"
+            f"`tablestack task log {batch} {task}` has all that it printed. "
+        )
+
+    def cancel_jobs(self, active_jobs):
+        for batch in [batch for batch, tasks in self.unfinished.items() if tasks]:
+            try:
+                self.cluster.cancel(batch)
+            except WorkflowError as error:
+                self.logger.warning(f"{batch} was not cancelled: {error}")

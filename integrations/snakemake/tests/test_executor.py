@@ -1,0 +1,167 @@
+"""The real Snakemake against a real local cluster. `tablestack` must be on the PATH."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+from pathlib import Path
+
+import pytest
+
+ALIGN = Path(__file__).parents[3] / "examples" / "align"
+DEADLINE = 300
+
+
+class Lab:
+    """A cluster of two workers with four slots each, and a folder to work in."""
+
+    def __init__(self, folder):
+        self.home, self.work = folder / "cluster", folder / "a folder"
+        self.work.mkdir()
+        self.environment = {**os.environ, "TABLESTACK_CLUSTER": str(self.home / "access.toml")}
+        self.environment["XDG_CACHE_HOME"] = str(folder / "cache")
+        self.started = []
+
+    def run(self, *words):
+        options = {"env": self.environment, "cwd": self.work, "text": True, "stdout": subprocess.PIPE}
+        return subprocess.run(list(map(str, words)), check=True, timeout=DEADLINE, **options).stdout
+
+    def query(self, statement):
+        return [tuple(row.values()) for row in json.loads(self.run("tablestack", "sql", "--json", statement))]
+
+    def start(self, snakefile, *flags):
+        """Runs Snakemake as a submitter, in a process group as a terminal would."""
+        if isinstance(snakefile, str):
+            (self.work / "Snakefile").write_text(textwrap.dedent(snakefile))
+            snakefile = "Snakefile"
+        command = [sys.executable, "-m", "snakemake", "--executor=tablestack", "--jobs=20", "-s", snakefile]
+        command += ["--tablestack-cluster", self.home / "alice.toml", *flags]
+        with open(self.work / "snakemake.log", "w") as log:
+            options = {"stdout": log, "stderr": log, "start_new_session": True, "preexec_fn": heed_ctrl_c}
+            self.started.append(subprocess.Popen(command, cwd=self.work, env=self.environment, **options))
+        return self.started[-1]
+
+    def log(self):
+        return (self.work / "snakemake.log").read_text()
+
+    def kill(self, name):
+        [node] = (node for node in json.loads((self.home / "nodes.json").read_text()) if node["name"] == name)
+        os.kill(node["pid"], signal.SIGKILL)
+
+
+def heed_ctrl_c():
+    """A shell has the commands that it runs in the background ignore it."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
+def eventually(holds):
+    started = time.monotonic()
+    while not holds():
+        assert time.monotonic() - started < DEADLINE
+        time.sleep(0.1)
+
+
+@pytest.fixture
+def lab(tmp_path):
+    lab = Lab(tmp_path)
+    shape = "--workers=2 --slots=4 --partitions=2 --shards=1 --disk-reserve=16M --timeout=120".split()
+    try:
+        lab.run("tablestack", "up", "--dir", lab.home, *shape)
+        lab.run("tablestack", "credentials", "issue", "submitter", "alice")
+        eventually(lambda: lab.query("select count(*) from workers") == [(2,)])
+        yield lab
+    finally:
+        for process in lab.started:
+            process.kill()
+            process.wait()
+            print(lab.log())
+        lab.run("tablestack", "down", "--dir", lab.home)
+
+
+def test_the_alignments_equal_the_serial_runs_though_a_worker_and_a_store_are_killed(lab):
+    lab.run(ALIGN / "make-data", "data")
+    lab.run(ALIGN / "serial", "data")
+    snakemake = lab.start(ALIGN / "Snakefile", "--directory", "data")
+    running = []
+    eventually(lambda: running.extend(lab.query("select worker from leases where task like 'align/%'")) or running)
+    lab.kill(running[0][0].split("/")[0])
+    lab.kill("store-1")
+    assert snakemake.wait(DEADLINE) == 0
+    assert "the same" in lab.run(ALIGN / "compare", "data/serial.bam", "data/aligned.bam")
+    assert lab.query("select state, count(*) from tasks group by state") == [("done", 18)]
+
+
+def test_threads_are_slots_and_variables_and_groups_arrive(lab):
+    lab.environment["GREETING"] = "it's $me"
+    snakefile = """
+        envvars: "GREETING"
+        rule all:
+            input: "wide", "second"
+        rule wide:
+            output: "wide"
+            threads: 2
+            shell: 'echo "$GREETING" > {output}'
+        rule first:
+            output: "first"
+            group: "pair"
+            shell: "echo one > {output}"
+        rule second:
+            input: "first"
+            output: "second"
+            group: "pair"
+            run: shell("cp {input} {output}")
+    """
+    assert lab.start(snakefile).wait(DEADLINE) == 0
+    assert [(lab.work / name).read_text() for name in ("wide", "second")] == ["it's $me\n", "one\n"]
+    assert lab.query("select id like 'wide/%', slots from tasks order by slots") == [(False, 1), (True, 2)]
+
+
+def test_a_failure_is_reported_with_what_it_printed_and_is_retried_by_snakemake(lab):
+    snakefile = """
+        rule all:
+            input: "good", "bad"
+        rule good:
+            output: "good"
+            shell: "touch {output}"
+        rule bad:
+            output: "bad"
+            shell: "touch {output}; echo no reads in sample $((6 * 7)) >&2; exit 3"
+    """
+    assert lab.start(snakefile, "--keep-going", "--retries=1").wait(DEADLINE) == 1
+    assert "Error in rule bad" in lab.log() and "no reads in sample 42" in lab.log()
+    assert (lab.work / "good").exists() and not (lab.work / "bad").exists()
+    assert lab.query("select state from tasks order by state") == [("done",), ("failed",), ("failed",)]
+
+
+ENDLESS = """
+    rule all:
+        input: "endless", "too-wide"
+    rule endless:
+        output: "endless"
+        shell: "exec 9> lock; flock 9; touch started; sleep 3600"
+    rule too_wide:
+        output: "too-wide"
+        threads: 5
+        shell: "touch {output}"
+"""
+
+
+def test_ctrl_c_cancels_what_waits_and_ends_what_runs(lab):
+    snakemake = lab.start(ENDLESS)
+    eventually((lab.work / "started").exists)
+    eventually(lambda: "waits for a worker with as many slots" in lab.log())
+    os.killpg(snakemake.pid, signal.SIGINT)
+    assert snakemake.wait(DEADLINE) != 0
+    assert lab.query("select state from tasks") == [("cancelled",), ("cancelled",)]
+    lab.run("flock", "lock", "true")
+
+
+def test_a_job_that_an_operator_cancels_fails_the_workflow(lab):
+    snakemake = lab.start(ENDLESS)
+    eventually((lab.work / "started").exists)
+    lab.run("tablestack", "job", "cancel", "last")
+    assert snakemake.wait(DEADLINE) == 1
+    assert "was cancelled" in lab.log()
