@@ -23,7 +23,7 @@ pub mod usage;
 pub use exit::{Exit, OrExit};
 pub use global::Global;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::process::ExitCode;
 use tracing_subscriber::EnvFilter;
@@ -36,6 +36,11 @@ struct CommandLine {
     global: Global,
     #[command(subcommand)]
     command: commands::Command,
+}
+
+/// Every command and flag, for those that describe them.
+pub fn command_line() -> clap::Command {
+    CommandLine::command()
 }
 
 pub fn main() -> ExitCode {

@@ -21,6 +21,7 @@ macro_rules! commands {
 
 pub mod bench;
 pub mod check;
+pub mod completions;
 pub mod credentials;
 pub mod demo;
 pub mod down;
@@ -68,6 +69,7 @@ commands! {
     Credentials => credentials,
     Store => store,
     Worker => worker,
+    Completions => completions,
     Keeper => keeper,
     SqlRunner => sql_runner,
 }

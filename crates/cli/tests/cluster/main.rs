@@ -6,6 +6,7 @@ mod files;
 mod harness;
 mod jobs;
 mod mailboxes;
+mod manual;
 mod membership;
 mod mount;
 mod nodes;
