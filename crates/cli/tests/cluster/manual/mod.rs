@@ -2,6 +2,7 @@
 
 mod links;
 mod references;
+mod runbook;
 mod walks;
 
 use std::path::{Path, PathBuf};
