@@ -19,7 +19,7 @@ use std::path::{self, PathBuf};
 use std::pin::pin;
 use std::process::{self, Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
@@ -41,6 +41,8 @@ const IDLE: Duration = Duration::from_secs(5);
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
 /// When a whole session is told to stop, the worker may hear of it this much later than its programs.
 const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
+const EXPOSED: &str = "programs can read this worker's credentials, since the system refuses the \
+                       namespaces that would hide them; run them as another user, with --run-as";
 
 #[derive(Debug, thiserror::Error)]
 pub enum SettingsError {
@@ -63,7 +65,8 @@ struct Pool {
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     expects_signals: AtomicBool,
     sweeper: Once,
-    warning: Once,
+    /// Settled by the first keeper.
+    can_hide: OnceLock<bool>,
 }
 
 impl Keepers {
@@ -90,7 +93,7 @@ impl Keepers {
             idle: Mutex::default(),
             expects_signals: AtomicBool::new(false),
             sweeper: Once::new(),
-            warning: Once::new(),
+            can_hide: OnceLock::new(),
         })))
     }
 
@@ -110,13 +113,13 @@ impl Sandboxes for Keepers {
                 return Ok(hire(keeper));
             }
         }
-        let mut hired = hire(self.0.start(Stdio::null()).await?);
+        let mut hired = hire(self.0.start(None).await?);
         if hired.ask(Request::Open).await? { Ok(hired) } else { Err(Mishap::Interrupted) }
     }
 
     async fn start_resident(&self, command: Command) -> Result<Resident, Mishap> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
-        let mut hired = Hired { pool: self.0.clone(), keeper: Some(self.0.start(theirs.into()).await?) };
+        let mut hired = Hired { pool: self.0.clone(), keeper: Some(self.0.start(Some(&theirs)).await?) };
         if !hired.ask(Request::Open).await? {
             return Err(Mishap::Interrupted);
         }
@@ -141,21 +144,33 @@ impl Pool {
         idle.remove(position).map(|(keeper, _)| keeper)
     }
 
-    async fn start(self: &Arc<Pool>, output: Stdio) -> Result<Keeper, Mishap> {
+    /// `output` is for a resident program.
+    async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, Mishap> {
         self.sweeper.call_once(|| drop(tokio::spawn(dismiss_idle(Arc::downgrade(self)))));
-        let mut keeper = self.spawn(output).map_err(cannot("start a keeper for its program"))?;
-        let begin = Request::Begin { settings: self.settings.clone(), folder: keeper.process.folder.clone() };
-        let refusal: Option<String> =
-            keeper.ask(&begin).await.map_err(cannot("start a keeper for its program"))??;
-        if let Some(why) = refusal {
-            let what = "programs can read this worker's credentials, since the system refuses the namespaces \
-                        that would hide them; run them as another user, with --run-as";
-            self.warning.call_once(|| tracing::warn!(why, "{what}"));
+        let mut settings = self.settings.clone();
+        loop {
+            let failed = "start a keeper for its program";
+            let mut keeper = self.spawn(output).map_err(cannot(failed))?;
+            let begin = Request::Begin { settings: settings.clone(), folder: keeper.process.folder.clone() };
+            let refusal: Option<String> = keeper.ask(&begin).await.map_err(cannot(failed))??;
+            let Some(why) = refusal else {
+                self.can_hide.get_or_init(|| true);
+                return Ok(keeper);
+            };
+            // Once hiding has worked, it is relied on: no program may get round it by using up a limit.
+            if *self.can_hide.get_or_init(|| {
+                tracing::warn!(why, "{EXPOSED}");
+                false
+            }) {
+                return Err(cannot("hide the worker's credentials")(why));
+            }
+            // That keeper may be half inside its namespaces, where it can do nothing.
+            settings.confinement = Confinement::None;
         }
-        Ok(keeper)
     }
 
-    fn spawn(&self, output: Stdio) -> io::Result<Keeper> {
+    fn spawn(&self, output: Option<&OwnedFd>) -> io::Result<Keeper> {
+        let output = output.map(OwnedFd::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
         let name = format!("tablestack-task-{:016x}", OsRng.try_next_u64().map_err(io::Error::other)?);
         let (ours, theirs) = socket_pair()?;
         let (answers, requests) = ours.into_split();

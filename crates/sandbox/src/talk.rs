@@ -18,7 +18,7 @@ pub const SILENCE: Duration = SELF_FENCE.saturating_sub(HEARTBEAT);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Comes first. Answer: why the secrets could not be hidden, if they could not.
+    /// Comes first. Answer: why the secrets could not be hidden, if so, and then the keeper ends.
     Begin { settings: Settings, folder: PathBuf },
     /// Makes a fresh folder. Answer: `false` if the secrets have changed, so that another keeper must.
     Open,

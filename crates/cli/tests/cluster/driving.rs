@@ -51,7 +51,7 @@ impl Cluster {
 }
 
 /// It is killed when dropped.
-pub struct WorkerProcess(Child);
+pub struct WorkerProcess(pub Child);
 
 impl WorkerProcess {
     pub fn signal(&self, signal: Signal) {

@@ -1,7 +1,7 @@
 //! How a keeper gives up the worker's rights, before it runs anything.
 
 use super::cannot;
-use crate::{Confinement, Settings};
+use crate::Settings;
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{self, User};
@@ -50,24 +50,14 @@ fn identity(path: &Path) -> Option<(u64, u64)> {
     fs::metadata(path).ok().map(|found| (found.dev(), found.ino()))
 }
 
-/// Also returns why the secrets could not be hidden, if the system has refused the namespaces.
-pub fn enter(settings: &Settings) -> Result<(Option<Covers>, Option<String>), Mishap> {
-    match &settings.confinement {
-        Confinement::None => Ok((None, None)),
-        Confinement::User(name) => {
-            become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
-            match secrets(settings).iter().find(|secret| File::open(secret).is_ok()) {
-                None => Ok((None, None)),
-                Some(secret) => Err(Mishap::Failed(format!(
-                    "programs run as {name}, who can read {}; make that file private to the worker",
-                    secret.display()
-                ))),
-            }
-        }
-        Confinement::Hiding => match hide(settings) {
-            Ok(covers) => Ok((Some(covers), None)),
-            Err(error) => Ok((None, Some(error.to_string()))),
-        },
+pub fn change_user(name: &str, settings: &Settings) -> Result<(), Mishap> {
+    become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
+    match secrets(settings).iter().find(|secret| File::open(secret).is_ok()) {
+        None => Ok(()),
+        Some(secret) => Err(Mishap::Failed(format!(
+            "programs run as {name}, who can read {}; make that file private to the worker",
+            secret.display()
+        ))),
     }
 }
 
@@ -80,7 +70,7 @@ fn become_user(name: &str) -> io::Result<()> {
 
 /// No process may look into another that is outside its user namespace, so this also closes the ways
 /// round the covers through `/proc`, and the worker's memory.
-fn hide(settings: &Settings) -> io::Result<Covers> {
+pub fn hide(settings: &Settings) -> io::Result<Covers> {
     enter_namespaces()?;
     let secrets = secrets(settings);
     for secret in &secrets {

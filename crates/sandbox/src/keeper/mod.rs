@@ -4,9 +4,9 @@ mod capture;
 mod confine;
 mod program;
 
-use crate::Settings;
 use crate::remains::remove_folder;
 use crate::talk::{self, Request};
+use crate::{Confinement, Settings};
 use bytes::Bytes;
 use confine::Covers;
 use nix::fcntl::OFlag;
@@ -33,8 +33,16 @@ pub fn keep() -> io::Result<()> {
     close_inherited_files()?;
     let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
     let Request::Begin { settings, folder } = line.hear()? else { return Ok(()) };
-    match Keeper::new(&settings, folder) {
-        Ok((mut keeper, warning)) => line.answer(Ok(warning)).and_then(|()| keeper.serve(&mut line)),
+    let covers = match &settings.confinement {
+        Confinement::None => Ok(None),
+        Confinement::User(name) => confine::change_user(name, &settings).map(|()| None),
+        Confinement::Hiding => match confine::hide(&settings) {
+            Ok(covers) => Ok(Some(covers)),
+            Err(refusal) => return line.answer(Ok(Some(refusal.to_string()))),
+        },
+    };
+    match covers.and_then(|covers| Keeper::new(&settings, folder, covers)) {
+        Ok(mut keeper) => line.answer(Ok(None::<String>)).and_then(|()| keeper.serve(&mut line)),
         Err(mishap) => line.answer::<()>(Err(mishap)),
     }
 }
@@ -73,12 +81,11 @@ struct Keeper {
 }
 
 impl Keeper {
-    fn new(settings: &Settings, home: PathBuf) -> Result<(Keeper, Option<String>), Mishap> {
-        let (covers, warning) = confine::enter(settings)?;
+    fn new(settings: &Settings, home: PathBuf, covers: Option<Covers>) -> Result<Keeper, Mishap> {
         let watch = Watch::new().map_err(cannot("watch for signals"))?;
         let made = DirBuilder::new().mode(0o700).create(&home);
         made.map_err(cannot(format_args!("make a folder in {}", settings.scratch.display())))?;
-        Ok((Keeper { home, opened: 0, covers, watch }, warning))
+        Ok(Keeper { home, opened: 0, covers, watch })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {

@@ -4,9 +4,10 @@
 //! that, each test checks that the worker says so.
 
 use super::{error, log, script};
+use crate::driving::WorkerProcess;
 use crate::harness::{Cluster, Outcome};
 use serde_json::json;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -24,6 +25,10 @@ const THIEF: &str = r#"
     echo end
 "#;
 
+fn has_namespaces() -> bool {
+    Outcome::of(Command::new("unshare").args(["-Urm", "true"]), b"").code == Some(0)
+}
+
 #[track_caller]
 fn assert_nothing_is_stolen(cluster: &Cluster, job: &str) {
     let access = cluster.path("access.toml");
@@ -37,7 +42,7 @@ fn assert_nothing_is_stolen(cluster: &Cluster, job: &str) {
 #[test]
 fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
     let cluster = Cluster::start(&["--workers=1"]);
-    if Outcome::of(Command::new("unshare").args(["-Urm", "true"]), b"").code != Some(0) {
+    if !has_namespaces() {
         cluster.with_job("run", "plain", [script("t", "true", json!({}))]).ok();
         return assert!(cluster.log("worker-1").contains("programs can read this worker's credentials"));
     }
@@ -47,6 +52,23 @@ fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
     assert_nothing_is_stolen(&cluster, "renewed");
     fs::copy(cluster.path("access.toml"), cluster.path("another.toml")).unwrap();
     assert_nothing_is_stolen(&cluster, "another");
+}
+
+#[test]
+fn where_namespaces_are_refused_half_way_programs_run_and_the_worker_warns() {
+    if !has_namespaces() {
+        return;
+    }
+    let cluster = Cluster::start(&["--workers=0"]);
+    // The limit is that of the worker's own new namespace.
+    let mut worker = Command::new("unshare");
+    worker.args(["-Ur", "sh", "-c", "echo 1 > /proc/sys/user/max_user_namespaces && exec \"$0\" worker"]);
+    worker.arg(env!("CARGO_BIN_EXE_tablestack")).env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
+    let worker =
+        WorkerProcess(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()).spawn().unwrap());
+    cluster.with_job("run", "plain", [script("t", "touch out", json!({"outputs": {"out": "/out"}}))]).ok();
+    assert!(worker.terminate());
+    assert_eq!(cluster.log("own").matches("programs can read this worker's credentials").count(), 1);
 }
 
 #[test]
