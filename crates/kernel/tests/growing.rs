@@ -13,6 +13,7 @@ use tablestack_protocol::growing::{Additions, BeginJob, CloseJob, ConstantId, Gr
 use tablestack_protocol::jobs::{GetJob, Job, JobState, RemoveJob};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::procedures::{Answer, Call, CallId, Invocation};
+use tablestack_protocol::programs::{Log, Printed};
 use tablestack_protocol::streams::Deliver;
 use tablestack_protocol::{GrantId, JobId, NodeId, PartitionId, Time, WorkerId};
 
@@ -106,8 +107,14 @@ fn spawn_two(assignment: &Assignment) -> Report {
     if assignment.id.len() <= DEPTH {
         additions.tasks = vec![task(&right, Some(&left)), task(&left, None), task(&left, None)];
     }
-    let effects =
-        Effects { yields: Some(Box::new(Yield { value: Some(STORED), additions })), ..Effects::default() };
+    let start = NewContent::Attached { offset: 0, len: 1, checksum: 0 };
+    let [stdout, stderr] = [(); 2].map(|()| Printed { size: 1, start, end: Bytes::new() });
+    let log = Some(Box::new(Log { attempt: 1, exit_code: 0, stdout, stderr }));
+    let effects = Effects {
+        log,
+        yields: Some(Box::new(Yield { value: Some(STORED), additions })),
+        ..Effects::default()
+    };
     Report { ticket: assignment.ticket, part: 0, effects, outcome: Some(Outcome::Done { result: [0; 32] }) }
 }
 

@@ -6,6 +6,7 @@ mod trees;
 
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};
+use std::collections::HashMap;
 use tablestack_protocol::limits::LOG_BYTES;
 
 /// A task that runs a shell script, with `more` added to its `exec`.
@@ -171,4 +172,51 @@ fn an_array_of_commands_needs_no_job_file() {
         cluster.run(&["exec", "--timeout=120", "--print", "--time-limit=2", "echo", "{}"]).ok().json();
     assert_eq!(printed["exec"], json!({"argv": ["echo", "{}"], "timeout_s": 2.0}));
     cluster.run(&["exec", "--timeout=120", "--output=../a=/a", "true"]).fails(2, "relative path");
+}
+
+#[test]
+fn under_load_and_deaths_each_file_and_log_is_from_the_one_attempt_that_counted() {
+    const CHAINS: usize = 100;
+    const LINKS: usize = 20;
+    let cluster = Cluster::start(&["--workers=3", "--slots=4"]);
+    let link = |(chain, link): (usize, usize)| {
+        let append = "(cat in; echo $TABLESTACK_TASK $TABLESTACK_ATTEMPT | tee /dev/stderr) > out";
+        let mut task = script(
+            &format!("{chain}/{link}"),
+            append,
+            json!({"outputs": {"out": format!("/{chain}/{link}")}}),
+        );
+        task["exec"]["inputs"] = json!({"in": "/empty"});
+        if let Some(before) = link.checked_sub(1) {
+            task["after"] = json!([format!("{chain}/{before}")]);
+            task["exec"]["inputs"]["in"] = format!("/{chain}/{before}").into();
+        }
+        task["group"] = chain.to_string().into();
+        task
+    };
+    cluster.run(&["fs", "put", "-", "/empty"]).ok();
+    cluster.with_job("submit", "chains", (0..CHAINS * LINKS).map(|n| link((n / LINKS, n % LINKS)))).ok();
+    for round in 1..=3 {
+        let done = || cluster.run(&["job", "show", "chains", "--json"]).ok().json()["done"].as_u64();
+        eventually("the job has gone on", || done() >= Some(round * 200));
+        cluster.kill(&[&format!("worker-{round}"), &format!("store-{round}")]);
+        cluster.heal();
+    }
+    cluster.run(&["job", "wait", "chains"]).ok();
+
+    let rows = "select t.id, attempts, stderr from tasks t join logs l on t.id = l.id and attempts = attempt";
+    let rows = query(&cluster, rows);
+    let line_of = |row: &Value| {
+        let id = row["id"].as_str().unwrap();
+        assert!(row["stderr"].as_str().unwrap().ends_with(&format!("{id} {}\n", row["attempts"])));
+        (id.to_owned(), format!("{id} {}\n", row["attempts"]))
+    };
+    let lines: HashMap<_, _> = rows.as_array().unwrap().iter().map(line_of).collect();
+    for chain in 0..CHAINS {
+        let expected: String = (0..LINKS).map(|link| &*lines[&format!("{chain}/{link}")]).collect();
+        assert_eq!(
+            cluster.run(&["fs", "get", &format!("/{chain}/{}", LINKS - 1), "-"]).ok().text(),
+            expected
+        );
+    }
 }
