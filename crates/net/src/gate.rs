@@ -32,7 +32,7 @@ struct State {
 struct Holder {
     /// To drop one of these is to end its connection.
     passes: BTreeMap<u64, oneshot::Sender<()>>,
-    arriving: Arc<Semaphore>,
+    budget: Budget,
 }
 
 /// What one credential may have at one store.
@@ -42,13 +42,22 @@ pub struct Allowance {
     pub frame_bytes: usize,
     /// Of large frames that are still arriving, on all its connections together.
     pub arriving_bytes: usize,
+    /// Of large answers that it has not read, likewise. Thousands of honest workers can be far behind at
+    /// once, so they are bounded only one by one.
+    pub unread_bytes: Option<usize>,
+}
+
+/// What is left of a credential's [`Allowance`] of bytes. Clones share it.
+#[derive(Clone)]
+pub struct Budget {
+    pub arriving: Arc<Semaphore>,
+    pub unread: Option<Arc<Semaphore>>,
 }
 
 /// One connection's leave to be served.
 pub struct Pass {
     pub credential: Credential,
-    /// The credential's [`Allowance::arriving_bytes`].
-    pub arriving: Arc<Semaphore>,
+    pub budget: Budget,
     number: u64,
     revoked: oneshot::Receiver<()>,
     gate: Gate,
@@ -63,7 +72,12 @@ impl Allowance {
             Role::Worker | Role::Admin => (crate::share_of_files(6, 65_536), MAX_FRAME_BYTES),
             Role::Store => (usize::MAX, MAX_FRAME_BYTES),
         };
-        Allowance { connections, frame_bytes, arriving_bytes: 4 * frame_bytes }
+        let unread_bytes = match role {
+            Role::Observer => Some(128 << 20),
+            Role::Submitter => Some(1 << 30),
+            Role::Worker | Role::Admin | Role::Store => None,
+        };
+        Allowance { connections, frame_bytes, arriving_bytes: 4 * frame_bytes, unread_bytes }
     }
 }
 
@@ -84,7 +98,10 @@ impl Gate {
         let number = state.passes_given;
         let holder = state.holders.entry(credential).or_insert_with(|| Holder {
             passes: BTreeMap::new(),
-            arriving: Arc::new(Semaphore::new(allowance.arriving_bytes)),
+            budget: Budget {
+                arriving: Semaphore::new(allowance.arriving_bytes).into(),
+                unread: allowance.unread_bytes.map(|bytes| Semaphore::new(bytes).into()),
+            },
         });
         if holder.passes.len() >= allowance.connections {
             let limit = allowance.connections;
@@ -92,7 +109,7 @@ impl Gate {
         }
         let (valid, revoked) = oneshot::channel();
         holder.passes.insert(number, valid);
-        Ok(Pass { credential, arriving: holder.arriving.clone(), number, revoked, gate: self.clone() })
+        Ok(Pass { credential, budget: holder.budget.clone(), number, revoked, gate: self.clone() })
     }
 
     /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.

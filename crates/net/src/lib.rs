@@ -16,7 +16,7 @@ mod tls;
 pub use access::{Access, AccessError};
 pub use authority::Authority;
 pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
-pub use gate::{Allowance, Gate, Pass};
+pub use gate::{Allowance, Budget, Gate, Pass};
 pub use lobby::{Lobby, Seat};
 pub use tablestack_protocol::roles::{Credential, Right, Role};
 pub use tls::{

@@ -59,6 +59,20 @@ async fn damaged_and_oversized_frames_are_refused() {
     assert!(matches!(FrameReader::new(&[0xff; 8][..]).receive_bytes().await, Err(FrameError::TooLarge(_))));
 }
 
+#[tokio::test]
+async fn a_full_lobby_sends_away_whoever_has_waited_longest_and_nobody_else() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, mut lobby) = (listener.local_addr().unwrap(), Lobby::new(listener, 2));
+    let mut guests = Vec::new();
+    for _ in 0..3 {
+        let _socket = std::net::TcpStream::connect(address).unwrap();
+        let (_, seat) = lobby.accept().await.unwrap();
+        guests.push(tokio::spawn(seat.during(std::future::pending::<()>())));
+    }
+    assert_eq!(guests.remove(0).await.unwrap(), None);
+    assert!(!guests.iter().any(|guest| guest.is_finished()));
+}
+
 #[test]
 fn an_access_file_is_private_and_complete() {
     let folder = tempfile::tempdir().unwrap();

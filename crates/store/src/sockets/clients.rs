@@ -8,7 +8,7 @@ use crate::node::Node;
 use crate::shard::{Input, Payer};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
-use tablestack_net::{Allowance, Connection, FrameError, Reader, Right, Role};
+use tablestack_net::{Allowance, Budget, Connection, FrameError, Reader, Right, Role};
 use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{PartitionId, Stamp, Time, codec};
@@ -36,14 +36,14 @@ struct Client {
     shards: Vec<usize>,
 }
 
-pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection, arriving: Arc<Semaphore>) {
-    let (outbox, role) = (Outbox::new(IDLE_BYTES), connection.peer.role);
+pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection, budget: Budget) {
+    let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread), connection.peer.role);
     let fetcher = Fetcher::new(node.clone(), outbox.clone(), role);
     let mut client = Client { node, id, role, outbox: outbox.clone(), fetcher, shards: Vec::new() };
     tokio::select! {
         biased;
         () = outbox.drain_into(&mut connection.writer) => {}
-        Err(error) = client.read(&mut connection.reader, &arriving) => tracing::debug!(%error, "a client has gone"),
+        Err(error) = client.read(&mut connection.reader, &budget.arriving) => tracing::debug!(%error, "a client has gone"),
     }
 }
 

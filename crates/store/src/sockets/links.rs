@@ -27,7 +27,7 @@ impl Links {
 
     pub fn to(&mut self, peer: NodeId) -> &Arc<Outbox> {
         self.outboxes.entry(peer).or_insert_with(|| {
-            let outbox = Outbox::new(IDLE_BYTES);
+            let outbox = Outbox::new(IDLE_BYTES, None);
             self.node.runtime.spawn(keep_open(self.node.clone(), peer, outbox.clone()));
             outbox
         })

@@ -20,11 +20,10 @@ use crate::node::Node;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
-use tablestack_net::{Acceptor, Connection, Lobby, Service};
+use tablestack_net::{Acceptor, Budget, Connection, Lobby, Service};
 use tablestack_protocol::NodeId;
 use tablestack_replica::{ConnectionId, Mark};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::sync::Semaphore;
 
 /// Connections that have not yet shown a certificate. There is room for all of a large cluster's workers.
 const HANDSHAKES: usize = 4096;
@@ -67,8 +66,8 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
         tokio::spawn(async move {
             match seat.during(acceptor.accept(socket)).await {
                 Some(Ok((connection, pass))) => {
-                    let arriving = pass.arriving.clone();
-                    pass.while_valid(serve(node, id, connection, arriving)).await;
+                    let budget = pass.budget.clone();
+                    pass.while_valid(serve(node, id, connection, budget)).await;
                 }
                 Some(Err(error)) => tracing::debug!(%error, "turned a connection away"),
                 None => {}
@@ -77,20 +76,15 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
     }
 }
 
-async fn serve(node: Arc<Node>, id: ConnectionId, connection: Connection, arriving: Arc<Semaphore>) {
+async fn serve(node: Arc<Node>, id: ConnectionId, connection: Connection, budget: Budget) {
     match connection.service {
-        Service::Requests => clients::serve(node, id, connection, arriving).await,
-        Service::Replication => serve_store(node, id, connection, arriving).await,
+        Service::Requests => clients::serve(node, id, connection, budget).await,
+        Service::Replication => serve_store(node, id, connection, budget).await,
         Service::Queries | Service::SqlLogin => node.queries.serve(connection, Images(node.clone())).await,
     }
 }
 
-async fn serve_store(
-    node: Arc<Node>,
-    id: ConnectionId,
-    mut connection: Connection,
-    arriving: Arc<Semaphore>,
-) {
+async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connection, budget: Budget) {
     match connection.reader.receive().await {
         Ok(Hello { from, to, .. }) if to != node.settings.node => {
             tracing::warn!("store {from} looks for store {to} at this address");
@@ -99,7 +93,7 @@ async fn serve_store(
         Ok(Hello { from, purpose: Purpose::CatchUp(mark), .. }) => {
             catch_up::receive_checkpoint(&node, from, mark, connection);
         }
-        Ok(Hello { purpose: Purpose::Fetch, .. }) => clients::serve(node, id, connection, arriving).await,
+        Ok(Hello { purpose: Purpose::Fetch, .. }) => clients::serve(node, id, connection, budget).await,
         Err(error) => tracing::debug!(%error, "a store's certificate was used without a greeting"),
     }
 }

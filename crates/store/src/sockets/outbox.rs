@@ -9,17 +9,21 @@ use serde::Serialize;
 use std::mem;
 use std::sync::Arc;
 use tablestack_net::{Writer, append_frame};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// An outbox that holds this much takes no further frame.
 const OUTBOX_BYTES: usize = 128 << 20;
 /// A client's requests are not read while this much waits for it.
 const BACKLOG_BYTES: usize = 4 << 20;
+/// Up to this much may wait without being paid for.
+const FREE_BYTES: usize = 64 << 10;
 
 pub struct Outbox {
     state: Mutex<State>,
     /// An empty buffer that is larger than this is given back.
     idle_bytes: usize,
+    /// It shares this with the other outboxes of its credential, and overflows if it runs out.
+    budget: Option<Arc<Semaphore>>,
     filled: Notify,
     emptied: Notify,
     overflowed: Notify,
@@ -28,13 +32,14 @@ pub struct Outbox {
 #[derive(Default)]
 struct State {
     frames: Vec<u8>,
+    paid: Option<OwnedSemaphorePermit>,
     overflowed: bool,
 }
 
 impl Outbox {
-    pub fn new(idle_bytes: usize) -> Arc<Outbox> {
+    pub fn new(idle_bytes: usize, budget: Option<Arc<Semaphore>>) -> Arc<Outbox> {
         let (filled, emptied, overflowed) = Default::default();
-        Arc::new(Outbox { state: Mutex::default(), idle_bytes, filled, emptied, overflowed })
+        Arc::new(Outbox { state: Mutex::default(), idle_bytes, budget, filled, emptied, overflowed })
     }
 
     /// Adds a frame. If it is the first that waits, this is added to `to_wake`.
@@ -92,7 +97,11 @@ impl Outbox {
         let mut frames = Vec::new();
         loop {
             self.wanted().await;
-            mem::swap(&mut self.state.lock().frames, &mut frames);
+            let _paid = {
+                let mut state = self.state.lock();
+                mem::swap(&mut state.frames, &mut frames);
+                state.paid.take()
+            };
             if frames.len() > BACKLOG_BYTES {
                 self.emptied.notify_one();
             }
@@ -111,10 +120,26 @@ impl Outbox {
     fn append(&self, value: &impl Serialize) -> bool {
         let mut state = self.state.lock();
         let waiting = state.frames.len();
-        if state.overflowed || waiting >= OUTBOX_BYTES || append_frame(value, &mut state.frames).is_err() {
+        let has_room = !state.overflowed && waiting < OUTBOX_BYTES;
+        if !(has_room && append_frame(value, &mut state.frames).is_ok() && self.pay(&mut state)) {
             state.overflowed = true;
             self.overflowed.notify_one();
         }
         waiting == 0
+    }
+
+    fn pay(&self, state: &mut State) -> bool {
+        let Some(budget) = self.budget.as_ref().filter(|_| state.frames.len() > FREE_BYTES) else {
+            return true;
+        };
+        let owed = state.frames.len() - state.paid.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        let Ok(mut permit) = budget.clone().try_acquire_many_owned(owed as u32) else {
+            // Its connection is about to be closed, so what it has not paid for can go at once.
+            *state = State::default();
+            return false;
+        };
+        state.paid.take().into_iter().for_each(|earlier| permit.merge(earlier));
+        state.paid = Some(permit);
+        true
     }
 }

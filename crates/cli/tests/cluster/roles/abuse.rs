@@ -10,8 +10,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 use tablestack_net::{Access, Allowance, ConnectError, Role, Service};
+use tablestack_protocol::content::Content;
 use tablestack_protocol::limits::MAX_FRAME_BYTES;
-use tablestack_protocol::wire::Ask;
+use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{Refusal, codec};
 
 /// More than any port has seats for strangers.
@@ -128,6 +129,32 @@ fn one_credential_has_only_so_many_connections_and_unfinished_frames() {
         assert!(join_all(lines.iter_mut().take(2).map(Line::ends)).await.into_iter().all(|ends| ends));
     });
     assert!(peak_memory(&cluster) < before + BOUND_BYTES);
+}
+
+#[test]
+fn answers_that_an_observer_never_reads_do_not_pile_up() {
+    let cluster = lone_store();
+    let rogue = cluster.issue(Role::Observer, "rogue");
+    cluster.run_with_input(&["fs", "put", "-", "/small"], &noise(1, 60_000)).ok();
+    let content =
+        cluster.with_client(async |client| Ok(client.files().stat(&"/small".parse()?).await?.content));
+    let Some(Content::Small { partition, extent }) = content else { panic!("it is not small") };
+    let ask = Ask::Fetch { partition, extents: vec![extent; 250] };
+    let request = Request { id: 1, stamp: Default::default(), ask };
+    check_service(&cluster, "before");
+    let before = peak_memory(&cluster);
+    block_on(async {
+        let mut lines = Vec::new();
+        for _ in 0..100 {
+            let mut line = Line::open(&rogue, Service::Requests).await.unwrap();
+            line.connection.writer.send(&request).await.unwrap();
+            // The answer has begun, or the connection has been closed.
+            let _ = line.connection.reader.next_len().await;
+            lines.push(line);
+        }
+        check_service(&cluster, "during");
+    });
+    assert!(peak_memory(&cluster) < before + 2 * BOUND_BYTES);
 }
 
 #[test]
