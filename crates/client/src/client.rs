@@ -4,6 +4,7 @@ use crate::directory::{Directory, Route};
 use crate::link::{Broken, Ears, Link, Push, lock};
 use crate::network::Network;
 use crate::retry::{Backoff, Errand};
+use crate::throttle::Throttle;
 use crate::{Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -54,6 +55,8 @@ struct Shared {
     ears: Arc<Ears>,
     links: Mutex<BTreeMap<Route, Arc<Link>>>,
     random: Mutex<SmallRng>,
+    /// Shared with its siblings.
+    throttle: Arc<Throttle>,
 }
 
 impl Client {
@@ -65,7 +68,7 @@ impl Client {
             origin: Instant::now(),
             pushes: OnceLock::new(),
         };
-        let client = Client::assemble(network, ears, options);
+        let client = Client::assemble(network, ears, Arc::default(), options);
         let mut cause = String::from("no answer");
         match timeout(options.timeout, client.find_map(addresses, &mut cause)).await {
             Ok(found) => found.map(|()| client),
@@ -73,9 +76,9 @@ impl Client {
         }
     }
 
-    fn assemble(network: Arc<dyn Network>, ears: Ears, options: Options) -> Client {
+    fn assemble(network: Arc<dyn Network>, ears: Ears, throttle: Arc<Throttle>, options: Options) -> Client {
         let random = Mutex::new(SmallRng::seed_from_u64(options.seed));
-        let shared = Shared { network, ears: Arc::new(ears), links: Mutex::default(), random };
+        let shared = Shared { network, ears: Arc::new(ears), links: Mutex::default(), random, throttle };
         Client { shared: Arc::new(shared), timeout: options.timeout }
     }
 
@@ -140,6 +143,7 @@ impl Client {
         Client::assemble(
             self.shared.network.clone(),
             ears,
+            self.shared.throttle.clone(),
             Options { timeout: self.timeout, seed: self.random() },
         )
     }
@@ -158,6 +162,11 @@ impl Client {
 
     pub fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// For a process that has more to upload than the stores can take at once.
+    pub fn throttle(&self) -> &Throttle {
+        &self.shared.throttle
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

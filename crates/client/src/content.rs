@@ -94,7 +94,9 @@ impl Uploads {
             let bytes = bytes?;
             let (size, checksum) = (bytes.len() as u64, codec::checksum(&bytes));
             let call = PutBlock { upload, block: block as u64, checksum };
-            self.client.call_with(stripes[block % stripes.len()], call, bytes).await.map(|()| size)
+            self.client.call_with(stripes[block % stripes.len()], call, bytes).await?;
+            self.client.throttle().saved(size as usize);
+            Ok::<_, Error>(size)
         };
         let saved = blocks.enumerate().map(put).buffer_unordered(window);
         let size =

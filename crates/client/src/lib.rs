@@ -20,6 +20,7 @@ pub mod network;
 mod retry;
 pub mod submit;
 pub mod task;
+pub mod throttle;
 mod tls;
 pub mod verify;
 

@@ -101,6 +101,7 @@ impl<'a> Errand<'a> {
                             turn(leader);
                             self.in_doubt |= is_call;
                         }
+                        Refusal::Busy if route.bulk => self.client.throttle().refused(size(&ask)),
                         Refusal::Busy => {}
                         Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
                         Refusal::Forgotten if self.in_doubt => return Err(self.give_up(refusal.to_string())),

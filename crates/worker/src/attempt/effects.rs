@@ -201,6 +201,7 @@ impl Attempt {
         size: u64,
         blocks: impl Stream<Item = tablestack_client::Result<Bytes>>,
     ) -> Result<NewContent, Setback> {
+        let _admitted = self.workshop.client.throttle().admit(size.min(WINDOW_BYTES) as usize).await;
         let begin = || Box::new(Uploads::new(&self.workshop.client, self.partition));
         let uploads = self.draft.uploads.get_or_insert_with(begin);
         Ok(uploads.write(blocks, Some(size), WINDOW).await?)

@@ -26,7 +26,7 @@ use tablestack_protocol::{GrantId, PartitionId, Refusal};
 use tokio::sync::mpsc;
 
 /// How many blocks of one file are in flight at a time.
-const WINDOW: usize = 4;
+const WINDOW: usize = 16;
 const WINDOW_BYTES: u64 = (WINDOW * BLOCK_BYTES) as u64;
 /// An attempt lets others run whenever it has worked through this many bytes, so that heartbeats go out.
 const TURN_BYTES: usize = 256 << 10;
