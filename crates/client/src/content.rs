@@ -105,7 +105,7 @@ impl Uploads {
     }
 
     fn choose_stripes(&self, expected_size: Option<u64>) -> Result<Vec<PartitionId>> {
-        let mut bulk: Vec<_> = self.client.map().of_kind(PartitionKind::Bulk).collect();
+        let mut bulk = self.client.map().fit_for_new_work(PartitionKind::Bulk);
         if bulk.is_empty() {
             return Err(Refusal::malformed("this cluster has no bulk partition to hold a large file").into());
         }

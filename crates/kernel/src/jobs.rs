@@ -100,7 +100,7 @@ impl Run for OpenJob {
         if let Ok(job) = (GetJob { name: self.name.clone(), settled: false }).answer(kernel) {
             return if job.grows { Err(Refusal::JobExists(job.name)) } else { Ok(job) };
         }
-        let partitions = kernel.map.of_kind(PartitionKind::Work).collect();
+        let partitions = kernel.map.fit_for_new_work(PartitionKind::Work);
         let job = kernel.make_job(self.name, partitions, Some(self.block_lines))?;
         kernel.tell_parts(job.id, Record::JobOpened(job.id));
         Ok(job)
@@ -114,7 +114,7 @@ impl Run for BeginJob {
         if kernel.jobs.by_name.contains(&self.name) {
             return Err(Refusal::JobExists(self.name));
         }
-        let mut homes: Vec<_> = kernel.map.of_kind(PartitionKind::Work).collect();
+        let mut homes = kernel.map.fit_for_new_work(PartitionKind::Work);
         let first = (kernel.jobs.newest.0 as usize * MAX_HOMES).checked_rem(homes.len());
         homes.rotate_left(first.ok_or(Refusal::malformed("this cluster has no work partition"))?);
         homes.truncate(MAX_HOMES);

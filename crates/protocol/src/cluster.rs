@@ -198,6 +198,17 @@ impl ClusterMap {
             .map(|(&node, store)| (node, store))
     }
 
+    /// The partitions of a kind that have a majority of their stores up, or all of them if none has.
+    pub fn fit_for_new_work(&self, kind: PartitionKind) -> Vec<PartitionId> {
+        let is_up = |node: &&NodeId| self.stores.get(node).is_some_and(|store| store.health == Health::Up);
+        let has_majority = |id: &PartitionId| {
+            let voters = &self.partitions[id].replicas;
+            2 * voters.iter().filter(is_up).count() > voters.len()
+        };
+        let fit: Vec<_> = self.of_kind(kind).filter(has_majority).collect();
+        if fit.is_empty() { self.of_kind(kind).collect() } else { fit }
+    }
+
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.stores.get(&node).is_some_and(|store| store.state == StoreState::Removed)
     }

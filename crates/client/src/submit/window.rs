@@ -2,20 +2,29 @@
 //!
 //! Each partition has a queue and a few calls in flight. The bound on bytes is on all queues together,
 //! so that one partition can fall behind, through a failover say, while the others are fed.
+//!
+//! A partition that is down must not hold up the work of the others. So a queue that has long had no answer
+//! is *stuck*, and counts against a far larger bound. Its calls are repeated for as long as the submitter
+//! has anything else to do.
 
 use crate::task::Owned;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
+use std::time::Duration;
 use tablestack_jobfile::plan::Chunk;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::tasks::{Backlog, Submit};
 use tablestack_protocol::{JobId, PartitionId};
+use tokio::time::{Instant, timeout};
 
 /// Some seconds of a third of the partitions, at the full rate.
 const WINDOW_BYTES: usize = 64 << 20;
+/// Some minutes of one partition, at the full rate.
+const STUCK_BYTES: usize = 1 << 30;
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// Enough to hide a round trip and a sync, and few enough not to crowd a partition's running work.
 const CALLS_IN_FLIGHT: usize = 4;
 
@@ -23,39 +32,39 @@ pub(super) struct Window<'a> {
     client: &'a Client,
     job: JobId,
     lanes: BTreeMap<PartitionId, Lane>,
-    calls: FuturesUnordered<Owned<Result<Saved>>>,
-    bytes: usize,
+    calls: FuturesUnordered<Owned<(Chunk, Result<Backlog>)>>,
 }
 
 #[derive(Default)]
 struct Lane {
     queue: VecDeque<Chunk>,
     in_flight: usize,
+    /// Of the queue and the calls together.
+    bytes: usize,
+    /// Since when it has waited for an answer.
+    waiting_since: Option<Instant>,
     /// The latest answer.
     backlog: Option<Backlog>,
-}
-
-struct Saved {
-    partition: PartitionId,
-    bytes: usize,
-    backlog: Backlog,
 }
 
 impl<'a> Window<'a> {
     pub fn new(client: &'a Client, job: &Job) -> Window<'a> {
         let lanes = job.partitions.iter().map(|&partition| (partition, Lane::default())).collect();
-        Window { client, job: job.id, lanes, calls: FuturesUnordered::new(), bytes: 0 }
+        Window { client, job: job.id, lanes, calls: FuturesUnordered::new() }
     }
 
     /// Takes a block's chunks, and returns when there is room for more.
     pub async fn add(&mut self, chunks: Vec<Chunk>) -> Result<()> {
         chunks.into_iter().for_each(|chunk| self.enqueue(chunk));
-        while self.bytes > WINDOW_BYTES
-            && let Some(saved) = self.calls.next().await
-        {
-            self.settle(saved?);
+        loop {
+            let (flowing, stuck) = self.bytes();
+            if flowing <= WINDOW_BYTES && stuck <= STUCK_BYTES {
+                return Ok(());
+            }
+            if let Ok(Some((chunk, answer))) = timeout(STUCK_AFTER / 4, self.calls.next()).await {
+                self.settle(chunk, answer, stuck <= STUCK_BYTES)?;
+            }
         }
-        Ok(())
     }
 
     /// Keeps the chunks flowing until `event`.
@@ -64,7 +73,7 @@ impl<'a> Window<'a> {
         loop {
             tokio::select! {
                 biased;
-                Some(saved) = self.calls.next() => self.settle(saved?),
+                Some((chunk, answer)) = self.calls.next() => self.settle(chunk, answer, true)?,
                 outcome = &mut event => return Ok(outcome),
             }
         }
@@ -72,8 +81,8 @@ impl<'a> Window<'a> {
 
     /// Returns when every chunk is saved.
     pub async fn drain(mut self) -> Result<()> {
-        while let Some(saved) = self.calls.next().await {
-            self.settle(saved?);
+        while let Some((chunk, answer)) = self.calls.next().await {
+            self.settle(chunk, answer, false)?;
         }
         Ok(())
     }
@@ -91,29 +100,52 @@ impl<'a> Window<'a> {
         }
     }
 
+    /// What the lanes hold that are flowing, and those that are stuck.
+    fn bytes(&self) -> (usize, usize) {
+        let now = Instant::now();
+        self.lanes.values().fold((0, 0), |(flowing, stuck), lane| {
+            match lane.waiting_since.is_some_and(|since| now >= since + STUCK_AFTER) {
+                true => (flowing, stuck + lane.bytes),
+                false => (flowing + lane.bytes, stuck),
+            }
+        })
+    }
+
     fn enqueue(&mut self, chunk: Chunk) {
-        let partition = chunk.partition;
-        self.bytes += chunk.bytes;
-        self.lanes.entry(partition).or_default().queue.push_back(chunk);
+        let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
+        lane.bytes += chunk.bytes;
+        lane.queue.push_back(chunk);
         self.launch(partition);
     }
 
-    fn settle(&mut self, Saved { partition, bytes, backlog }: Saved) {
-        let lane = self.lanes.entry(partition).or_default();
-        (lane.in_flight, lane.backlog) = (lane.in_flight - 1, Some(backlog));
-        self.bytes -= bytes;
+    fn settle(&mut self, chunk: Chunk, answer: Result<Backlog>, may_repeat: bool) -> Result<()> {
+        let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
+        lane.in_flight -= 1;
+        match answer {
+            Ok(backlog) => {
+                (lane.backlog, lane.bytes) = (Some(backlog), lane.bytes - chunk.bytes);
+                lane.waiting_since = (lane.in_flight > 0).then(Instant::now);
+            }
+            Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => {
+                lane.queue.push_front(chunk)
+            }
+            Err(error) => return Err(error),
+        }
         self.launch(partition);
+        Ok(())
     }
 
     fn launch(&mut self, partition: PartitionId) {
         let lane = self.lanes.entry(partition).or_default();
         if lane.in_flight < CALLS_IN_FLIGHT
-            && let Some(Chunk { bytes, call, .. }) = lane.queue.pop_front()
+            && let Some(chunk) = lane.queue.pop_front()
         {
             lane.in_flight += 1;
+            lane.waiting_since.get_or_insert_with(Instant::now);
             let client = self.client.clone();
             self.calls.push(Owned::spawn(async move {
-                Ok(Saved { partition, bytes, backlog: client.call(partition, call).await? })
+                let answer = client.call(partition, chunk.call.clone()).await;
+                (chunk, answer)
             }));
         }
     }
