@@ -55,7 +55,7 @@ pub struct Outgoing<C = NewContent> {
 pub struct ReadMail {
     pub job: JobId,
     pub task: TaskNumber,
-    /// How many of the task's messages come before the first one wanted.
+    /// How many of the task's unconsumed messages come before the first one wanted.
     pub from: u32,
 }
 

@@ -20,6 +20,8 @@ use tablestack_protocol::{JobId, Refusal, TaskNumber, Time, codec};
 const BAG_BYTES: usize = 8 << 10;
 const BAG_MESSAGES: u32 = 256;
 const BAG_STORED_BYTES: u32 = 256 << 10;
+/// A receiver's steps come one after another, so one that is behind catches up only by large ones.
+const STEP_PAGES: usize = 16;
 /// A new bag has this much room for each message that it expects, so that most never grow.
 const EXPECTED_BYTES: usize = 160;
 
@@ -97,7 +99,7 @@ impl Part {
         self.bags.iter_from(&(number, first)).map_while(move |((to, _), bag)| (*to == number).then_some(bag))
     }
 
-    /// How many messages the task's next lease consumes. A step takes whole bags, and at most a page.
+    /// How many messages the task's next lease consumes. A step takes whole bags, and a bounded number of pages.
     pub(super) fn set_aside_mail(&mut self, number: TaskNumber) -> Option<u32> {
         let pending = self.tasks.edit(number).pending_mut()?;
         let (unread, consumed) = (pending.unread(), pending.consumed);
@@ -111,7 +113,8 @@ impl Part {
         let (mut count, mut bytes) = (0, 0);
         for bag in self.full_bags(number, consumed) {
             bytes += bag.encoded.len() as u64 + u64::from(bag.stored);
-            if bytes > PAGE_BYTES || (count + bag.count) as usize > PAGE_ROWS {
+            if bytes > STEP_PAGES as u64 * PAGE_BYTES || (count + bag.count) as usize > STEP_PAGES * PAGE_ROWS
+            {
                 break;
             }
             count += bag.count;
@@ -164,10 +167,9 @@ impl Query for ReadMail {
     fn answer(&self, kernel: &Kernel) -> Result<Vec<Message>, Refusal> {
         let part = kernel.scheduler.parts.get(&self.job).ok_or(Refusal::NoSuchJob)?;
         let pending = part.tasks.get(self.task).and_then(|task| task.pending());
-        let Some(pending) = pending.filter(|pending| self.from >= pending.consumed) else {
-            return Ok(Vec::new());
-        };
-        let rest = part.mail_of(self.task, pending, self.from);
-        Ok(mail::page(rest.take(pending.spec.messages.saturating_sub(self.from) as usize)).collect())
+        let Some(pending) = pending else { return Ok(Vec::new()) };
+        let from = pending.consumed.saturating_add(self.from);
+        let rest = part.mail_of(self.task, pending, from);
+        Ok(mail::page(rest.take(pending.spec.messages.saturating_sub(from) as usize)).collect())
     }
 }

@@ -15,22 +15,46 @@ use tablestack_client::Result;
 use tablestack_client::content::{Blocks, batch_len};
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::exchange::{Assignment, Input};
+use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::{Body, Message, ReadMail};
+
+/// How many pages of mail are asked for at a time.
+const MAIL_WINDOW: usize = 4;
 
 impl Attempt {
     /// All the messages that this lease consumes, in order of arrival.
     pub async fn take_mail(&mut self) -> Result<Vec<Message>, Setback> {
         let mut mail = mem::take(&mut self.assignment.mail);
-        let Assignment { job, task, messages, .. } = self.assignment;
-        while mail.len() < messages as usize {
-            let read = ReadMail { job, task, from: mail.len() as u32 };
-            let page = Box::pin(self.workshop.client.read(self.partition, read)).await?;
+        let count = self.assignment.messages as usize;
+        if mail.len() < count {
+            Box::pin(self.read_rest_of_mail(&mut mail, count)).await?;
+        }
+        mail.truncate(count);
+        Ok(mail)
+    }
+
+    async fn read_rest_of_mail(&self, mail: &mut Vec<Message>, count: usize) -> Result<(), Setback> {
+        let stretches = stream::iter((mail.len()..count).step_by(PAGE_ROWS));
+        let reads = stretches.map(|from| self.read_mail(from, PAGE_ROWS.min(count - from)));
+        let mut ahead = reads.buffered(MAIL_WINDOW);
+        while let Some(stretch) = ahead.try_next().await? {
+            mail.extend(stretch);
+        }
+        Ok(())
+    }
+
+    /// It takes several reads if the messages are large.
+    async fn read_mail(&self, from: usize, count: usize) -> Result<Vec<Message>, Setback> {
+        let (Assignment { job, task, .. }, mut mail) = (&self.assignment, Vec::new());
+        while mail.len() < count {
+            let read = ReadMail { job: *job, task: *task, from: (from + mail.len()) as u32 };
+            let page = self.workshop.client.read(self.partition, read).await?;
             if page.is_empty() {
                 return Err(Setback::Hindered("its mail is gone, so its lease has ended".into()));
             }
             mail.extend(page);
         }
-        mail.truncate(messages as usize);
+        mail.truncate(count);
         Ok(mail)
     }
 
