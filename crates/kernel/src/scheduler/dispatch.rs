@@ -1,16 +1,14 @@
 //! Giving free slots to ready tasks, at the end of every entry.
 //!
-//! The highest priority goes first; within it the job that holds the fewest slots; within that the
-//! task that comes first in its file, which finishes what has been started before starting more.
-//! A task goes to the fullest worker that it fits, so that reports arrive in batches and whole workers
-//! stay free. When a wide task's turn comes and it fits nowhere, the emptiest worker is kept for it.
+//! Tasks take [turns](super::turns). Each goes to the fullest worker that it fits, so that reports arrive in batches
+//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, the emptiest worker is kept for it.
 
 use super::grants::Lease;
 use super::parts::Part;
+use super::turns::{Place, Queue, Turns};
 use super::{Scheduler, Until};
 use crate::Kernel;
 use crate::files::{Age, Plan, Purpose, Stop, Witness};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use tablestack_protocol::content::Content;
@@ -22,43 +20,6 @@ use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber};
 const STAGING_AHEAD: u64 = 256;
 /// How many tasks one entry takes from the queues, and from among the deferred.
 const TASKS_AN_ENTRY: usize = 16 << 10;
-
-/// A ready task's place among its job's. Tasks of one priority and width form a queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
-    priority: Reverse<i8>,
-    slots: u32,
-    pub number: TaskNumber,
-}
-
-impl Place {
-    pub fn new(priority: i8, slots: u32, number: TaskNumber) -> Place {
-        Place { priority: Reverse(priority), slots, number }
-    }
-
-    fn is_in_queue_of(&self, other: &Place) -> bool {
-        (self.priority, self.slots) == (other.priority, other.slots)
-    }
-}
-
-/// One queue during one dispatch.
-pub(super) struct Queue {
-    job: JobId,
-    head: Place,
-    /// The job's slots, counting those kept for it.
-    busy_slots: u64,
-    last_lease: u64,
-}
-
-impl Queue {
-    pub fn priority(&self) -> i8 {
-        self.head.priority.0
-    }
-
-    pub fn width(&self) -> u32 {
-        self.head.slots
-    }
-}
 
 /// What a dispatch could not start for lack of slots.
 #[derive(Default)]
@@ -85,8 +46,8 @@ impl Kernel {
             self.scheduler.staging = 0;
         }
         let mut shortage = Shortage::default();
-        let mut queues = self.scheduler.queues();
-        if queues.is_empty() || self.header.held {
+        let mut turns = Turns::new(&self.scheduler);
+        if turns.is_empty() || self.header.held {
             return shortage;
         }
         let mut pool = self.scheduler.pool(self.ticks);
@@ -96,11 +57,7 @@ impl Kernel {
             if pool.is_empty() || u64::from(self.scheduler.staging) >= staging_limit {
                 break;
             }
-            let rank = |queue: &Queue| {
-                (queue.head.priority, queue.busy_slots, queue.last_lease, queue.job, queue.head.number)
-            };
-            let Some(turn) = (0..queues.len()).min_by_key(|&position| rank(&queues[position])) else { break };
-            let Queue { job, head, .. } = queues[turn];
+            let Some(queue @ Queue { job, head }) = turns.first() else { break };
             let holds_slots = if let Some(fullest) = pool.iter().rposition(|offer| offer.free >= head.slots) {
                 let chosen = self.scheduler.choose_offer(job, head.number, fullest);
                 let started = self.start(job, head, pool[chosen].grant, &congested);
@@ -108,16 +65,17 @@ impl Kernel {
                 started
             } else if let Some(emptiest) = pool.iter().position(|offer| offer.capacity >= head.slots) {
                 shortage.kept.push(pool.remove(emptiest).grant);
-                shortage.queues.push(Queue { ..queues[turn] });
+                shortage.queues.push(queue);
                 true
             } else {
-                shortage.queues.push(queues.swap_remove(turn));
+                shortage.queues.push(queue);
+                turns.leave_out();
                 continue;
             };
-            self.scheduler.advance(&mut queues, turn, holds_slots);
+            turns.advance(&self.scheduler, holds_slots);
         }
         if pool.is_empty() {
-            shortage.queues.append(&mut queues);
+            shortage.queues.extend(turns.into_queues());
         }
         shortage
     }
@@ -263,23 +221,6 @@ impl Scheduler {
         }
     }
 
-    fn queues(&self) -> Vec<Queue> {
-        let mut queues = Vec::new();
-        for (&job, part) in self.active.iter().filter_map(|job| Some((job, self.parts.get(job)?))) {
-            let next_head = |head: &Place| {
-                Some(part.ready.iter_from(&Place { number: TaskNumber::MAX, ..*head }).next()?.0)
-            };
-            let heads = std::iter::successors(part.ready.first().map(|row| row.0), next_head);
-            queues.extend(heads.map(|head| Queue {
-                job,
-                head,
-                busy_slots: part.busy_slots,
-                last_lease: part.last_lease,
-            }));
-        }
-        queues
-    }
-
     fn pool(&self, ticks: u64) -> Vec<Offer> {
         let available = self.grants.iter().filter(|(_, grant)| grant.is_available(ticks) && grant.free() > 0);
         let mut pool: Vec<_> = available
@@ -287,20 +228,6 @@ impl Scheduler {
             .collect();
         pool.sort_by_key(|offer| Reverse(offer.free));
         pool
-    }
-
-    /// Moves a queue past its head, which has started, been put aside, or had a worker kept for it.
-    fn advance(&self, queues: &mut Vec<Queue>, turn: usize, holds_slots: bool) {
-        let Queue { job, head, .. } = queues[turn];
-        for queue in queues.iter_mut().filter(|queue| holds_slots && queue.job == job) {
-            (queue.busy_slots, queue.last_lease) =
-                (queue.busy_slots + u64::from(head.slots), self.leases_granted);
-        }
-        let after = Place { number: head.number + 1, ..head };
-        match self.parts.get(&job).and_then(|part| part.ready.iter_from(&after).next()) {
-            Some((next, ())) if next.is_in_queue_of(&head) => queues[turn].head = *next,
-            _ => drop(queues.swap_remove(turn)),
-        }
     }
 }
 

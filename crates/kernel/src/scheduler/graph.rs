@@ -3,9 +3,9 @@
 //! A task knows only how many tasks and messages it waits for. Whoever ends tells those that wait for
 //! it, by a record, whether they are on this partition or another.
 
-use super::dispatch::Place;
 use super::parts::Part;
 use super::task::Task;
+use super::turns::Place;
 use crate::Kernel;
 use crate::record::Record;
 use smol_str::format_smolstr;

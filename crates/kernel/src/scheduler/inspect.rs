@@ -80,7 +80,7 @@ impl Scheduler {
         let task = part.tasks.get(number)?;
         let pending = task.pending()?;
         let is_queued =
-            || part.ready.contains(&super::dispatch::Place::new(pending.spec.priority, task.slots, number));
+            || part.ready.contains(&super::turns::Place::new(pending.spec.priority, task.slots, number));
         match part.state_of(task) {
             TaskState::Waiting => Some(Obstacle::Prerequisites {
                 tasks: pending.spec.after.saturating_sub(pending.satisfied),

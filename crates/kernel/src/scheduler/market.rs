@@ -5,8 +5,9 @@
 //! workers to even out their shares, and so that each gets a turn even if there is only one worker.
 //! A worker is not sent on before it has started something, so moving never takes the place of work.
 
-use super::dispatch::{Queue, Shortage};
+use super::dispatch::Shortage;
 use super::grants::Grant;
+use super::turns::Queue;
 use crate::Kernel;
 use crate::record::Record;
 use serde::{Deserialize, Serialize};

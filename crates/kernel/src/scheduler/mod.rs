@@ -27,6 +27,7 @@ mod orders;
 mod parts;
 mod submit;
 mod task;
+mod turns;
 mod values;
 
 pub use grants::{Finished, Grant, Lease, Presence, Visitor};

@@ -1,10 +1,10 @@
 //! A job's part on one partition, from its first mention to its removal.
 
 use super::Scheduler;
-use super::dispatch::Place;
 use super::growth::Growth;
 use super::mailbags::Bag;
 use super::task::Task;
+use super::turns::Place;
 use crate::Kernel;
 use crate::jobs::PartReport;
 use crate::record::Record;
