@@ -9,10 +9,14 @@ use crate::names::Key;
 use crate::source::Text;
 use foldhash::HashMap;
 use std::ops::Range;
-use tablestack_protocol::Name;
+use tablestack_protocol::tasks::Work;
+use tablestack_protocol::{Name, path};
 
 /// A position in [`Block::names`].
 pub(crate) type Local = u32;
+
+/// Fewer edges within a block say too little about its groups.
+const AMPLE_EDGES: usize = 2048;
 
 pub(crate) struct Block<T> {
     pub names: Vec<Mentioned>,
@@ -42,8 +46,27 @@ pub(crate) struct Ties {
     pub name: Local,
     pub group: Option<Key>,
     pub messages: u32,
+    /// Where it writes its first file.
+    directory: Option<Key>,
     after: Range<usize>,
     receivers: Range<usize>,
+}
+
+/// Pairs of tasks, and how many of them are within one group.
+#[derive(Default)]
+struct Pairs {
+    all: usize,
+    within: usize,
+}
+
+impl Pairs {
+    fn count(&mut self, is_within: bool) {
+        (self.all, self.within) = (self.all + 1, self.within + usize::from(is_within));
+    }
+
+    fn are_often_within(&self) -> bool {
+        8 * self.within > self.all
+    }
 }
 
 impl<T> Block<T> {
@@ -64,6 +87,31 @@ impl<T> Block<T> {
             }
         }
         block
+    }
+
+    /// Forgets the groups if they would only scatter tasks that belong together.
+    pub fn drop_misleading_groups(&mut self) {
+        if !self.has_telling_groups() {
+            self.tasks.iter_mut().for_each(|task| task.group = None);
+            self.names.iter_mut().for_each(|name| name.across_groups = false);
+        }
+    }
+
+    /// Whether the groups tell anything: that tasks of one are tied by the graph, or write in one directory.
+    /// They are believed unless there is ample evidence to the contrary.
+    fn has_telling_groups(&self) -> bool {
+        let mut groups = vec![None; self.names.len()];
+        self.tasks.iter().for_each(|task| groups[task.name as usize] = task.group);
+        let (mut edges, mut writers, mut last_writers) =
+            (Pairs::default(), Pairs::default(), HashMap::default());
+        for (task, group) in self.tasks.iter().filter_map(|task| Some((task, task.group?))) {
+            let others = self.after(task).iter().chain(self.receivers(task));
+            others.filter_map(|&other| groups[other as usize]).for_each(|other| edges.count(group == other));
+            if let Some(other) = task.directory.and_then(|directory| last_writers.insert(directory, group)) {
+                writers.count(group == other);
+            }
+        }
+        edges.all < AMPLE_EDGES || edges.are_often_within() || writers.are_often_within()
     }
 
     /// The tasks that `task` comes after, each once.
@@ -97,7 +145,16 @@ impl<T> Block<T> {
             self.lists.push(receiver);
         }
         let (after, receivers) = (start..middle, middle..self.lists.len());
-        self.tasks.push(Ties { line: number, name, group, messages: line.messages, after, receivers });
+        let directory = group.and_then(|_| first_directory(&line.definition.work));
+        self.tasks.push(Ties {
+            line: number,
+            name,
+            group,
+            messages: line.messages,
+            directory,
+            after,
+            receivers,
+        });
     }
 
     fn mention(&mut self, name: &str, by_group: Option<Key>, locals: &mut HashMap<Key, Local>) -> Local {
@@ -123,4 +180,13 @@ impl<T> Block<T> {
             self.names.len() as Local - 1
         })
     }
+}
+
+fn first_directory(work: &Work) -> Option<Key> {
+    let path = match work {
+        Work::Sim { outputs, .. } | Work::Collect { outputs } => &outputs.writes.first()?.0,
+        Work::Exec(program) => &program.outputs.first()?.1,
+        Work::Python { .. } => return None,
+    };
+    Some(Key::of(path::split(path.as_str())?.0))
 }

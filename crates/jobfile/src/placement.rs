@@ -9,7 +9,8 @@
 //!    So chains stay, and fan-outs spread.
 //! 3. The rest go to the partition that has the least, in short runs.
 //!
-//! An overloaded partition gets nothing by the first two rules. `journal/placement.md` has the figures.
+//! Groups are only a hint, and are ignored in a block whose ties plainly cut across them. An overloaded
+//! partition gets nothing by the first two rules. `journal/placement.md` has the figures.
 
 use crate::block::{Block, Local, Mentioned, Ties};
 use crate::graph::Index;

@@ -19,7 +19,7 @@ use tablestack_protocol::{JobId, PartitionId, TaskRef};
 
 /// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
 /// resumed by a program that would place its tasks differently.
-pub const PLAN_VERSION: u32 = 1;
+pub const PLAN_VERSION: u32 = 2;
 
 /// Generous sizes of the encodings, by which chunks are cut.
 const TASK_BYTES: usize = 24;
@@ -94,6 +94,7 @@ fn prepare(text: &Text) -> (BlockHash, Block<NewTask>) {
         let spec = Spec { priority, retries, in_steps, reads: task.reads, ..Spec::default() };
         NewTask { number: 0, id: task.id, slots: task.slots, spec }
     });
+    block.drop_misleading_groups();
     let (works, mut start) = (Bytes::from(works), 0);
     for (task, end) in block.payloads.iter_mut().zip(ends) {
         task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));

@@ -24,6 +24,16 @@ fn reversed(file: &[u8]) -> Vec<u8> {
     file.split_inclusive(|&byte| byte == b'\n').rev().flatten().copied().collect()
 }
 
+/// Puts every task in a group of its own.
+fn scattered(file: &[u8]) -> Vec<u8> {
+    let lines = serde_json::Deserializer::from_slice(file).into_iter::<serde_json::Value>();
+    let regroup = |mut line: serde_json::Value| {
+        line["group"] = line["id"].clone();
+        format!("{line}\n").into_bytes()
+    };
+    lines.map(Result::unwrap).flat_map(regroup).collect()
+}
+
 /// The share of messages and edges that cross, and the busiest partition's load over the mean.
 fn quality(file: &[u8]) -> (f64, f64) {
     let (mut loads, mut crossing, mut all) = ([0; 16], 0, 0);
@@ -110,7 +120,7 @@ fn a_change_of_plan_has_a_new_version() {
             hasher.update(&codec::encode(&(partition, call.chunk, tasks, &call.edges)));
         }
     }
-    assert_eq!((PLAN_VERSION, &hasher.finalize().to_hex()[..16]), (1, "5488cd0152304d57"));
+    assert_eq!((PLAN_VERSION, &hasher.finalize().to_hex()[..16]), (2, "5488cd0152304d57"));
 }
 
 #[test]
@@ -129,6 +139,7 @@ fn placement_is_local_and_even() {
         ("reversed", reversed(&file(Shape::Night)), 0.3),
         ("shuffled", file(Shape::Shuffled), 0.5),
         ("giant group", file(Shape::GiantGroup), 0.5),
+        ("misleading groups", scattered(&file(Shape::Night)), 0.5),
         ("chains", file(Shape::Chain), 0.01),
         ("fan-out", file(Shape::FanOut), 1.0),
     ];
