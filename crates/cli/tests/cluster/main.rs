@@ -10,6 +10,7 @@ mod manual;
 mod membership;
 mod mount;
 mod nodes;
+mod outage;
 mod programs;
 mod recovery;
 mod roles;

@@ -1,0 +1,58 @@
+//! Some partitions are wholly down, and the work that does not need them goes on.
+
+use crate::harness::*;
+use serde_json::{Value, json};
+use std::io::Write;
+use std::process::Stdio;
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::{NodeId, PartitionId};
+
+fn tasks(numbers: std::ops::Range<u32>) -> impl Iterator<Item = Value> {
+    numbers.map(|number| json!({"id": format!("t{number}"), "sim": {}}))
+}
+
+/// Two stores that have the majority of a work partition, but not of the map.
+fn victims(map: &ClusterMap) -> [String; 2] {
+    let holds_map = |node: &NodeId| map.is_voter(*node, PartitionId::MAP);
+    let pairs =
+        map.of_kind(PartitionKind::Work).map(|id| [0, 1].map(|rank| map.partitions[&id].replicas[rank]));
+    let pair = pairs.into_iter().find(|pair| !pair.iter().all(holds_map)).unwrap();
+    pair.map(|node| map.stores[&node].name.to_string())
+}
+
+#[test]
+fn jobs_go_on_beside_a_partition_that_is_down() {
+    let cluster = Cluster::start(&["--stores=5"]);
+    let victims = cluster.with_client(async |client| Ok(victims(&client.map())));
+    let done = |job| {
+        let shown = cluster.run(&["job", "show", job, "--json"]);
+        if shown.stdout.is_empty() { None } else { shown.json()["done"].as_u64() }
+    };
+    let mut submit = cluster.command(&["submit", "-", "--name=early", "--rate=6400", "--timeout=8"]);
+    let mut submitter = submit.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let mut input = submitter.stdin.take().unwrap();
+    let mut feed = |numbers| tasks(numbers).for_each(|task| writeln!(input, "{task}").unwrap());
+    feed(0..1000);
+    eventually("the early job has begun", || done("early") > Some(0));
+
+    cluster.kill(&victims.each_ref().map(String::as_str));
+    feed(1000..2000);
+    eventually("the map knows", || {
+        cluster.with_client(async |client| {
+            let map = client.map();
+            Ok(map.fit_for_new_work(PartitionKind::Work).len() < map.of_kind(PartitionKind::Work).count())
+        })
+    });
+    cluster.with_job("run", "late", tasks(0..1000)).ok();
+    cluster.verify("late");
+
+    // By now the early job's calls to the partitions that are down have timed out.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let before = done("early");
+    feed(2000..6000);
+    eventually("the early job goes on", || done("early") > before.map(|done| done + 1000));
+    cluster.heal();
+    drop(input);
+    assert!(submitter.wait().unwrap().success());
+    eventually("the early job is done", || done("early") == Some(6000));
+}
