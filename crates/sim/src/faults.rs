@@ -92,6 +92,9 @@ pub async fn strike(sim: &Sim, workers: &Workers) {
     if sim.scenario.climate == Climate::Calm {
         return checks::watch_idleness(sim).await;
     }
+    if sim.scenario.overload {
+        return crate::overload::overload(sim, workers).await;
+    }
     let faults = Faults { sim, workers, harmed: Mutex::default(), copies: Mutex::default() };
     let lanes = sim.scenario.lanes.iter().filter(|lane| !lane.is_empty());
     join_all(lanes.map(|lane| faults.one_after_another(lane))).await;

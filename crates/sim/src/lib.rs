@@ -9,6 +9,7 @@ mod checks;
 mod faults;
 mod forcing;
 mod operator;
+mod overload;
 mod record;
 mod scenario;
 #[cfg(test)]

@@ -58,6 +58,8 @@ pub struct Scenario {
     pub moves: bool,
     /// Whether a majority is lost for good, in place of all other faults.
     pub forcing: bool,
+    /// Whether the machines are only slow, in place of all other faults.
+    pub overload: bool,
 }
 
 impl Scenario {
@@ -73,6 +75,7 @@ impl Scenario {
             heavy: false,
             moves: false,
             forcing: false,
+            overload: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -128,7 +131,9 @@ impl Scenario {
         let heavy = if self.heavy { " --heavy" } else { "" };
         let moves = if self.moves { " --moves" } else { "" };
         let forcing = if self.forcing { " --forcing" } else { "" };
-        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{heavy}{moves}{forcing}", self.seed)
+        let overload = if self.overload { " --overload" } else { "" };
+        let seed = self.seed;
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {seed}{heavy}{moves}{forcing}{overload}")
     }
 
     pub(crate) fn map(&self) -> ClusterMap {

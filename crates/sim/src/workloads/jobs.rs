@@ -73,7 +73,7 @@ impl User<'_> {
         self.audit(
             &self.finish(&job).await,
             &script.expected(),
-            self.sim.scenario.climate > Climate::Failovers,
+            self.sim.scenario.climate > Climate::Failovers && !self.sim.scenario.overload,
         )
         .await;
         self.tidy(&job, script).await;
