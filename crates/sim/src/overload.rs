@@ -13,7 +13,7 @@ use tablestack_protocol::NodeId;
 use tokio::time::sleep;
 
 /// Twice a lease.
-const LONGEST_SPELL: Duration = Duration::from_secs(10);
+const LONGEST_SPELL_MS: u64 = 10_000;
 /// The longest that one worker process is starved while the stores are not.
 const LONGEST_ALONE: Duration = Duration::from_secs(4);
 /// Long enough to elect leaders, and for workers to find them.
@@ -45,7 +45,8 @@ pub async fn overload(sim: &Sim, workers: &Workers) {
     loop {
         sleep(RESPITE + a_while(random, RESPITE)).await;
         let Some(left) = STORM.checked_sub(sim.now()) else { return };
-        let (spell, time) = (pick(random, &spells), LONGEST_SPELL.mul_f64(random.random()).min(left));
+        let length = Duration::from_millis(random.random_range(0..=LONGEST_SPELL_MS));
+        let (spell, time) = (pick(random, &spells), left.min(length));
         let starve = |&node| sim.world().network.pause(Place::Store(node), time);
         tracing::info!(target: "fault", ?time, "{spell:?}");
         match spell {
@@ -56,7 +57,9 @@ pub async fn overload(sim: &Sim, workers: &Workers) {
                 (0..workers.count()).for_each(|worker| workers.pause(worker, time));
             }
             OneStoreIsStarved => starve(&pick(random, &stores)),
-            OneWorkerIsStarved => workers.pause(random.random_range(0..workers.count()), time.min(LONGEST_ALONE)),
+            OneWorkerIsStarved => {
+                workers.pause(random.random_range(0..workers.count()), time.min(LONGEST_ALONE))
+            }
         }
         sleep(time).await;
         set_sync(sim.scenario.sync_ms);

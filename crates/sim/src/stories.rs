@@ -228,3 +228,21 @@ fn the_check_of_tapes_remembers_what_was_released_before_a_forcing() {
         sleep(Duration::from_secs(1)).await;
     });
 }
+
+#[test]
+fn stores_that_stall_for_longer_than_a_lease_have_no_task_run_twice() {
+    tell_with(
+        |scenario| Scenario { climate: Climate::Storm, ..scenario },
+        async |sim, client| {
+            let _workers = Workers::start(sim);
+            let file = br#"{"id":"only","sim":{"sleep_ms":7000}}"#;
+            let job = submit(&client, "job", &file[..], Pace::default()).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            let stall = Duration::from_secs(8);
+            client.map().members().for_each(|(node, _)| sim.world().network.pause(Place::Store(node), stall));
+            sleep(stall).await;
+            let progress = client.jobs().wait(&job, |_| {}).await.unwrap().progress;
+            assert_eq!((progress.done, progress.reruns), (1, 0));
+        },
+    );
+}

@@ -50,3 +50,10 @@ fn partitions_that_are_forced_back_work_again() {
         assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
     }
 }
+
+#[test]
+fn overload_alone_runs_no_task_twice() {
+    for scenario in (0..8).map(|seed| Scenario::draw(seed).with_overload()) {
+        assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
+    }
+}

@@ -50,8 +50,8 @@ impl Settings {
     }
 }
 
-/// Is told of every task for exactly as long as it occupies slots. Each start is followed by one stop,
-/// also when the worker is dropped.
+/// Is told of every task for exactly as long as it runs. Each start is followed by one stop, also when the
+/// worker is dropped. A task that is held still has stopped, and may start again.
 pub trait Observer: Send + Sync {
     fn started(&self, lease: &Lease);
     fn stopped(&self, lease: &Lease);

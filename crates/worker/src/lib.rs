@@ -18,6 +18,7 @@ mod kinds;
 mod ledger;
 mod memory;
 mod piece;
+mod running;
 pub mod sandbox;
 mod worker;
 

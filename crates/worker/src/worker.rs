@@ -2,16 +2,16 @@
 //! says are due.
 
 use crate::attempt::{Attempt, Workshop};
-use crate::host::{Host, Lease, Observer};
+use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
 use crate::piece::Piece;
+use crate::running::Running;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tablestack_client::task::Owned;
 use tablestack_client::{Client, Error, Push};
 use tablestack_protocol::exchange::Assignment;
 use tablestack_protocol::{GrantId, PartitionId, Refusal};
@@ -42,20 +42,6 @@ enum Event {
     Reported(GrantId, Piece),
     Answered(GrantId, Result<(), Error>),
     Alarm,
-}
-
-/// Dropping it stops the task.
-struct Running {
-    _task: Owned,
-    observed: Option<Box<(Arc<dyn Observer>, Lease)>>,
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        if let Some((observer, lease)) = self.observed.as_deref() {
-            observer.stopped(lease);
-        }
-    }
 }
 
 impl Worker {
@@ -145,7 +131,7 @@ impl Worker {
             }
             Event::Pushed(Push::Disconnected) => self.ledger.disconnected(),
             Event::Reported(grant, piece) => self.ledger.report(grant, piece, now),
-            Event::Answered(grant, Ok(())) => self.ledger.answered(grant),
+            Event::Answered(grant, Ok(())) => self.ledger.answered(grant, now),
             Event::Answered(grant, Err(Error::Refused(Refusal::GrantClosed))) => {
                 self.ledger.closed(grant, now)
             }
@@ -188,11 +174,7 @@ fn start(
         let Assignment { ticket, job, task, ref id, attempt, slots, .. } = assignment;
         let lease =
             Lease { worker_index, partition, grant, ticket, job, task, id: id.clone(), attempt, slots };
-        observer.started(&lease);
         Box::new((observer, lease))
     });
-    Running {
-        _task: Owned::spawn(Attempt::new(workshop.clone(), partition, grant, assignment).run()),
-        observed,
-    }
+    Running::start(Attempt::new(workshop.clone(), partition, grant, assignment), observed)
 }

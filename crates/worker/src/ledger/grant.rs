@@ -1,5 +1,6 @@
 //! The worker's side of one grant: what it has lent, heard and started, and what it has yet to say.
 
+use super::Task;
 use crate::piece::{self, Piece, Receipt};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,11 +14,12 @@ use tablestack_protocol::procedures::Class;
 use tablestack_protocol::{GrantId, PartitionId, Ticket};
 use tokio::time::Instant;
 
+/// How long a grant holds its tasks still for a partition that answers nothing. Its slots idle meanwhile.
+pub const HOLD: Duration = Duration::from_secs(10);
 /// How long a fenced grant goes on trying to deliver its reports. A partition that was down has counted
 /// no ticks meanwhile, so it may still take them, and the work is then not done twice.
 const LAST_WORDS: Duration = Duration::from_secs(20);
 
-/// `T` is a running task, which stops when it is dropped.
 pub struct Grant<T> {
     pub id: GrantId,
     key: WorkerKey,
@@ -34,6 +36,8 @@ pub struct Grant<T> {
 
     sent_on: bool,
     leaving: bool,
+    /// While its tasks are held still: when to give up on them.
+    held_until: Option<Instant>,
     fenced: bool,
 
     /// When the latest exchange was sent.
@@ -56,7 +60,7 @@ pub struct Dispatch {
     pub receipts: Vec<Receipt>,
 }
 
-impl<T> Grant<T> {
+impl<T: Task> Grant<T> {
     pub fn new(
         id: GrantId,
         key: WorkerKey,
@@ -77,6 +81,7 @@ impl<T> Grant<T> {
             unsent: VecDeque::new(),
             sent_on: false,
             leaving: false,
+            held_until: None,
             fenced: false,
             sent_at: now,
             renewed_at: now,
@@ -111,11 +116,24 @@ impl<T> Grant<T> {
         (drained && told) || (self.fenced && now >= self.deadline())
     }
 
-    /// When the grant is fenced unless it is renewed, or else when it is given up.
+    /// When the grant is next held, fenced or given up, unless it is renewed.
     pub fn deadline(&self) -> Instant {
-        self.renewed_at
-            + SELF_FENCE
-            + if self.fenced || Bug::SkipFence.is_planted() { LAST_WORDS } else { Duration::ZERO }
+        let extra = if self.fenced || Bug::SkipFence.is_planted() { LAST_WORDS } else { Duration::ZERO };
+        self.held_until.unwrap_or(self.renewed_at + SELF_FENCE + extra)
+    }
+
+    pub fn is_on_hold(&self) -> bool {
+        self.held_until.is_some()
+    }
+
+    /// Holds the tasks still if their leases may have ended, and all of them can be. The wait counts
+    /// from `now`, since this process may itself have been starved.
+    pub fn hold_if_overdue(&mut self, now: Instant) {
+        if self.must_fence(now) && !self.is_on_hold() && self.running.values().all(T::can_be_held) {
+            tracing::debug!(partition = %self.partition, "cannot renew leases; holding their tasks");
+            self.running.values_mut().for_each(T::hold);
+            (self.held_until, self.urgent) = (Some(now + HOLD), true);
+        }
     }
 
     pub fn must_fence(&self, now: Instant) -> bool {
@@ -125,7 +143,7 @@ impl<T> Grant<T> {
     /// Stops every task, and starts none again.
     pub fn fence(&mut self) {
         self.leave();
-        self.fenced = true;
+        (self.fenced, self.held_until) = (true, None);
         mem::take(&mut self.running).into_keys().for_each(|ticket| self.abandon(ticket));
     }
 
@@ -148,7 +166,9 @@ impl<T> Grant<T> {
         self.sent_on |= move_to.is_some();
         self.issued = self.issued.max(upto);
         cancelled.sort_unstable();
-        if from > self.heard {
+        if self.is_on_hold() {
+            // Nothing may start, so the assignments are asked for again.
+        } else if from > self.heard {
             self.urgent = true;
         } else {
             let heard = self.heard;
@@ -225,10 +245,19 @@ impl<T> Grant<T> {
         }
     }
 
-    pub fn answered(&mut self) {
+    pub fn answered(&mut self, now: Instant) {
         (self.opening, self.in_flight) = (None, None);
         if !self.fenced {
             self.renewed_at = self.sent_at;
+        }
+        if self.is_on_hold() {
+            // The leases had not ended, but an answer that was slow does not show that they still have not.
+            self.held_until = (now >= self.renewed_at + SELF_FENCE).then_some(now + HOLD);
+            self.urgent |= self.is_on_hold() || self.heard < self.issued;
+            if !self.is_on_hold() {
+                tracing::debug!(partition = %self.partition, "renewed leases in the end");
+                self.running.values_mut().for_each(T::resume);
+            }
         }
     }
 }

@@ -6,6 +6,10 @@
 //! 2. When a partition cannot be reached in time, the worker *fences* that grant: it stops its tasks.
 //!    Those slots are now free in fact, but the partition's rows may still count them. So the worker is
 //!    *reborn* under a new id before it lends them again, and the grants of its old life drain.
+//!
+//! A partition that is only slow counts few ticks, so its leases outlast the worker's certainty of them.
+//! Before it fences, the worker therefore *holds* its tasks still for a while. They keep their slots, and go
+//! on if the grant is renewed after all.
 
 mod grant;
 #[cfg(test)]
@@ -38,7 +42,14 @@ pub struct Identity {
     pub slots: u32,
 }
 
-/// `T` is a running task, which stops when it is dropped.
+/// A running task, which stops when it is dropped.
+pub trait Task {
+    fn can_be_held(&self) -> bool;
+    /// It does nothing until it is resumed.
+    fn hold(&mut self);
+    fn resume(&mut self);
+}
+
 pub struct Ledger<T> {
     identity: Identity,
     random: SmallRng,
@@ -54,7 +65,7 @@ pub struct Ledger<T> {
     leaving: bool,
 }
 
-impl<T> Ledger<T> {
+impl<T: Task> Ledger<T> {
     /// The first stay is at the first of `partitions`.
     pub fn new(identity: Identity, partitions: Vec<PartitionId>, seed: u64) -> Ledger<T> {
         let mut random = SmallRng::seed_from_u64(seed);
@@ -96,24 +107,30 @@ impl<T> Ledger<T> {
         self.grants.iter().map(Grant::running).sum()
     }
 
-    /// Fences the grants that have run out of time. It comes before every other call with a new `now`,
+    /// Holds or fences the grants that have run out of time. It comes before every other call with a new `now`,
     /// so that orders which were delayed by a pause start nothing.
     pub fn advance(&mut self, now: Instant) {
+        self.grants.iter_mut().for_each(|grant| grant.hold_if_overdue(now));
         while let Some(grant) = self.grants.iter_mut().find(|grant| grant.must_fence(now)) {
             let (id, partition, stopped) = (grant.id, grant.partition, grant.running());
             grant.fence();
             if stopped > 0 {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "cannot renew leases; stopped their tasks");
             }
-            if id.worker == self.last_stay.worker {
-                self.grants.iter_mut().for_each(Grant::leave);
-                self.key = WorkerKey(self.random.random());
-                self.last_stay = GrantId { worker: self.key.worker(), stay: 0 };
-            }
+            self.end_life(id);
             if partition == self.destination {
                 let others = self.partitions.iter().copied().filter(|&other| other != partition);
                 self.destination = others.choose(&mut self.random).unwrap_or(partition);
             }
+        }
+    }
+
+    /// Is reborn, unless it has been since the `lost` grant was opened.
+    fn end_life(&mut self, lost: GrantId) {
+        if lost.worker == self.last_stay.worker {
+            self.grants.iter_mut().for_each(Grant::leave);
+            self.key = WorkerKey(self.random.random());
+            self.last_stay = GrantId { worker: self.key.worker(), stay: 0 };
         }
     }
 
@@ -136,9 +153,9 @@ impl<T> Ledger<T> {
     }
 
     /// The exchange that was dispatched last for this grant has been answered.
-    pub fn answered(&mut self, grant: GrantId) {
+    pub fn answered(&mut self, grant: GrantId, now: Instant) {
         if let Some(grant) = self.grant(grant) {
-            grant.answered();
+            grant.answered(now);
         }
     }
 
@@ -146,6 +163,13 @@ impl<T> Ledger<T> {
     pub fn closed(&mut self, grant: GrantId, now: Instant) {
         if self.grant(grant).is_some_and(|grant| grant.is_opening()) {
             self.reopen_at = Some(now + REOPEN);
+        }
+        if let Some(lost) = self.grant(grant).filter(|grant| grant.is_on_hold()) {
+            let (partition, stopped) = (lost.partition, lost.running());
+            if stopped > 0 {
+                tracing::warn!(worker = %self.name(), %partition, stopped, "leases have expired; stopped their tasks");
+            }
+            self.end_life(grant);
         }
         self.grants.retain(|other| other.id != grant);
     }

@@ -1,6 +1,8 @@
 //! Stories of one worker with sixteen slots, in which the test plays the partitions.
 
 use super::*;
+use grant::HOLD;
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use tablestack_protocol::exchange::{Exchange, Outcome};
@@ -13,18 +15,38 @@ const FIRST: PartitionId = PartitionId(1);
 const SECOND: PartitionId = PartitionId(2);
 
 struct Story {
-    ledger: Ledger<Rc<()>>,
+    ledger: Ledger<Rc<Tasks>>,
     now: Instant,
     /// Each running task holds a clone.
-    task: Rc<()>,
+    task: Rc<Tasks>,
     started: Vec<Ticket>,
+}
+
+#[derive(Default)]
+struct Tasks {
+    can_be_held: Cell<bool>,
+    held: Cell<usize>,
+}
+
+impl Task for Rc<Tasks> {
+    fn can_be_held(&self) -> bool {
+        self.can_be_held.get()
+    }
+
+    fn hold(&mut self) {
+        self.held.update(|held| held + 1);
+    }
+
+    fn resume(&mut self) {
+        self.held.update(|held| held - 1);
+    }
 }
 
 impl Story {
     fn new() -> Story {
         let identity = Identity { node: "node".into(), index: 17, slots: SLOTS as u32 };
         let ledger = Ledger::new(identity, vec![FIRST, SECOND], 1);
-        Story { ledger, now: Instant::now(), task: Rc::new(()), started: Vec::new() }
+        Story { ledger, now: Instant::now(), task: Rc::default(), started: Vec::new() }
     }
 
     /// The first stay is open, and runs these tickets.
@@ -32,6 +54,15 @@ impl Story {
         let mut story = Story::new();
         let grant = story.exchange().grant;
         story.hear(orders(grant, tickets));
+        (story, grant)
+    }
+
+    /// It has two tasks, which have just been held.
+    fn on_hold() -> (Story, GrantId) {
+        let (mut story, grant) = Story::running(0..2);
+        story.task.can_be_held.set(true);
+        story.pass(SELF_FENCE);
+        assert_eq!((story.tasks_alive(), story.task.held.get()), (2, 2));
         (story, grant)
     }
 
@@ -47,7 +78,7 @@ impl Story {
     /// Sends the exchange that is due, and has it answered.
     fn exchange(&mut self) -> Exchange {
         let exchange = self.send().expect("an exchange is due").exchange;
-        self.ledger.answered(exchange.grant);
+        self.ledger.answered(exchange.grant, self.now);
         exchange
     }
 
@@ -134,7 +165,7 @@ fn a_lone_report_goes_at_once_and_overtakes_a_heartbeat_but_not_another_report()
 
     story.finish(grant, 1);
     assert!(story.send().is_none());
-    story.ledger.answered(grant);
+    story.ledger.answered(grant, story.now);
     let next = story.exchange();
     assert_eq!((reports(&next), next.lent), (vec![(1, false)], SLOTS), "freed slots stay lent");
 }
@@ -182,7 +213,7 @@ fn slots_follow_a_worker_only_as_they_are_released() {
     let new = opening.exchange.grant;
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS - 2));
     assert_eq!(new, GrantId { stay: 2, ..old });
-    story.ledger.answered(new);
+    story.ledger.answered(new, story.now);
 
     story.finish(old, 0);
     story.finish(old, 1);
@@ -202,7 +233,7 @@ fn stays_open_in_order() {
     story.hear(orders(old, 0..1));
     story.hear(sent_on(old, 1, SLOTS - 1));
     assert!(story.send().is_none());
-    story.ledger.answered(old);
+    story.ledger.answered(old, story.now);
     assert_eq!(story.exchange().grant.stay, 2);
 }
 
@@ -220,7 +251,7 @@ fn the_fence_counts_from_when_the_answered_exchange_was_sent() {
     story.pass(HEARTBEAT);
     story.send().unwrap();
     story.pass(SELF_FENCE - HEARTBEAT - Duration::from_millis(1));
-    story.ledger.answered(grant);
+    story.ledger.answered(grant, story.now);
     story.pass(HEARTBEAT);
     assert_eq!(story.tasks_alive(), 1);
     story.pass(Duration::from_millis(1));
@@ -272,4 +303,40 @@ fn a_leaving_worker_finishes_its_tasks_and_goes_nowhere() {
     assert_eq!(reports(&story.exchange()), [(0, false)]);
     story.hear(sent_on(grant, 1, SLOTS));
     assert!(story.send().is_none() && !story.ledger.has_grants());
+}
+
+#[test]
+fn held_tasks_go_on_only_after_a_prompt_answer_and_nothing_starts_before() {
+    let (mut story, grant) = Story::on_hold();
+    story.hear(orders(grant, 2..3));
+    story.send().unwrap();
+    story.pass(HOLD - HEARTBEAT);
+    story.ledger.answered(grant, story.now);
+    story.pass(HOLD - HEARTBEAT);
+    assert_eq!((story.task.held.get(), &story.started[..]), (2, &[0, 1][..]));
+
+    let renewal = story.exchange();
+    assert_eq!((renewal.grant, renewal.resend_from, reports(&renewal)), (grant, Some(2), vec![]));
+    story.hear(orders(grant, 2..3));
+    assert_eq!((story.task.held.get(), story.tasks_alive()), (0, 3));
+}
+
+#[test]
+fn a_hold_keeps_its_slots_until_it_ends_in_a_fence() {
+    let (mut story, old) = Story::on_hold();
+    assert_eq!(story.send().unwrap().exchange.grant, old);
+    assert!(story.send().is_none());
+    story.pass(HOLD);
+    assert_eq!(story.tasks_alive(), 0);
+    let opening = story.send().unwrap();
+    assert_ne!(opening.exchange.grant.worker, old.worker);
+    assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS));
+}
+
+#[test]
+fn held_tasks_whose_leases_have_expired_never_go_on() {
+    let (mut story, old) = Story::on_hold();
+    story.ledger.closed(old, story.now);
+    assert_eq!((story.tasks_alive(), story.task.held.get()), (0, 2));
+    assert_ne!(story.exchange().grant.worker, old.worker);
 }
