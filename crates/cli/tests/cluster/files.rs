@@ -168,3 +168,30 @@ fn writes_and_reads_get_round_a_paused_store() {
     });
     cluster.resume(&paused);
 }
+
+/// They need more names from other partitions than one plan asks for.
+#[test]
+fn one_task_writes_very_many_files_and_others_read_and_move_them_all() {
+    let cluster = Cluster::start(&[]);
+    let paths = || (0..40_000).map(|number| format!("/many/{}/{number}", number % 3));
+    let writes = |paths: Vec<String>| -> Vec<_> {
+        paths.iter().map(|path| json!({"path": path, "bytes": 9})).collect()
+    };
+    let directories = (0..3).map(|number| format!("/many/{number}/first")).collect();
+    let renames: Vec<_> = paths().map(|path| json!({"from": path, "to": format!("{path}.moved")})).collect();
+    let tasks = [
+        json!({"id": "make", "group": "a", "sim": {"writes": writes(directories)}}),
+        json!({"id": "write", "group": "b", "after": ["make"], "sim": {"writes": writes(paths().collect())}}),
+        json!({"id": "read", "group": "c", "after": ["write"], "sim": {"reads": paths().collect::<Vec<_>>()}}),
+        json!({"id": "move", "group": "d", "after": ["read"], "sim": {"renames": renames}}),
+    ];
+    assert_eq!(
+        cluster.with_job("run", "many", tasks).ok().json()["remote_commit_share"]
+            .as_f64()
+            .map(|share| share >= 0.5),
+        Some(true)
+    );
+    cluster
+        .run(&["verify", &cluster.path("many.jsonl"), "--name=many", "--sample-files=50", "--allow-reruns"])
+        .ok();
+}

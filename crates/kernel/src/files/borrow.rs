@@ -13,6 +13,8 @@ use tablestack_protocol::files::Node;
 /// How many ticks a loan may lie unused. Shared directories are few, and dearer to be without.
 const IDLE_TICKS: u64 = 20;
 const IDLE_DIRECTORY_TICKS: u64 = 300;
+/// How much longer the loans of a large transaction stay. They can be recalled like any other.
+const LINGER_TICKS: u64 = 200;
 /// Each tick reviews an eighth of the loans, within these bounds.
 const REVIEWED_A_TICK: (usize, usize) = (256, 16 << 10);
 
@@ -35,7 +37,7 @@ pub struct Held {
     pub node: Option<Node>,
     /// The oldest transaction for which the lender wants it back.
     pub recalled: Option<Age>,
-    /// The tick at which it was last used, roughly.
+    /// The tick at which it was last used, roughly; or a later one, until which it lingers.
     pub used: u64,
 }
 
@@ -114,7 +116,7 @@ impl Kernel {
         let (files, now) = (&self.files, self.now());
         let mut loans = files.loans.iter_from(&files.next_to_review);
         let is_idle = |(key, loan): &&(Key, Loan)| {
-            loan.held().is_some_and(|held| self.ticks - held.used > held.idle_ticks())
+            loan.held().is_some_and(|held| self.ticks > held.used + held.idle_ticks())
                 && files.demand(key).is_none()
                 && !self.streams.is_stalled(loan.lender, now)
         };
@@ -140,6 +142,10 @@ impl Held {
     /// Uses are noted only now and then, so that most of them write nothing.
     pub(super) fn fresh_until(&self) -> u64 {
         self.used + self.idle_ticks() / 2
+    }
+
+    pub(super) fn linger(&mut self, ticks: u64) {
+        self.used = ticks + LINGER_TICKS;
     }
 
     fn idle_ticks(&self) -> u64 {

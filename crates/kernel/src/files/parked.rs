@@ -2,6 +2,10 @@
 //!
 //! A claim stays until its transaction ends, also after its row has arrived, and keeps that row from
 //! younger transactions. Each replanning can only add claims, so the oldest transaction always ends.
+//!
+//! To claim a million rows in one entry would stop the partition for seconds. So a plan ends at a bounded
+//! number of misses, and the transaction then *looks ahead*: it borrows for its remaining steps, a stretch at
+//! a time, and gives up those claims as it goes. The loans linger, so its next whole plan finds them at hand.
 
 use super::{Age, Demand, Files, Key, Need};
 use crate::Kernel;
@@ -11,12 +15,30 @@ use tablestack_protocol::files::FileOp;
 use tablestack_protocol::procedures::CallId;
 use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket};
 
+pub(super) const MISSES_AT_ONCE: usize = 16 << 10;
+/// A transaction with so many claims may well take longer than an idle loan lasts.
+const LINGERING_FROM_CLAIMS: usize = 1 << 10;
+
+/// The rows that a transaction needs. It may need more once it has seen them.
+#[derive(Default)]
+pub(crate) struct Missing {
+    pub(super) rows: Vec<(Key, Need)>,
+    /// The first step that was not looked at, or 0 if there is none.
+    pub(super) unseen_from: usize,
+    /// Whether they were found by looking ahead.
+    pub(super) is_ahead: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parked {
     pub purpose: Purpose,
     pub keys: Vec<Key>,
     /// How many of its claims are waiting.
     pub missing: u32,
+    /// How many of the first keys are claimed until it ends.
+    lasting: usize,
+    /// The step from which it will look ahead, unless this is 0.
+    pub(super) unseen_from: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,13 +59,15 @@ pub struct Claim {
 
 impl Kernel {
     /// Parks a transaction until `missing` is at hand. One that was parked before keeps its `age`.
-    pub(crate) fn park(&mut self, age: Option<Age>, purpose: Purpose, missing: Vec<(Key, Need)>) -> Age {
-        let (at, files) = (self.now(), &mut self.files);
+    pub(crate) fn park(&mut self, age: Option<Age>, purpose: Purpose, missing: Missing) -> Age {
+        let (at, ticks, files) = (self.now(), self.ticks, &mut self.files);
         files.transactions_parked += 1;
         let age = age.unwrap_or(Age { at, partition: self.partition, serial: files.transactions_parked });
-        let keys = files.parked.remove(&age).map(|earlier| earlier.keys).unwrap_or_default();
-        let mut parked = Parked { purpose, keys, missing: 0 };
-        for (key, need) in missing {
+        let (mut keys, lasting) =
+            files.parked.remove(&age).map(|it| (it.keys, it.lasting)).unwrap_or_default();
+        files.give_up_claims(age, keys.split_off(lasting), Some(ticks));
+        let mut parked = Parked { purpose, keys, missing: 0, lasting, unseen_from: missing.unseen_from };
+        for (key, need) in missing.rows {
             let claim = files.claims.get_or_insert_with(&(key.clone(), age), || {
                 parked.keys.push(key.clone());
                 Claim { need, waiting: false }
@@ -52,8 +76,22 @@ impl Kernel {
             *claim = Claim { need: claim.need.max(need), waiting: true };
             files.touched.push(key);
         }
+        if !missing.is_ahead {
+            parked.lasting = parked.keys.len();
+        }
         files.parked.insert(age, parked);
         age
+    }
+
+    /// Ends a transaction's wait, if it was parked, and gives up its claims.
+    pub(crate) fn unpark(&mut self, age: Option<Age>) {
+        let Some((age, Parked { keys, .. })) =
+            age.and_then(|age| Some((age, self.files.parked.remove(&age)?)))
+        else {
+            return;
+        };
+        let linger_from = (keys.len() >= LINGERING_FROM_CLAIMS).then_some(self.ticks);
+        self.files.give_up_claims(age, keys, linger_from);
     }
 
     /// Plans again the transactions whose last missing row has arrived, oldest first.
@@ -85,10 +123,13 @@ impl Kernel {
 }
 
 impl Files {
-    /// Ends a transaction's wait, if it was parked, and gives up its claims.
-    pub(crate) fn unpark(&mut self, age: Option<Age>) {
-        let Some(age) = age else { return };
-        for key in self.parked.remove(&age).into_iter().flat_map(|parked| parked.keys) {
+    fn give_up_claims(&mut self, age: Age, keys: Vec<Key>, linger_from: Option<u64>) {
+        for key in keys {
+            if let Some(tick) = linger_from
+                && let Some(held) = self.held_mut(&key)
+            {
+                held.linger(tick);
+            }
             let claim = (key, age);
             self.claims.remove(&claim);
             self.touched.push(claim.0);

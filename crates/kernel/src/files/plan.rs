@@ -1,6 +1,7 @@
 //! What a transaction means, worked out without changing anything.
 
-use super::{Files, Key, Need, Row, Shortcuts, Witness};
+use super::parked::{MISSES_AT_ONCE, Missing};
+use super::{Age, Files, Key, Need, Row, Shortcuts, Witness};
 use crate::{Kernel, Moment};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -11,8 +12,7 @@ use tablestack_protocol::{Inode, JobId, Name, Path, TaskRef, Time, path};
 
 /// Why a transaction cannot take effect now.
 pub(crate) enum Stop {
-    /// It needs these rows, and perhaps more once it has seen them.
-    Missing(Vec<(Key, Need)>),
+    Missing(Missing),
     Refused(FileError),
 }
 
@@ -41,7 +41,10 @@ pub(crate) struct Plan<'a> {
     moment: Moment,
     writer: Option<(JobId, TaskRef)>,
     changes: Changes,
-    missing: Vec<(Key, Need)>,
+    missing: Missing,
+    /// How many steps it has been given, and how many of the first it leaves out.
+    steps: usize,
+    left_out: usize,
     refusal: Option<FileError>,
     /// The directory that was resolved last. Neighbouring paths mostly share theirs.
     last_directory: (&'a str, Inode),
@@ -114,18 +117,45 @@ impl<'a> Plan<'a> {
                 witness: shortcuts.witness(),
                 ..Changes::default()
             },
+            steps: 0,
+            left_out: 0,
             files,
             shortcuts,
             moment,
             writer,
             has_removed: false,
-            missing: Vec::new(),
+            missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
         }
     }
 
-    /// The file at `path`. With `None`, [`finish`](Plan::finish) says why not.
+    /// Plans the transaction whose steps `give` gives, and which is parked under `age` if it was tried before.
+    /// One that is [looking ahead](super::parked) does that first, so `give` may be called twice.
+    #[inline]
+    pub fn run(mut self, age: Option<Age>, mut give: impl FnMut(&mut Plan<'a>)) -> Result<Changes, Stop> {
+        self.left_out = age.and_then(|age| self.files.parked.get(&age)).map_or(0, |it| it.unseen_from);
+        if self.left_out > 0 {
+            give(&mut self);
+            if !self.missing.rows.is_empty() {
+                return Err(Stop::Missing(Missing { is_ahead: true, ..self.missing }));
+            }
+            self = Plan::new(self.files, self.shortcuts, self.moment, self.writer);
+        }
+        give(&mut self);
+        match self.refusal {
+            Some(error) => Err(Stop::Refused(error)),
+            None if self.missing.rows.is_empty() => Ok(self.changes),
+            None => Err(Stop::Missing(self.missing)),
+        }
+    }
+
+    /// Counts steps that need not be planned this time.
+    pub fn pass_over(&mut self, steps: usize) {
+        self.steps += steps;
+    }
+
+    /// The file at `path`. With `None`, [`run`](Plan::run) says why not.
     pub fn read(&mut self, path: &'a str) -> Option<(Inode, Content)> {
         self.step(|plan| {
             let (key, found) = plan.existing(path, Need::Read)?;
@@ -148,27 +178,21 @@ impl<'a> Plan<'a> {
         });
     }
 
-    /// Whether rows have been missed, so that nothing seen so far is final.
+    /// Whether rows have been missed or steps left out, so that nothing seen so far is final.
     pub fn is_blocked(&self) -> bool {
-        !self.missing.is_empty()
+        !self.missing.rows.is_empty() || self.left_out > 0
     }
 
-    pub fn finish(self) -> Result<Changes, Stop> {
-        match self.refusal {
-            Some(error) => Err(Stop::Refused(error)),
-            None if self.missing.is_empty() => Ok(self.changes),
-            None => Err(Stop::Missing(self.missing)),
-        }
-    }
-
-    /// Steps after a miss go on only to find more misses, so that all are fetched at once.
+    /// Steps after a miss go on only to find more misses, so that many are fetched at once.
     fn step<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T, Halt>) -> Option<T> {
-        if self.refusal.is_some() {
+        self.steps += 1;
+        if self.refusal.is_some() || self.steps <= self.left_out || self.missing.unseen_from > 0 {
             return None;
         }
         match step(self) {
             Ok(value) => return Some(value),
-            Err(Halt::Refused(error)) if self.missing.is_empty() => self.refusal = Some(error),
+            Err(Halt::Refused(error)) if !self.is_blocked() => self.refusal = Some(error),
+            Err(_) if self.missing.rows.len() >= MISSES_AT_ONCE => self.missing.unseen_from = self.steps,
             Err(_) => {}
         }
         None
@@ -312,8 +336,8 @@ impl<'a> Plan<'a> {
             return Ok(changed.clone().map(|node| Found { node, fresh_until: 0 }));
         }
         let Some(Row { node, fresh_until }) = self.files.at_hand(self.moment.here, key, need) else {
-            if self.missing.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
-                self.missing.push((key.clone(), need));
+            if self.missing.rows.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
+                self.missing.rows.push((key.clone(), need));
             }
             return Err(Halt::Missing);
         };

@@ -46,9 +46,8 @@ impl Kernel {
         ops: Vec<FileOp<Content>>,
     ) -> Result<Vec<Option<Node>>, Refusal> {
         let moment = self.moment();
-        let mut plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
-        ops.iter().for_each(|op| plan.add(op));
-        let outcome = match plan.finish() {
+        let plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
+        let outcome = match plan.run(age, |plan| ops.iter().for_each(|op| plan.add(op))) {
             Ok(changes) => Ok(self.apply(changes).answers),
             Err(Stop::Refused(error)) => {
                 self.free_ops(ops);
@@ -59,7 +58,7 @@ impl Kernel {
                 return Err(Refusal::Parked);
             }
         };
-        self.files.unpark(age);
+        self.unpark(age);
         outcome
     }
 }

@@ -8,7 +8,7 @@ use super::grants::{Finished, Lease};
 use super::task::{Fate, Task};
 use crate::Kernel;
 use crate::events::EventKind;
-use crate::files::{Plan, Purpose, Stop};
+use crate::files::{Age, Plan, Purpose, Stop};
 use crate::record::Record;
 use bytes::Bytes;
 use smol_str::format_smolstr;
@@ -42,16 +42,17 @@ impl Kernel {
         let verdict = match &finished.outcome {
             None => return self.stage(grant, ticket, finished),
             Some(Outcome::Abandoned) => Verdict::Void("an upload of its had expired"),
-            Some(Outcome::Failed { .. }) => self.change_files(grant, ticket, &[]),
-            Some(_) => self.change_files(grant, ticket, &finished.effects.files),
+            Some(Outcome::Failed { .. }) => self.change_files(grant, ticket, finished.parked, [].iter()),
+            Some(_) => self.change_files(grant, ticket, finished.parked, finished.file_ops()),
         };
         if let Verdict::Stopped(Stop::Missing(missing)) = verdict {
             finished.parked = Some(self.park(finished.parked, Purpose::Commit { grant, ticket }, missing));
             return self.stage(grant, ticket, finished);
         }
-        self.files.unpark(finished.parked);
+        self.unpark(finished.parked);
         let Some(lease) = self.end_lease(grant, ticket) else { return };
-        let Finished { mut effects, outcome, parked, .. } = finished;
+        let mut effects = finished.take_effects();
+        let Finished { outcome, parked, .. } = finished;
         if let Some(log) = effects.log.take() {
             self.keep_log(&lease, *log);
         }
@@ -148,28 +149,39 @@ impl Kernel {
         }
     }
 
-    fn change_files(&mut self, grant: GrantId, ticket: Ticket, ops: &[FileOp<Content>]) -> Verdict {
+    fn change_files<'a>(
+        &mut self,
+        grant: GrantId,
+        ticket: Ticket,
+        age: Option<Age>,
+        ops: impl Iterator<Item = &'a FileOp<Content>> + Clone,
+    ) -> Verdict {
         let moment = self.moment();
         let Kernel { scheduler, files, shortcuts, .. } = self;
         let lease = scheduler.grants.get(&grant).and_then(|grant| grant.leases.get(grant.position(ticket)?));
         let Some(lease) = lease else { return Verdict::Void("its lease has ended") };
         let inputs_stand = shortcuts.holds(&lease.witness, moment.ticks);
-        let mut plan = Plan::new(
+        let plan = Plan::new(
             files,
             shortcuts,
             moment,
             Some((lease.job, TaskRef { partition: moment.here, number: lease.task })),
         );
-        if !inputs_stand && let Some(pending) = scheduler.task(lease.job, lease.task).and_then(Task::pending)
-        {
-            for (path, (given, _)) in pending.spec.reads.iter().zip(&lease.inputs) {
-                if plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked() {
-                    return Verdict::Void("a file that it read has changed");
+        let doubted = (!inputs_stand).then(|| scheduler.task(lease.job, lease.task).and_then(Task::pending));
+        let mut has_changed = false;
+        let planned = plan.run(age, |plan| {
+            match doubted.flatten() {
+                Some(pending) => {
+                    has_changed = pending.spec.reads.iter().zip(&*lease.inputs).any(|(path, (given, _))| {
+                        plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked()
+                    })
                 }
+                None => plan.pass_over(lease.inputs.len()),
             }
-        }
-        ops.iter().for_each(|op| plan.add(op));
-        match plan.finish() {
+            ops.clone().take_while(|_| !has_changed).for_each(|op| plan.add(op));
+        });
+        match planned {
+            _ if has_changed => Verdict::Void("a file that it read has changed"),
             Ok(changes) => Verdict::Applied { remote: self.apply(changes).remote },
             Err(stop) => Verdict::Stopped(stop),
         }
@@ -182,9 +194,9 @@ impl Kernel {
         if grant.draining {
             self.scheduler.notices.push((id, grant.next_ticket));
         }
-        if let Some(finished) = lease.finished.take() {
-            self.files.unpark(finished.parked);
-            self.free_effects(finished.effects);
+        if let Some(mut finished) = lease.finished.take() {
+            self.unpark(finished.parked);
+            self.free_effects(finished.take_effects());
         }
         let part = self.scheduler.part(lease.job)?;
         part.busy_slots -= u64::from(lease.slots);

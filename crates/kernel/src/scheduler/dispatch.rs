@@ -11,6 +11,7 @@ use crate::Kernel;
 use crate::files::{Age, Plan, Purpose, Stop, Witness};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
+use std::sync::Arc;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_protocol::tasks::TaskState;
@@ -30,7 +31,7 @@ pub(crate) struct Shortage {
 }
 
 /// The files that a task's reads name.
-type Inputs = (Box<[(Inode, Content)]>, Witness);
+type Inputs = (Arc<[(Inode, Content)]>, Witness);
 
 /// A grant with free slots. A pool of these is sorted with the emptiest first.
 struct Offer {
@@ -102,7 +103,7 @@ impl Kernel {
     pub(crate) fn resume_start(&mut self, age: Age, job: JobId, number: TaskNumber) {
         self.scheduler.staging = self.scheduler.staging.saturating_sub(1);
         if !self.scheduler.parts.get(&job).is_some_and(Part::is_open) {
-            self.files.unpark(Some(age));
+            self.unpark(Some(age));
         } else if self.find_inputs(Some(age), job, number).is_some() {
             self.scheduler.requeue(job, number);
         }
@@ -111,21 +112,21 @@ impl Kernel {
     /// The files that the task reads. Without them it has been parked, or has failed an attempt.
     fn find_inputs(&mut self, age: Option<Age>, job: JobId, number: TaskNumber) -> Option<Inputs> {
         let moment = self.moment();
-        let mut plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
+        let plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
         let reads = &self.scheduler.task(job, number)?.pending()?.spec.reads;
-        let files: SmallVec<[_; 8]> = reads.iter().filter_map(|path| plan.read(path)).collect();
-        match plan.finish() {
+        let mut files = SmallVec::<[_; 8]>::new();
+        match plan.run(age, |plan| files = reads.iter().filter_map(|path| plan.read(path)).collect()) {
             Ok(changes) => {
                 let witness = self.apply(changes).witness;
-                self.files.unpark(age);
-                return Some((files.into_iter().collect(), witness));
+                self.unpark(age);
+                return Some((Arc::from(&files[..]), witness));
             }
             Err(Stop::Missing(missing)) => {
                 self.park(age, Purpose::Start { job, task: number }, missing);
                 self.scheduler.staging += 1;
             }
             Err(Stop::Refused(error)) => {
-                self.files.unpark(age);
+                self.unpark(age);
                 self.scheduler.part(job)?.count_attempt(number);
                 self.fail_attempt(job, number, &error.to_string());
             }

@@ -84,8 +84,8 @@ impl Kernel {
                 outcome
             }
             Ok(effects) => {
-                finished.effects.files.extend(effects.files);
-                finished.effects.sends.extend(effects.sends);
+                finished.set_aside();
+                (finished.effects.files, finished.effects.sends) = (effects.files, effects.sends);
                 finished.effects.log = effects.log;
                 if let Some(more) = effects.yields {
                     let yields = finished.effects.yields.get_or_insert_default();

@@ -9,9 +9,12 @@ use crate::events::EventKind;
 use crate::files::{Age, Witness};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worker};
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, QUIET_TICKS};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket, Time};
@@ -55,7 +58,7 @@ pub struct Lease {
     pub task: TaskNumber,
     pub slots: u32,
     /// The files that its reads named when it was granted. These are copies, not references.
-    pub inputs: Box<[(Inode, Content)]>,
+    pub inputs: Arc<[(Inode, Content)]>,
     /// While this holds, its reads still name those files.
     #[serde(skip)]
     pub(super) witness: Witness,
@@ -68,10 +71,36 @@ pub struct Lease {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Finished {
     pub parts: u32,
-    pub effects: Effects<Content>,
+    /// The files and mail of the parts before the latest. Shared, so that copying a page does not copy them.
+    pub(super) earlier: Vec<Arc<Effects<Content>>>,
+    pub(super) effects: Effects<Content>,
     pub outcome: Option<Outcome>,
     /// Set while its commit waits for names.
     pub parked: Option<Age>,
+}
+
+impl Finished {
+    /// Takes the files and mail of the latest part out of [`effects`](Self::effects), to make room for the next.
+    pub(super) fn set_aside(&mut self) {
+        let (files, sends) = (mem::take(&mut self.effects.files), mem::take(&mut self.effects.sends));
+        self.earlier.push(Arc::new(Effects { files, sends, ..Effects::default() }));
+    }
+
+    pub(super) fn file_ops(&self) -> impl Iterator<Item = &FileOp<Content>> + Clone {
+        self.earlier.iter().flat_map(|part| &part.files).chain(&self.effects.files)
+    }
+
+    /// Those of all its parts.
+    pub(super) fn take_effects(&mut self) -> Effects<Content> {
+        if !self.earlier.is_empty() {
+            self.set_aside();
+        }
+        for part in self.earlier.drain(..).map(Arc::unwrap_or_clone) {
+            self.effects.files.extend(part.files);
+            self.effects.sends.extend(part.sends);
+        }
+        mem::take(&mut self.effects)
+    }
 }
 
 /// A worker as this partition last saw it. Of all partitions' rows, the one with the latest stay is true.
