@@ -213,6 +213,11 @@ kinds! {
 }
 
 impl RaftMessage {
+    /// Whether it is a part of an election that a disk must record.
+    pub fn is_ballot(&self) -> bool {
+        matches!(self.kind, Kind::RequestVote | Kind::Vote) && !self.reject
+    }
+
     pub fn from_raft(message: Message, sender: Standing) -> Option<RaftMessage> {
         Some(RaftMessage {
             kind: Kind::from_raft(message.msg_type)?,

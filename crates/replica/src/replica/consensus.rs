@@ -12,6 +12,7 @@ use crate::{Effect, Entry, Write};
 use raft::StateRole;
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 use tablestack_protocol::NodeId;
 use tablestack_protocol::planted::Bug;
 
@@ -24,8 +25,16 @@ pub(super) struct Writes {
     bytes: usize,
 }
 
+impl Writes {
+    /// Whether a vote, or a request for votes, has yet to leave.
+    pub fn hold_ballot(&self) -> bool {
+        self.under_way.iter().flat_map(|write| &write.promises).any(|(_, promise)| promise.is_ballot())
+    }
+}
+
 struct Unfinished {
     number: u64,
+    asked_at: Duration,
     last: Option<Position>,
     bytes: usize,
     incomplete: bool,
@@ -154,7 +163,7 @@ impl Replica {
             Kind::AppendResponse if !message.reject => {
                 self.matched = self.matched.max(Position { term: message.term, index: message.index });
             }
-            Kind::RequestVote | Kind::Vote if !message.reject => self.timer.await_election(cx),
+            _ if message.is_ballot() => self.timer.await_election(cx),
             // A ping shares their write to the socket, and its echo finds this shard by the partition.
             Kind::Heartbeat | Kind::HeartbeatResponse
                 if cx.pace.take_turn_to_ping(cx.now, to, 2 * cx.config.heartbeat) =>
@@ -188,7 +197,7 @@ impl Replica {
             let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
             let attaches = entries.iter().any(|entry| !entry.attachments.is_empty());
             let (clear, state) = (mem::take(&mut log.must_clear), log.state.clone());
-            let incomplete = state.incomplete;
+            let (asked_at, incomplete) = (cx.now, state.incomplete);
             cx.effects.push(Effect::Write(Write {
                 number,
                 partition: self.partition,
@@ -198,6 +207,7 @@ impl Replica {
             }));
             self.writes.under_way.push_back(Unfinished {
                 number,
+                asked_at,
                 last,
                 bytes,
                 incomplete,
@@ -232,6 +242,9 @@ impl Replica {
                 self.raft.on_persist_entries(last.index, last.term);
             }
             for (to, promise) in write.promises {
+                if promise.is_ballot() {
+                    self.timer.await_slow_election(cx, cx.since(write.asked_at));
+                }
                 cx.send(to, self.partition, Says::Raft(promise));
             }
         }

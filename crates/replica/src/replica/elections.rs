@@ -58,6 +58,13 @@ impl Timer {
         self.patience = cx.config.election + self.courtesy;
     }
 
+    /// This replica's ballot has just left, after its disk `took` so long. The other's disk may be as slow,
+    /// and have another write to finish first.
+    pub fn await_slow_election(&mut self, cx: &Context, took: Duration) {
+        self.await_election(cx);
+        self.patience += 2 * took.min(2 * cx.config.election);
+    }
+
     pub fn invite(&mut self, term: u64) {
         self.invited = Some(term);
     }
@@ -99,6 +106,7 @@ impl Replica {
         let log = &self.raft.raft_log;
         self.is_voter(cx.node)
             && !cx.leaving
+            && !self.writes.hold_ballot()
             && self.rejoin.may_elect(self.last_position())
             && log.applied == log.committed
             && log.persisted == log.last_index()

@@ -306,6 +306,10 @@ impl Cluster {
 }
 
 impl Store {
+    pub fn is_writing(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
     fn poll(&mut self, now: Duration) -> Vec<Effect> {
         let mut effects = Vec::new();
         let Some(shard) = self.shard.as_mut().filter(|_| !self.paused) else { return effects };

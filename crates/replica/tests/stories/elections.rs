@@ -99,3 +99,26 @@ fn leadership_leaves_a_store_whose_disk_hangs() {
     cluster.run(seconds(10.0));
     cluster.save(B, "still here");
 }
+
+/// A candidate's request waits for its own disk, and the vote then waits for the voter's.
+#[test]
+fn an_election_among_slow_disks_is_not_begun_again_before_it_can_end() {
+    for write_steps in [120, 200, 300] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(A, "saved");
+        cluster.run(seconds(0.1));
+        let term = cluster.statuses(HOME)[&A].term;
+        cluster.kill(A);
+        let mut waited = [0, 0];
+        for _ in 0..4_000 {
+            for (node, waited) in [B, C].into_iter().zip(&mut waited) {
+                let store = cluster.store(node);
+                *waited = if store.is_writing() && store.stalled { *waited + 1 } else { 0 };
+                store.stalled = *waited < write_steps;
+            }
+            cluster.step();
+        }
+        let leader = cluster.leader().expect("there is no leader");
+        assert_eq!(cluster.statuses(HOME)[&leader].term, term + 1);
+    }
+}
