@@ -1,4 +1,5 @@
-//! The files that make a cluster: its authority, and a first credential for stores, workers and an administrator.
+//! The files that make a cluster: its authority, and a first credential for stores, workers, an observer
+//! and an administrator.
 
 use crate::Exit;
 use crate::global::ACCESS_FILE;
@@ -13,6 +14,7 @@ use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 
 pub const STORE_FILE: &str = "store.toml";
+pub const OBSERVER_FILE: &str = "observer.toml";
 pub const WORKER_FILE: &str = "worker.toml";
 
 /// How a new cluster divides its rows, and how often it copies them.
@@ -111,6 +113,7 @@ pub fn write_credentials(
         issuer.record(STORE_FILE, &store_file.access)?;
         store_file.save(&folder.join(STORE_FILE))?;
         issuer.issue(Role::Worker, WORKER_FILE, stores.clone())?;
+        issuer.issue(Role::Observer, OBSERVER_FILE, stores.clone())?;
         issuer.issue(Role::Admin, ACCESS_FILE, stores).map(drop)
     };
     write().with_context(|| format!("cannot write the credentials to {}", folder.display()))

@@ -12,6 +12,7 @@ pub mod job_file;
 mod joining;
 mod leftovers;
 pub mod local;
+mod logs;
 pub mod operator;
 pub mod output;
 mod queries;
@@ -26,7 +27,6 @@ pub use global::Global;
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::process::ExitCode;
-use tracing_subscriber::EnvFilter;
 
 /// Runs tasks, mail and files on a cluster whose whole state is rows in one replicated database.
 #[derive(Parser)]
@@ -45,11 +45,7 @@ pub fn command_line() -> clap::Command {
 
 pub fn main() -> ExitCode {
     let CommandLine { global, command } = CommandLine::parse();
-    let filter =
-        EnvFilter::try_from_env("TABLESTACK_LOG").unwrap_or_else(|_| "info,raft=warn,fuser=error".into());
-    // A log that cannot be written, on a full disk say, must not stop the process.
-    let logs = tracing_subscriber::fmt().log_internal_errors(false);
-    logs.with_env_filter(filter).with_writer(std::io::stderr).init();
+    logs::start();
     raise_open_files_limit();
     exit::report(command.run(&global))
 }

@@ -1,49 +1,64 @@
-//! Joins a store and its SQL service, neither of which depends on the other.
+//! Joins a store, its SQL service and its HTTP port, none of which starts another.
 
 use futures::future::BoxFuture;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use tablestack_net::{Connection, Gate};
+use tablestack_net::{Access, Connection, Gate};
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::{Epoch, PartitionId, Refusal};
 use tablestack_sql::{Kernel, Limits, Server};
-use tablestack_store::{Images, QUERY_THREADS, Queries, Settings};
+use tablestack_store::{Images, Instruments, QUERY_THREADS, Queries, Settings};
 
-struct Service(Server);
+struct Service {
+    sql: Server,
+    http: TcpListener,
+    access: Access,
+    gate: Gate,
+}
+
 struct StoreImages(Images);
 
-/// Serves SQL at `address`, or else on any port of the host at which the store listens.
+/// `addresses` are for SQL and for HTTP. One that is missing is any port of the host at which the store listens.
 pub fn start(
     store: &Settings,
     map: &ClusterMap,
     gate: &Gate,
-    address: Option<String>,
+    addresses: [Option<String>; 2],
     limits: Limits,
 ) -> io::Result<Box<dyn Queries>> {
-    let address = address.unwrap_or_else(|| {
-        let known_as = map.stores.get(&store.node).map_or("", |own| &own.address);
-        let own = store.listen.as_deref().unwrap_or(known_as);
-        format!("{}:0", Store::host_of(own))
+    let known_as = map.stores.get(&store.node).map_or("", |own| &own.address);
+    let any_port = format!("{}:0", Store::host_of(store.listen.as_deref().unwrap_or(known_as)));
+    let [sql, http] = addresses.map(|address| {
+        let address = address.as_ref().unwrap_or(&any_port);
+        TcpListener::bind(address)
+            .map_err(|cause| io::Error::other(format!("cannot listen on {address}: {cause}")))
     });
-    let listener = TcpListener::bind(&address)
-        .map_err(|cause| io::Error::other(format!("cannot listen on {address}: {cause}")))?;
-    tracing::info!(address = %listener.local_addr()?, "serving SQL");
-    let (access, map) = (store.access.clone(), map.clone());
+    let (sql, http, access, gate) = (sql?, http?, store.access.clone(), gate.clone());
+    tracing::info!(sql = %sql.local_addr()?, http = %http.local_addr()?, "serving SQL and HTTP");
     let settings = tablestack_sql::Settings {
-        access,
+        access: access.clone(),
         gate: gate.clone(),
         node: store.node,
-        map,
+        map: map.clone(),
         limits,
+        http_port: http.local_addr()?.port(),
         thread_name: QUERY_THREADS,
     };
-    Ok(Box::new(Service(Server::start(settings, listener).map_err(io::Error::other)?)))
+    Ok(Box::new(Service { sql: Server::start(settings, sql).map_err(io::Error::other)?, http, access, gate }))
 }
 
 impl Queries for Service {
     fn serve(&self, connection: Connection, images: Images) -> BoxFuture<'_, ()> {
-        Box::pin(async move { self.0.serve(connection, &StoreImages(images)).await })
+        Box::pin(async move { self.sql.serve(connection, &StoreImages(images)).await })
+    }
+
+    fn watch(&self, instruments: Instruments) -> io::Result<()> {
+        let (access, gate, sessions) = (self.access.clone(), self.gate.clone(), self.sql.sessions());
+        tablestack_web::start(
+            tablestack_web::Settings { access, gate, sessions, instruments },
+            self.http.try_clone()?,
+        )
     }
 }
 

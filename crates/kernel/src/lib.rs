@@ -135,6 +135,7 @@ impl Kernel {
             self.expire_grants();
             self.return_idle_loans();
             self.review_uploads();
+            self.note_activity();
             self.answers.forget_old(self.now());
         }
         self.resume_parked();

@@ -68,6 +68,10 @@ impl Outbox {
         self.bytes
     }
 
+    pub fn len(&self) -> usize {
+        self.parcels.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.parcels.is_empty()
     }

@@ -41,6 +41,11 @@ impl Access {
         Ok(access)
     }
 
+    /// What a program such as Prometheus needs to know a store. It is no secret.
+    pub fn authority_pem(&self) -> &str {
+        &self.authority
+    }
+
     pub fn certificate_pem(&self) -> &str {
         &self.certificate
     }

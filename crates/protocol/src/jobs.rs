@@ -199,6 +199,11 @@ impl Histogram {
         }
     }
 
+    /// The upper end and the count of each bucket, in order.
+    pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
+        self.0.iter().map(|(&upper, &count)| (Duration::from_micros(upper), count))
+    }
+
     /// An upper bound on the given quantile, from 0 to 1.
     pub fn quantile(&self, quantile: f64) -> Duration {
         let wanted = (self.0.values().sum::<u64>() as f64 * quantile).ceil() as u64;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::jobs::Histogram;
 use tablestack_protocol::procedures::Answer;
 use tablestack_protocol::wire::{Response, Tell};
 use tablestack_protocol::{Clock, Epoch, NodeId, PartitionId, Stamp};
@@ -37,6 +38,8 @@ pub(crate) struct Context {
     pub leaders: BTreeMap<PartitionId, NodeId>,
     /// The latest epochs whose queries have ended.
     pub released: BTreeSet<Epoch>,
+    /// How long the entries that its leaders logged took until they were applied.
+    pub commit_times: Histogram,
     pub effects: Vec<Effect>,
 }
 
@@ -58,6 +61,7 @@ impl Context {
             founding,
             pace: Pace::default(),
             leaving: false,
+            commit_times: Histogram::default(),
             now: Duration::ZERO,
             clock: Clock::default(),
             beat: false,

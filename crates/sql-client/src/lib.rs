@@ -37,6 +37,7 @@ pub const FORBIDDEN: &str = "42501";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Login {
     pub port: u16,
+    pub http_port: u16,
     pub password: String,
 }
 
@@ -109,12 +110,15 @@ pub struct Client {
     /// The error of the current query, which is reported once the store is ready for the next.
     failure: Option<Error>,
     is_open: bool,
+    max_message_bytes: usize,
 }
 
 /// How libpq gets in.
 pub struct Directions {
     /// Of every store that answers.
     addresses: String,
+    /// Those stores' HTTP ports, as `host:port`.
+    pub http: Vec<String>,
     pub password: String,
 }
 
@@ -145,10 +149,16 @@ pub async fn directions(access: &Access, patience: Duration) -> Result<Direction
         }
     });
     let logins = logins.await?;
-    let password = logins.first().map_or("", |(_, password)| password);
-    let hosts: Vec<_> =
-        logins.iter().filter(|login| login.1 == password).map(|login| login.0.as_str()).collect();
-    Ok(Directions { addresses: hosts.join(","), password: password.into() })
+    let password = logins.first().map_or("", |(_, login)| &login.password);
+    let at = |port: fn(&Login) -> u16| {
+        let agreeing = logins.iter().filter(|(_, login)| login.password == password);
+        agreeing.map(|(host, login)| format!("{host}:{}", port(login))).collect::<Vec<_>>()
+    };
+    Ok(Directions {
+        addresses: at(|it| it.port).join(","),
+        http: at(|it| it.http_port),
+        password: password.into(),
+    })
 }
 
 impl Client {
@@ -157,10 +167,21 @@ impl Client {
         let connector = connector(access)?;
         patiently(patience, || async {
             let asked = access.stores.iter().map(|store| Box::pin(ask_for_login(&connector, store)));
-            let ((address, password), _) = select_ok(asked).await?;
-            promptly(Client::log_in(&connector, &address, &password)).await
+            let ((host, Login { port, password, .. }), _) = select_ok(asked).await?;
+            promptly(Client::log_in(&connector, &format!("{host}:{port}"), &password)).await
         })
         .await
+    }
+
+    /// A session that needs no login.
+    pub fn over(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Client {
+        let (socket, buffer) = (Box::new(socket), BytesMut::new());
+        Client { socket, buffer, failure: None, is_open: true, max_message_bytes: usize::MAX }
+    }
+
+    /// A row that is larger than about this is not kept in memory, and ends the session.
+    pub fn limit_messages(&mut self, bytes: usize) {
+        self.max_message_bytes = bytes;
     }
 
     async fn log_in(connector: &Connector, address: &str, password: &str) -> Result<Client, Error> {
@@ -168,12 +189,7 @@ impl Client {
         tablestack_net::keep_watch(&socket)?;
         write(&mut socket, SslRequest::new()).await?;
         socket.read_u8().await?;
-        let mut client = Client {
-            socket: Box::new(connector.secure(socket).await?),
-            buffer: BytesMut::new(),
-            failure: None,
-            is_open: true,
-        };
+        let mut client = Client::over(connector.secure(socket).await?);
         let mut startup = Startup::new();
         startup.parameters.insert("user".into(), user_of(password).into());
         write(&mut client.socket, startup).await?;
@@ -252,6 +268,9 @@ impl Client {
             {
                 return Ok(message);
             }
+            if self.buffer.len() > self.max_message_bytes {
+                return Err(io::Error::other("a row is too large").into());
+            }
             self.buffer.reserve(16 << 10);
             if self.socket.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
@@ -264,8 +283,8 @@ fn connector(access: &Access) -> Result<Connector, Error> {
     Connector::new(access).map_err(|error| Error::Unreachable(error.to_string()))
 }
 
-/// The address of a store's SQL port, and its password.
-async fn ask_for_login(connector: &Connector, store: &str) -> Result<(String, String), Error> {
+/// Returns the store's host too.
+async fn ask_for_login(connector: &Connector, store: &str) -> Result<(String, Login), Error> {
     promptly(async {
         let mut connection =
             connector.connect_to(store, Service::SqlLogin).await.map_err(|error| match error {
@@ -273,8 +292,7 @@ async fn ask_for_login(connector: &Connector, store: &str) -> Result<(String, St
                 ConnectError::Refused(refusal) => Error::Barred(refusal),
                 error => Error::Unreachable(error.to_string()),
             })?;
-        let Login { port, password } = connection.reader.receive().await.map_err(io::Error::other)?;
-        Ok((format!("{}:{port}", Store::host_of(store)), password))
+        Ok((Store::host_of(store).into(), connection.reader.receive().await.map_err(io::Error::other)?))
     })
     .await
 }

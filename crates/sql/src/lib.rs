@@ -21,7 +21,7 @@ mod tables;
 mod wire;
 
 pub use runner::{COMMAND as RUNNER_COMMAND, run as run_runner};
-pub use server::{Images, Limits, Server, Settings, StartError};
+pub use server::{Images, Limits, Server, Sessions, Settings, StartError};
 pub use tables::reference;
 pub use tablestack_kernel::Kernel;
 pub use tablestack_sql_client as client;

@@ -1,9 +1,9 @@
 //! The SQL service of one store: its threads, its port and its limits.
 
 use crate::STACK_BYTES;
-use crate::client::Login;
+use crate::client::{Client, Login};
 use crate::plan::Engine;
-use crate::runner::{Pool, Setup};
+use crate::runner::{Greeting, Pool, Setup};
 use crate::snapshot::{Cluster, Holder};
 use crate::wire::{Port, Relay};
 use futures::future::BoxFuture;
@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_kernel::Kernel;
-use tablestack_net::{Access, AccessError, Connection, Gate, Service};
+use tablestack_net::{Access, AccessError, Connection, Gate, Role, Service};
 use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal};
 use tokio::runtime::{self, Runtime};
@@ -36,6 +36,8 @@ pub struct Settings {
     pub node: NodeId,
     pub map: ClusterMap,
     pub limits: Limits,
+    /// Clients are told of it with their password.
+    pub http_port: u16,
     /// For the threads that run queries. A panic on one of them need not end the process.
     pub thread_name: &'static str,
 }
@@ -60,14 +62,34 @@ pub enum StartError {
 /// It serves until it is dropped.
 pub struct Server {
     port: u16,
+    http_port: u16,
+    sessions: Sessions,
     gate: Gate,
     holder: Holder,
     _threads: Runtime,
 }
 
+/// Sessions for the store's other ports, which check credentials and bound their number themselves.
+#[derive(Clone)]
+pub struct Sessions {
+    relay: Arc<Relay>,
+    threads: runtime::Handle,
+}
+
+impl Sessions {
+    pub fn open(&self, role: Role) -> Client {
+        let ((ours, theirs), relay) = (tokio::io::duplex(64 << 10), self.relay.clone());
+        self.threads.spawn(async move {
+            let (reader, writer) = tokio::io::split(theirs);
+            relay.serve(reader, writer, &Greeting { role, version: (3, 0) }, &Default::default()).await
+        });
+        Client::over(ours)
+    }
+}
+
 impl Server {
     pub fn start(
-        Settings { access, gate, node, map, limits, thread_name }: Settings,
+        Settings { access, gate, node, map, limits, http_port, thread_name }: Settings,
         listener: std::net::TcpListener,
     ) -> Result<Server, StartError> {
         let threads = start_threads(thread_name, limits.threads)?;
@@ -78,9 +100,15 @@ impl Server {
         let holder =
             Holder::new(&engine, threads.handle().clone(), Cluster::new(&access, node, &map, limits)?);
         let pool = Pool::new(Setup { access: access.clone(), node, map, limits })?;
-        let port = Port::new(&access, gate.clone(), Arc::new(Relay::new(pool, limits.timeout)))?;
+        let relay = Arc::new(Relay::new(pool, limits.timeout));
+        let port = Port::new(&access, gate.clone(), relay.clone())?;
+        let sessions = Sessions { relay, threads: threads.handle().clone() };
         threads.spawn(port.serve(tokio::net::TcpListener::from_std(listener)?));
-        Ok(Server { port: number, gate, holder, _threads: threads })
+        Ok(Server { port: number, http_port, sessions, gate, holder, _threads: threads })
+    }
+
+    pub fn sessions(&self) -> Sessions {
+        self.sessions.clone()
     }
 
     /// Serves a connection to the store's own port: a client that wants to know how to log in, or a store
@@ -89,7 +117,11 @@ impl Server {
         let served = match connection.service {
             Service::Queries => self.holder.serve(connection, images).await,
             _ => {
-                let login = Login { port: self.port, password: self.gate.password(connection.peer) };
+                let login = Login {
+                    port: self.port,
+                    http_port: self.http_port,
+                    password: self.gate.password(connection.peer),
+                };
                 connection.writer.send(&login).await
             }
         };

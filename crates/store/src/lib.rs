@@ -15,6 +15,7 @@
 mod damage;
 mod disk;
 mod error;
+mod instruments;
 mod membership;
 mod node;
 mod pressure;
@@ -24,6 +25,7 @@ mod shard;
 mod sockets;
 
 pub use error::StoreError;
+pub use instruments::{Instruments, Readings, ReplicaReadings, WorkReadings};
 pub use membership::{join, member_in};
 pub use node::{found, serve};
 pub use pressure::machine_memory;

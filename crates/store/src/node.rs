@@ -6,7 +6,7 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, Maps};
 use crate::shard::{self, Inbox, Input, Report};
 use crate::sockets::Peers;
-use crate::{QUERY_THREADS, Queries, Settings, pressure, sockets};
+use crate::{Instruments, QUERY_THREADS, Queries, Settings, pressure, sockets};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -17,6 +17,7 @@ use tablestack_net::{Acceptor, Connector, Gate};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::content::Address;
+use tablestack_protocol::jobs::Histogram;
 use tablestack_replica::Kernel;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Handle, Runtime};
@@ -48,6 +49,10 @@ pub struct Port {
     pub inbox: Inbox,
     pub report: Mutex<Report>,
     pub doubts: Doubts,
+    /// How long each write to its log took.
+    pub syncs: Mutex<Histogram>,
+    /// Held while its inbox has a question from the [`Instruments`].
+    pub being_read: Arc<tokio::sync::Mutex<()>>,
     /// Set once it has been recovered.
     pub disk: OnceLock<ShardDisk>,
 }
@@ -103,6 +108,7 @@ pub fn serve(
         layout,
         stop,
     });
+    node.queries.watch(Instruments(node.clone())).map_err(StoreError::NoQueries)?;
     for number in 0..node.shards.len() {
         node.spawn(format!("shard-{number}"), move |node| shard::run(node, number));
     }

@@ -50,12 +50,12 @@ fn shortage(settings: &Settings, before: Option<Shortage>) -> Option<Shortage> {
     memory.max(disk.and_then(|excess| judge(Resource::Disk, excess, SEVERE_DISK)))
 }
 
-fn resident_memory() -> Option<u64> {
+pub fn resident_memory() -> Option<u64> {
     let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as u64)
 }
 
-fn free_disk(folder: &Path) -> Option<u64> {
+pub fn free_disk(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)
 }
 

@@ -1,7 +1,9 @@
-//! What a store lends to the SQL service, of which it knows nothing else.
+//! What a store lends to its SQL service and its HTTP port, of which it knows nothing else.
 
+use crate::Instruments;
 use crate::node::Node;
 use crate::shard::Input;
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use tablestack_net::Connection;
@@ -15,6 +17,9 @@ pub const QUERY_THREADS: &str = "sql";
 pub trait Queries: Send + Sync {
     /// Takes over a connection whose service is one of SQL's, and whose role has been checked.
     fn serve(&self, connection: Connection, images: Images) -> Pin<Box<dyn Future<Output = ()> + Send + '_>>;
+
+    /// Is called once, as the store starts.
+    fn watch(&self, instruments: Instruments) -> io::Result<()>;
 }
 
 /// The frozen images of the partitions that this store leads.

@@ -51,7 +51,11 @@ fn suggest(cluster: &LocalCluster, chosen_folder: Option<&Path>, seed: u64) {
     let program =
         env::args_os().next().map_or("tablestack".into(), |program| program.to_string_lossy().into_owned());
     let folder_flag = chosen_folder.map_or(String::new(), |folder| format!(" --dir {}", folder.display()));
-    eprintln!("\nThe cluster is still running. Try:\n");
+    eprintln!("\nThe cluster is still running.");
+    if let Ok(link) = cluster.dashboard() {
+        eprintln!("Watch it at {link}");
+    }
+    eprintln!("Try:\n");
     if chosen_folder.is_some() {
         eprintln!("    export TABLESTACK_CLUSTER={}", cluster.access_file().display());
     }

@@ -23,6 +23,7 @@ pub mod bench;
 pub mod check;
 pub mod completions;
 pub mod credentials;
+pub mod dashboard;
 pub mod demo;
 pub mod down;
 pub mod exec;
@@ -51,6 +52,7 @@ commands! {
     Up => up,
     Down => down,
     Status => status,
+    Dashboard => dashboard,
     Node => node,
     Run => run,
     Submit => submit,

@@ -144,7 +144,7 @@ fn is_complete(text: &str) -> bool {
     !is_quoted && last == ';'
 }
 
-fn with_exit(error: Error) -> anyhow::Error {
+pub(super) fn with_exit(error: Error) -> anyhow::Error {
     let exit = match &error {
         error if error.is_unavailable() => Exit::Unavailable,
         error if error.is_invalid() => Exit::Usage,

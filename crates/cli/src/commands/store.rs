@@ -39,6 +39,9 @@ pub struct Args {
     /// Where to serve SQL; `tablestack sql --url` finds it [default: any free port beside the other]
     #[arg(long, value_name = "HOST:PORT")]
     pub sql_listen: Option<String>,
+    /// Where to serve the dashboard and /metrics; `tablestack dashboard` finds it [default: likewise]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http_listen: Option<String>,
     #[command(flatten)]
     pub tuning: Tuning,
 }
@@ -92,8 +95,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let outcome = match args.found {
         true => tablestack_store::found(&settings),
         false => {
+            let addresses = [args.sql_listen, args.http_listen];
             let limits = args.tuning.sql_limits(settings.shards);
-            let start_sql = |map: &_, gate: &_| queries::start(&settings, map, gate, args.sql_listen, limits);
+            let start_sql = |map: &_, gate: &_| queries::start(&settings, map, gate, addresses, limits);
             tablestack_store::serve(settings.clone(), start_sql)
         }
     };

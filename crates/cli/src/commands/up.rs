@@ -25,13 +25,19 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         cluster.add_stores(count, global.timeout)?;
         cluster = LocalCluster::up(&folder, &args.shape, global.timeout)?;
     }
-    let access = cluster.access_file();
+    // There is no link if the observer's file has been deleted, which is no reason to fail.
+    let (access, link) = (cluster.access_file(), cluster.dashboard().ok());
     if global.json {
-        return output::json(&serde_json::json!({ "access": access, "nodes": cluster.nodes() }));
+        return output::json(
+            &serde_json::json!({ "access": access, "nodes": cluster.nodes(), "dashboard": link }),
+        );
     }
     eprintln!("The cluster in {} is up: {}.", folder.display(), cluster.shape());
     if let Some(count) = args.add_stores {
         eprintln!("{count} more stores have joined; `tablestack node list` shows replicas moving to them.");
+    }
+    if let Some(link) = link {
+        eprintln!("To watch it: {link}");
     }
     if args.dir.is_some() {
         eprintln!("To use it: export TABLESTACK_CLUSTER={}", access.display());

@@ -2,7 +2,7 @@
 
 use super::{LocalCluster, lock, ports};
 use crate::block_on;
-use crate::founding::WORKER_FILE;
+use crate::founding::{OBSERVER_FILE, WORKER_FILE};
 use crate::global::connect;
 use anyhow::Context;
 use std::collections::BTreeMap;
@@ -35,7 +35,9 @@ impl LocalCluster {
                 let store = AddStore(Store::new(NodeId::default(), &address, ""));
                 joined.insert(client.call(PartitionId::MAP, store).await?.0, address.clone());
                 private::write(&self.folder.join(JOINED_FILE), &serde_json::to_vec_pretty(&joined)?)?;
-                for file in [self.access_file(), self.folder.join(WORKER_FILE)] {
+                for file in
+                    [self.access_file(), self.folder.join(WORKER_FILE), self.folder.join(OBSERVER_FILE)]
+                {
                     let mut access = Access::load(&file)?;
                     access.stores.push(address.clone());
                     access.save(&file)?;

@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! access.toml                                the administrator's credential
+//! observer.toml                              the dashboard's
 //! store.toml, worker.toml, authority.toml    the nodes' credentials, and what issues more
 //! shape.json                                 its nodes, as they were first configured
 //! joined.json                                the stores that were added later
-//! sql-ports.json                             where its stores serve SQL
+//! ports.json                                 where its stores serve SQL and HTTP
 //! nodes.json                                 its processes, for scripts
 //! store-1/, worker-1/, ...                   each process's data
 //! logs/                                      each process's output
@@ -22,7 +23,7 @@ mod shape;
 pub use processes::{Node, Role};
 pub use shape::Shape;
 
-use crate::founding::{self, STORE_FILE, StoreFile, WORKER_FILE};
+use crate::founding::{self, OBSERVER_FILE, STORE_FILE, StoreFile, WORKER_FILE};
 use crate::global::ACCESS_FILE;
 use crate::survey::{Health, Survey};
 use crate::{Exit, block_on};
@@ -32,7 +33,7 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::thread;
 use std::time::{Duration, Instant};
-use tablestack_net::{Access, private};
+use tablestack_net::{Access, Gate, private};
 
 /// What a founding in progress has decided. It is renamed to [`SHAPE_FILE`] at the end.
 const DRAFT_FILE: &str = "founding.json";
@@ -92,6 +93,15 @@ impl LocalCluster {
         &self.nodes
     }
 
+    /// A link that signs in to the dashboard as the cluster's first observer. The stores need not answer yet.
+    pub fn dashboard(&self) -> anyhow::Result<String> {
+        let gate = Gate::new(&StoreFile::load(&self.folder.join(STORE_FILE))?.access);
+        let observer = Access::load(&self.folder.join(OBSERVER_FILE))?.credential()?;
+        let mut urls = self.nodes.iter().filter_map(|node| node.http.as_ref());
+        // The founders may have been removed since.
+        Ok(tablestack_web::link(urls.next_back().context("there is no store")?, &gate.password(observer)))
+    }
+
     fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
         let folder = folder.canonicalize()?;
         let shape = fs::read(folder.join(SHAPE_FILE))?;
@@ -99,8 +109,8 @@ impl LocalCluster {
             serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
         let addresses =
-            ports::with_sql((1..).zip(addresses).chain(joined::load(&folder)?).collect(), &folder)?;
-        let stores = addresses.into_iter().map(|(number, both)| store(&folder, &shape, number, both));
+            ports::with_services((1..).zip(addresses).chain(joined::load(&folder)?).collect(), &folder)?;
+        let stores = addresses.into_iter().map(|(number, all)| store(&folder, &shape, number, all));
         let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
         let mut nodes: Vec<Node> = stores.chain(workers).collect();
         processes::find(&mut nodes)?;
@@ -185,17 +195,23 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
     Ok(private::sync_folder(folder)?)
 }
 
-/// `addresses` are its own and that for SQL.
-fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 2]) -> Node {
+/// `addresses` are its own, that for SQL and that for HTTP.
+fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 3]) -> Node {
     let name = founding::store_name(number);
     let naming =
         ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
     let mut arguments = vec![format!("--data={}", text(folder, &name))];
     arguments.extend((number > shape.stores).then(|| format!("--cluster={}", text(folder, ACCESS_FILE))));
-    arguments.push(format!("--sql-listen={}", addresses[1]));
+    arguments.extend([format!("--sql-listen={}", addresses[1]), format!("--http-listen={}", addresses[2])]);
     arguments.extend(shape.tuning.sharing_with(shape.stores).flags());
     let ports = addresses.iter().filter_map(|address| address.rsplit(':').next()?.parse().ok()).collect();
-    Node { ports, addresses: addresses.into(), ..Node::new(folder, name, Role::Store, naming, arguments) }
+    let http = Some(tablestack_web::url(&addresses[2]));
+    Node {
+        ports,
+        http,
+        addresses: addresses.into(),
+        ..Node::new(folder, name, Role::Store, naming, arguments)
+    }
 }
 
 fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tablestack_net::private;
 
-const SQL_PORTS_FILE: &str = "sql-ports.json";
+const PORTS_FILE: &str = "ports.json";
 /// Below this are the ports of well-known services.
 const LOWEST: u16 = 10_000;
 /// A store that has just been killed holds its port until its memory has been freed.
@@ -40,20 +40,25 @@ pub fn choose(count: usize, cluster: &Path) -> anyhow::Result<Vec<String>> {
     Ok(addresses)
 }
 
-/// Adds to each store's address the one at which it serves SQL, which is chosen once and then kept.
-pub fn with_sql(stores: Vec<(u32, String)>, cluster: &Path) -> anyhow::Result<Vec<(u32, [String; 2])>> {
-    let file = cluster.join(SQL_PORTS_FILE);
-    let mut kept: BTreeMap<u32, String> = match fs::read(&file) {
+/// Adds to each store's address those for SQL and for HTTP, which are chosen once and then kept.
+pub fn with_services(stores: Vec<(u32, String)>, cluster: &Path) -> anyhow::Result<Vec<(u32, [String; 3])>> {
+    let file = cluster.join(PORTS_FILE);
+    let mut kept: BTreeMap<u32, [String; 2]> = match fs::read(&file) {
         Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
-        bytes => serde_json::from_slice(&bytes?).with_context(|| format!("{SQL_PORTS_FILE} is damaged"))?,
+        bytes => serde_json::from_slice(&bytes?).with_context(|| format!("{PORTS_FILE} is damaged"))?,
     };
     let new: Vec<u32> =
         stores.iter().map(|store| store.0).filter(|number| !kept.contains_key(number)).collect();
     if !new.is_empty() {
-        kept.extend(new.iter().copied().zip(choose(new.len(), cluster)?));
+        let chosen = choose(2 * new.len(), cluster)?;
+        kept.extend(new.into_iter().zip(chosen.as_chunks().0.iter().cloned()));
         private::write(&file, &serde_json::to_vec_pretty(&kept)?)?;
     }
-    Ok(stores.into_iter().map(|(number, address)| (number, [address, kept[&number].clone()])).collect())
+    let all_three = |(number, address)| {
+        let [sql, http] = kept[&number].clone();
+        (number, [address, sql, http])
+    };
+    Ok(stores.into_iter().map(all_three).collect())
 }
 
 /// The folder of this user's claims, without those of clusters that have been deleted. Where there

@@ -28,6 +28,9 @@ pub struct Node {
     pub pid: Option<u32>,
     pub data: PathBuf,
     pub ports: Vec<u16>,
+    /// The address of a store's dashboard.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub http: Option<String>,
     pub log: PathBuf,
     #[serde(skip)]
     pub(super) addresses: Vec<String>,
@@ -65,6 +68,7 @@ impl Node {
             pid: None,
             data,
             ports: Vec::new(),
+            http: None,
             log,
             addresses: Vec::new(),
             naming,

@@ -76,6 +76,7 @@ pub struct Node {
     pub pid: Option<i32>,
     pub data: PathBuf,
     pub ports: Vec<u16>,
+    pub http: Option<String>,
 }
 
 /// It is stopped and deleted when dropped. If the test has failed, its logs are printed first.

@@ -17,4 +17,5 @@ mod roles;
 mod room;
 mod sql;
 mod steering;
+mod web;
 mod workers;

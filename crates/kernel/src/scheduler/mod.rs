@@ -12,6 +12,7 @@
 //! partitions that have a backlog. In a growing job, [`growth`] takes the place of [`submit`], and [`values`]
 //! reads what the tasks have returned.
 
+mod activity;
 mod commit;
 mod dispatch;
 mod drain;
@@ -30,6 +31,7 @@ mod task;
 mod turns;
 mod values;
 
+pub use activity::Second;
 pub use grants::{Finished, Grant, Lease, Presence, Visitor};
 pub use growth::{Share, Tally};
 pub use market::Want;
@@ -49,6 +51,7 @@ pub struct Scheduler {
     pub visitors: Tree<WorkerId, Visitor>,
     /// Ready tasks that are kept out of their queue for a while.
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
+    pub activity: activity::Activity,
     pub(crate) market: market::Market,
     /// The newest job that the map partition has announced. An older one without a part was removed.
     newest_job: JobId,
@@ -66,7 +69,7 @@ pub struct Scheduler {
 
 tablestack_tables::persist!(Scheduler {
     values: market, newest_job, active, visitor_horizon, staging, leases_granted;
-    tables: parts, grants, visitors, deferred;
+    tables: parts, grants, visitors, deferred, activity;
     scratch: notices
 });
 

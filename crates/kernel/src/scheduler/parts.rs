@@ -60,6 +60,11 @@ impl Part {
         self.ready.len()
     }
 
+    /// The count of failures starts again with each retry, before their rows are revived.
+    pub fn may_have_failures(&self) -> bool {
+        self.progress.failed > 0 || self.round > 0
+    }
+
     pub(super) fn is_open(&self) -> bool {
         self.stopped.is_none() && !self.removed
     }
@@ -166,6 +171,7 @@ impl Kernel {
         part.tasks.drop_last(ROWS_A_STEP);
         part.growth.drop_values(ROWS_A_STEP, &mut contents);
         if part.bags.is_empty() && part.growth.values.is_empty() && part.tasks.end() == 0 {
+            self.scheduler.activity.retired.add(&part.progress);
             self.scheduler.parts.remove(&job);
         } else {
             self.post(self.partition, Record::ContinueRemoval(job));

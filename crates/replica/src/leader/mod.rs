@@ -49,8 +49,8 @@ pub(crate) struct Leader {
     partition: PartitionId,
     bulk: bool,
     queues: Queues,
-    /// Who waits for each call of the entries that are logged and not yet applied.
-    logged: VecDeque<Vec<Caller>>,
+    /// The entries that are not yet applied: when each was logged, and who waits for each of its calls.
+    logged: VecDeque<(Duration, Vec<Caller>)>,
     tape: tape::Tape,
     routes: orders::Routes,
     receipts: streams::Receipts,
@@ -250,13 +250,15 @@ impl Leader {
         let entry = Entry { index: 0, term: 0, body: body.seal(), attachments };
         assert!(raft.append_entry(&mut [entry.into_raft()]), "Raft has been given no limit of its own");
         raft.bcast_append();
-        self.logged.push_back(batch.into_iter().map(|call| call.caller).collect());
+        self.logged.push_back((cx.now, batch.into_iter().map(|call| call.caller).collect()));
     }
 
     /// Applies a committed entry, and lets out what waited for it: answers first, then orders.
     pub fn run(&mut self, cx: &mut Context, kernel: &mut Kernel, entry: &Entry, body: &Body) {
         let own = entry.term == self.term;
-        let mut callers = own.then(|| self.logged.pop_front()).flatten().unwrap_or_default().into_iter();
+        let logged = own.then(|| self.logged.pop_front()).flatten();
+        let logged = logged.inspect(|&(at, _)| cx.commit_times.record(cx.since(at)));
+        let mut callers = logged.unwrap_or_default().1.into_iter();
         let before = kernel.stamp().epoch;
         self.images.freeze(cx, kernel, before, body.header.stamp.epoch);
 
@@ -291,8 +293,11 @@ impl Leader {
 
     /// Answers everybody who still waits.
     pub fn resign(self, cx: &mut Context, leader: Option<NodeId>) {
-        let logged =
-            self.logged.into_iter().flatten().map(|caller| (caller, Refusal::LeaderChanged { leader }));
+        let logged = self
+            .logged
+            .into_iter()
+            .flat_map(|(_, callers)| callers)
+            .map(|caller| (caller, Refusal::LeaderChanged { leader }));
         let queued = self.queues.into_callers().map(|caller| (caller, Refusal::NotLeader { leader }));
         for (caller, refusal) in logged.chain(queued) {
             match caller {

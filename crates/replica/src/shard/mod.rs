@@ -13,8 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::cluster::{ClusterMap, ReplicaStatus};
+use tablestack_protocol::jobs::Histogram;
 use tablestack_protocol::wire::{Ask, Request};
-use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal, Stamp, limits};
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal, Stamp, Time, limits};
 use tenancy::Vacancy;
 
 /// An image whose release has been forgotten expires all the same.
@@ -253,6 +254,15 @@ impl Shard {
     /// When to poll if no input comes first. It may have passed already.
     pub fn next_poll(&self) -> Duration {
         if self.replicas.values().any(Replica::can_apply) { self.cx.now } else { self.next_beat }
+    }
+
+    /// The cluster's time, as of the last input or poll.
+    pub fn time(&self) -> Time {
+        self.cx.stamp().time
+    }
+
+    pub fn commit_times(&self) -> &Histogram {
+        &self.cx.commit_times
     }
 
     pub fn status(&self) -> Vec<ReplicaStatus> {

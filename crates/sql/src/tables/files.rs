@@ -14,12 +14,15 @@ use tablestack_protocol::files::Node;
 use tablestack_protocol::{Inode, JobId, PartitionId, TaskRef};
 
 table! {
-    /// One row for each directory, the root included. Filters on `path` work as they do for `files`.
+    /// One row for each directory, the root included. Filters on `path` and `directory` work as they do
+    /// for `files`.
     DIRECTORIES = "directories", gathered(directories) |row: (String, Node)| {
         /// Its number, which stays when it is renamed.
         inode: Integer = row.1.inode.0,
         /// Its absolute path.
         path: Text = or_root(&row.0),
+        /// The path of the directory that it is in.
+        directory: Text = or_root(row.0.rsplit_once('/')?.0),
         /// When it was made.
         created_at: Timestamp = Some(row.1.created_at).filter(|_| row.1.inode != Inode::ROOT)?,
     }

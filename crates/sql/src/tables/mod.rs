@@ -52,6 +52,7 @@ pub static TABLES: &[&Table] = &[
     &cluster::PARTITIONS,
     &cluster::REPLICAS,
     &partitions::PARTITION_LOAD,
+    &partitions::ACTIVITY,
     &partitions::STREAMS,
     &partitions::EVENTS,
     &catalog::COLUMNS,

@@ -1,12 +1,12 @@
-//! What each partition can say of itself: its load, its streams and its events.
+//! What each partition can say of itself: its load, its activity, its streams and its events.
 
 use super::{Piece, Size, Source, Wanted, pieces};
 use crate::error::Result;
 use tablestack_kernel::events::Event;
-use tablestack_kernel::scheduler::Part;
+use tablestack_kernel::scheduler::{Part, Second};
 use tablestack_kernel::{Kernel, Outbox};
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::{PartitionId, Time};
 
 table! {
     /// One row for each partition, with how much it has and does.
@@ -31,6 +31,22 @@ table! {
         parked: Integer = image.files.parked.len(),
         /// The bytes of files and large messages on each of its replicas' disks.
         stored_bytes: Integer = image.extents().map(|extent| u64::from(extent.len)).sum::<u64>(),
+    }
+}
+
+table! {
+    /// One row for each of a partition's last 1,000 seconds in which it had a task running or done.
+    ACTIVITY = "activity", scanned(work_partitions, seconds) |row: (PartitionId, &(Time, Second))| {
+        /// When the second began. Its row appears at the partition's first tick after its end.
+        at: Timestamp = row.1.0,
+        /// The partition.
+        partition_id: Integer = row.0.0,
+        /// The tasks whose results were recorded in it.
+        done: Integer = row.1.1.done,
+        /// The messages that tasks sent in it.
+        messages: Integer = row.1.1.messages,
+        /// The slots that were in use at its end.
+        busy: Integer = row.1.1.busy_slots,
     }
 }
 
@@ -74,6 +90,14 @@ async fn every_partition(wanted: &Wanted) -> Result<Vec<Piece>> {
     let partitions =
         wanted.partitions(&[PartitionKind::Map, PartitionKind::Work, PartitionKind::Bulk]).await?;
     Ok(pieces(partitions, wanted.given(), Size::Some))
+}
+
+async fn work_partitions(wanted: &Wanted) -> Result<Vec<Piece>> {
+    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, wanted.given(), Size::Some))
+}
+
+fn seconds(source: &Source) -> impl Iterator<Item = (PartitionId, &(Time, Second))> {
+    source.image.scheduler.activity.seconds.iter().map(|second| (source.here(), second))
 }
 
 fn itself(source: &Source) -> impl Iterator<Item = &Kernel> {

@@ -156,6 +156,7 @@ fn candidates<'a>(
         (_, Some(state), _) if state != "done" && part.progress.done == part.progress.tasks => {
             Some(BTreeSet::new())
         }
+        (_, Some("failed"), _) if !part.may_have_failures() => Some(BTreeSet::new()),
         (_, Some("running"), Some(Some(worker))) => {
             Some(workers::grants_of(image, worker).flat_map(leased).collect())
         }

@@ -14,11 +14,11 @@ use super::{Inbox, Input};
 use crate::damage;
 use crate::disk::{ShardDisk, Span};
 use crate::error::Result;
-use crate::node::Node;
+use crate::node::{Node, Port};
 use crate::sockets::Links;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::content::Address;
@@ -78,7 +78,7 @@ impl Crew {
                 work(node.shards[number].disk.wait(), &node.shards[number].inbox)
             });
         };
-        spawn("writer", Box::new(|disk, inbox| write(disk, inbox, work, saver)));
+        node.spawn(format!("writer-{number}"), move |node| write(&node.shards[number], work, saver));
         spawn(
             "saver",
             Box::new(|disk, inbox| saves.into_iter().try_for_each(|work| save(disk, inbox, work))),
@@ -119,7 +119,8 @@ fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
     Ok(())
 }
 
-fn write(disk: &ShardDisk, inbox: &Inbox, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
+fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
     let (mut writes, mut saves) = (Vec::new(), Vec::new());
     let mut first_write = true;
     while let Ok(first) = work.recv() {
@@ -143,11 +144,13 @@ fn write(disk: &ShardDisk, inbox: &Inbox, work: Receiver<Vec<DiskWork>>, saver: 
             }
         }
         if let Some(last) = writes.last() {
+            let began = Instant::now();
             disk.log.append(&writes, |partition| &disk.partitions[&partition].tape)?;
             if mem::take(&mut first_write) {
                 disk.spend_founding_token()?;
             }
             inbox.push(Input::Written(last.number));
+            port.syncs.lock().record(began.elapsed());
             writes.clear();
         }
         saves.drain(..).for_each(|save| drop(saver.send(save)));

@@ -1,0 +1,87 @@
+rule_files:
+  - ../../../../../deploy/alerts.yml
+
+tests:
+  - name: all is well
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tablestack",instance="a"}', values: '1x15'}
+      - {series: 'up{job="tablestack",instance="b"}', values: '1x15'}
+      - {series: 'tablestack_map_partitions{job="tablestack"}', values: '2x15'}
+      - {series: 'tablestack_replica_leader{job="tablestack",partition="0"}', values: '1x15'}
+      - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '1x15'}
+      - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '0.2x15'}
+      - {series: 'tablestack_shards_silent{job="tablestack"}', values: '0x15'}
+      - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '3x7 5x7'}
+      - {series: 'tablestack_outbox_oldest_seconds{job="tablestack",partition="0"}', values: '0.1x15'}
+      - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="0.25"}', values: '0+1000x15'}
+      - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="1"}', values: '0+1000x15'}
+      - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="+Inf"}', values: '0+1000x15'}
+      - {series: 'tablestack_memory_bytes{job="tablestack"}', values: '50x15'}
+      - {series: 'tablestack_memory_limit_bytes{job="tablestack"}', values: '100x15'}
+      - {series: 'tablestack_disk_free_bytes{job="tablestack"}', values: '90x15'}
+      - {series: 'tablestack_disk_reserve_bytes{job="tablestack"}', values: '10x15'}
+      - {series: 'tablestack_tasks_ready{job="tablestack",partition="0"}', values: '9x15'}
+      - {series: 'tablestack_tasks_running{job="tablestack",partition="0"}', values: '4x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+
+  - name: everything is wrong
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tablestack",instance="a"}', values: '1x15'}
+      - {series: 'up{job="tablestack",instance="b"}', values: '0x15'}
+      - {series: 'tablestack_map_partitions{job="tablestack"}', values: '2x15'}
+      - {series: 'tablestack_replica_leader{job="tablestack",partition="0"}', values: '1x15'}
+      - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '0x15'}
+      - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '60x15'}
+      - {series: 'tablestack_shards_silent{job="tablestack"}', values: '1x15'}
+      - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '0+2x15'}
+      - {series: 'tablestack_outbox_oldest_seconds{job="tablestack",partition="0"}', values: '0+60x15'}
+      - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="0.25"}', values: '0+500x15'}
+      - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="1"}', values: '0+1000x15'}
+      - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="+Inf"}', values: '0+1000x15'}
+      - {series: 'tablestack_memory_bytes{job="tablestack"}', values: '90x15'}
+      - {series: 'tablestack_memory_limit_bytes{job="tablestack"}', values: '100x15'}
+      - {series: 'tablestack_disk_free_bytes{job="tablestack"}', values: '15x15'}
+      - {series: 'tablestack_disk_reserve_bytes{job="tablestack"}', values: '10x15'}
+      - {series: 'tablestack_tasks_ready{job="tablestack",partition="0"}', values: '9x15'}
+      - {series: 'tablestack_tasks_running{job="tablestack",partition="0"}', values: '0x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TablestackStoreDown"}', value: 1}
+          - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
+          - {labels: '{alertname="TablestackReplicaLags"}', value: 1}
+          - {labels: '{alertname="TablestackShardSilent"}', value: 1}
+          - {labels: '{alertname="TablestackElectionsRepeat"}', value: 1}
+          - {labels: '{alertname="TablestackOutboxStuck"}', value: 1}
+          - {labels: '{alertname="TablestackSlowDisk"}', value: 1}
+          - {labels: '{alertname="TablestackMemoryLow"}', value: 1}
+          - {labels: '{alertname="TablestackDiskLow"}', value: 1}
+          - {labels: '{alertname="TablestackNothingStarts"}', value: 1}
+
+  - name: no partition has a leader
+    interval: 1m
+    input_series:
+      - {series: 'tablestack_map_partitions{job="tablestack"}', values: '2x15'}
+      - {series: 'tablestack_replica_leader{job="tablestack",partition="0"}', values: '0x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
+
+  - name: no store answers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tablestack"}', values: '0x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TablestackStoreDown"}', value: 1}
+          - {labels: '{alertname="TablestackClusterDown"}', value: 1}

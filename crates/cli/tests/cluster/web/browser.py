@@ -1,0 +1,164 @@
+"""Uses the dashboard as a person would, while its cluster loses a store, its majority, and then everything."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+
+from selenium import webdriver
+from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+LINK, FOLDER, MARKUP = (os.environ[name] for name in ("LINK", "FOLDER", "MARKUP"))
+ORIGIN = LINK.split("/sign-in")[0]
+
+
+def find(selector):
+    return browser.find_elements(By.CSS_SELECTOR, selector)
+
+
+def text(selector):
+    return browser.find_element(By.CSS_SELECTOR, selector).text
+
+
+def eventually(what, holds):
+    deadline = time.monotonic() + 120
+    while True:
+        try:
+            if holds():
+                return
+        except (NoSuchElementException, StaleElementReferenceException):
+            pass
+        assert time.monotonic() < deadline, f"gave up waiting for {what} in:\n{text('body')}"
+        time.sleep(0.1)
+
+
+def expect(selector, pattern):
+    eventually(f"{pattern} in {selector}", lambda: re.search(pattern, text(selector), re.DOTALL))
+
+
+def click(selector, words=""):
+    def attempt():
+        found = [element for element in find(selector) if words in element.text]
+        return found and not found[0].click()
+
+    eventually(f"{words} in {selector}", attempt)
+
+
+def run(query):
+    find("textarea")[0].clear()
+    find("textarea")[0].send_keys(query, Keys.CONTROL, Keys.ENTER)
+
+
+def photograph(name):
+    if "SCREENSHOTS" in os.environ:
+        browser.save_screenshot(f"{os.environ['SCREENSHOTS']}/{name}.png")
+
+
+def kill(is_own):
+    """The store that serves the page, or another that is still running. Returns its name."""
+    store = next(node for node in stores if (node["http"] == ORIGIN) == is_own)
+    stores.remove(store)
+    os.kill(store["pid"], signal.SIGKILL)
+    return store["name"]
+
+
+def sign_in():
+    browser.get(ORIGIN)
+    expect("body", "^Sign in with the link")
+    browser.get_log("browser")
+    browser.get(LINK)
+    expect("#health", "healthy")
+    assert browser.current_url == ORIGIN + "/" and browser.execute_script("return document.cookie") == ""
+
+
+def read_every_panel():
+    for chart in ("#tasks", "#messages"):
+        expect(f"{chart} .headline strong", "^[1-9]")
+    expect("#slots .headline", r"[1-9]\d*% of 16")
+    expect("#jobs", r"steady.*running.*/ 20,001.*\d+ s left.*broken.*failed.*1 failed.*took")
+    expect("#workers", "2 active")
+    expect("#partitions", r"on 3 stores.*store-1.*leads.*0 map.*store-\d.*lag \d")
+    expect("#failures", "broken / align.*exit code 3.*no such reference.*so far so good")
+    expect("#events", "job ended")
+    click("#span button", "1 min")
+    for panel in find("section:not(#console)"):
+        name = "#" + panel.get_attribute("id")
+        click(f"{name} .show-query")
+        expect(f"{name} .source pre", "^select .*from ")
+        click(f"{name} .source button")
+        expect("#console .note", r"^[1-9]\d* rows? in")
+        assert not find("#console .problem"), text("#console")
+        click(f"{name} .show-query")
+    photograph("healthy")
+
+
+def browse_files():
+    click("#files .line", "out")
+    expect("#files", "00000.*1.5 kB.*Next page")
+    click("#files button", "Next page")
+    click("#files .line", "00250")
+    expect("#files", "1,500 bytes.*Job quick.*Task 250")
+    click("#files .crumbs button", "root")
+    click("#files .line", MARKUP)
+    expect("#files", "file.*5 B")
+
+
+def use_the_console():
+    run("select job, 6 * 7 as answer, null as nothing from jobs where state = 'failed'")
+    expect("#console .result", "job answer nothing\nbroken 42 null")
+    run("select nonsense from tasks")
+    expect("#console .problem", "nonsense")
+    run("call cancel_job('steady')")
+    expect("#console .problem", "observer")
+    run("select sum(value % 7) from generate_series(1, 9000000000000000)")
+    click("#console .run", "Stop")
+    expect("#console .note", "stopped")
+
+
+def check_that_it_is_self_contained():
+    assert browser.get_log("browser") == [] and not re.search(r"\[object|undefined|NaN", text("body"))
+    fetched = browser.execute_script("return performance.getEntriesByType('resource').map(it => it.name)")
+    assert fetched and all(name.startswith(ORIGIN + "/") for name in fetched), fetched
+    assert len(find("img")) == 1
+
+
+def watch_it_fail_and_recover():
+    dead = kill(is_own=False)
+    expect("#health", "degraded")
+    expect("#partitions .chips", f"{dead}\ndown")
+    eventually("fresh panels", lambda: not find(".stale"))
+    photograph("degraded")
+    kill(is_own=False)
+    expect("#notice", "Partitions 0, 1, 2.* have no majority")
+    eventually("stale jobs beside a fresh map", lambda: find("#jobs.stale") and not find("#partitions.stale"))
+    expect("#jobs", "stale.*steady")
+    expect("#freshness", r"last answered \d+ s ago")
+    photograph("partitions-down")
+    kill(is_own=True)
+    expect("#health", "no answer")
+    eventually("a stale map", lambda: find("#partitions.stale"))
+    photograph("unreachable")
+    subprocess.run([os.environ["TABLESTACK"], "up", "--dir", FOLDER], check=True)
+    expect("#health", "healthy")
+    assert not find(".stale") and not text("#notice")
+
+
+options = webdriver.ChromeOptions()
+for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1440,1700"):
+    options.add_argument(flag)
+options.add_argument(f"--user-data-dir={FOLDER}/browser")
+options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
+with open(f"{FOLDER}/nodes.json") as nodes:
+    stores = [node for node in json.load(nodes) if node["role"] == "store"]
+with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
+    sign_in()
+    read_every_panel()
+    browse_files()
+    use_the_console()
+    check_that_it_is_self_contained()
+    watch_it_fail_and_recover()

@@ -1,0 +1,31 @@
+//! The dashboard in headless Chromium, which `scripts/test` installs. With `SCREENSHOTS` set to a folder,
+//! the test leaves pictures there.
+
+use crate::harness::{Cluster, Outcome};
+use serde_json::json;
+use std::process::Command;
+
+const MARKUP: &str = "<img src=x onerror=alert(1)>'";
+
+#[test]
+fn every_panel_shows_the_cluster_and_the_page_says_when_it_is_down_or_stale() {
+    let cluster = Cluster::unstarted();
+    let said = cluster
+        .up_with(&["--partitions=4", "--workers=2", "--slots=8", "--shards=2", "--disk-reserve=16M"])
+        .ok();
+    let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
+    let write = |n| json!({"id": format!("{n}"), "sim": {"writes": [{"path": format!("/out/{n:05}"), "bytes": 1500}]}});
+    cluster.with_job("run", "quick", (0..400).map(write)).ok();
+    let step =
+        |n| json!({"id": format!("{n}"), "sim": {"sleep_ms": 500, "sends": [{"to": "sink", "bytes": 8}]}});
+    let sink = json!({"id": "sink", "messages": 20_000, "sim": {}});
+    let complaint = json!({"argv": ["sh", "-c", "echo so far so good; echo no such reference >&2; exit 3"]});
+    cluster.with_job("run", "broken", [json!({"id": "align", "exec": complaint})]).fails(1, "");
+    cluster.with_job("submit", "steady", (0..20_000).map(step).chain([sink])).ok();
+    cluster.run_with_input(&["fs", "put", "-", &format!("/{MARKUP}/file")], b"hello").ok();
+
+    let mut python = Command::new("/usr/bin/python3");
+    python.arg("-").env("LINK", link).env("MARKUP", MARKUP).env("FOLDER", cluster.path(""));
+    Outcome::of(python.env("TABLESTACK", env!("CARGO_BIN_EXE_tablestack")), include_bytes!("browser.py"))
+        .ok();
+}

@@ -1,0 +1,190 @@
+//! Metrics, with Debian's Prometheus, which `scripts/test` installs; and logs.
+
+use super::{get, send};
+use crate::harness::{Cluster, Outcome, STORES, eventually};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+fn read(path: &str) -> String {
+    fs::read_to_string(format!("{ROOT}/{path}")).unwrap()
+}
+
+fn promtool(arguments: &[&str], input: &str) -> Outcome {
+    let outcome = Outcome::of(Command::new("promtool").args(arguments).current_dir(ROOT), input.as_bytes());
+    assert_eq!(outcome.code, Some(0), "{}{}", outcome.text(), outcome.stderr);
+    outcome
+}
+
+fn scrape(cluster: &Cluster) -> [String; 3] {
+    let password = cluster.observers_password();
+    STORES.map(|store| get(&cluster.http(store), "/metrics", &password).body)
+}
+
+/// Over all stores and partitions.
+fn sum(scrapes: &[String], name: &str) -> f64 {
+    let samples = scrapes.iter().flat_map(|text| text.lines()).filter_map(|line| line.rsplit_once(' '));
+    let own = samples.filter(|(series, _)| series.split('{').next() == Some(&format!("tablestack_{name}")));
+    own.map(|(_, value)| value.parse::<f64>().unwrap()).sum()
+}
+
+fn names_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("tablestack_")).collect()
+}
+
+fn run_night(cluster: &Cluster) -> Value {
+    let night = cluster.run(&["generate", "night", "--tasks=2000", "--seed=1"]).ok().stdout;
+    cluster.run_with_input(&["run", "-", "--name=night", "--json"], &night).ok().json()
+}
+
+#[test]
+fn metrics_are_valid_documented_and_count_each_task_once_for_ever() {
+    let cluster = Cluster::start(&[]);
+    let report = run_night(&cluster);
+    let expected = ["done", "done", "messages", "file_bytes"].map(|field| report[field].as_f64().unwrap());
+    let counted = || {
+        let scrapes = scrape(&cluster);
+        ["tasks_done_total", "task_wait_seconds_count", "messages_total", "file_bytes_total"]
+            .map(|name| sum(&scrapes, name))
+    };
+    eventually("the counters agree with the job", || counted() == expected);
+    let seconds = "select sum(done), sum(messages), max(busy) > 0 from activity";
+    cluster.session().await_rows(seconds, &format!("{}|{}|t", report["done"], report["messages"]));
+
+    cluster.run(&["job", "rm", "night"]).ok();
+    cluster.kill(&STORES);
+    cluster.heal();
+    eventually("they have outlived the job and the stores", || counted() == expected);
+    eventually("the rest is as it should be", || {
+        let scrapes = scrape(&cluster);
+        let sum = |name| sum(&scrapes, name);
+        let timed = ["commit_seconds_sum", "fsync_seconds_sum", "memory_bytes", "disk_free_bytes"];
+        timed.iter().all(|name| sum(name) > 0.0)
+            && 3.0 * sum("replica_leader") == sum("map_partitions")
+            && [sum("slots"), sum("slots_busy"), sum("outbox_bytes")] == [128.0, 0.0, 0.0]
+            && sum("replica_lag_seconds") < sum("map_partitions")
+    });
+
+    let scrapes = scrape(&cluster);
+    scrapes.iter().for_each(|text| drop(promtool(&["check", "metrics"], text)));
+    let (all, manual) = (scrapes.concat(), read("docs/monitoring.md"));
+    for (name, help) in
+        all.lines().filter_map(|line| line.strip_prefix("# HELP tablestack_")?.split_once(' '))
+    {
+        assert!(manual.contains(&format!("| `{name}` | {help} |")), "docs/monitoring.md lacks {name}");
+    }
+    let used = read("deploy/alerts.yml") + &read("deploy/grafana.json");
+    assert_eq!(&names_in(&used) - &names_in(&all), BTreeSet::new());
+}
+
+#[test]
+fn the_alerts_fire_when_they_should() {
+    promtool(&["check", "rules", "--lint-fatal", "deploy/alerts.yml"], "");
+    promtool(&["test", "rules", "crates/cli/tests/cluster/web/alerts_test.yml"], "");
+}
+
+struct Prometheus(Child, String);
+
+impl Prometheus {
+    /// With the configuration in `deploy`, and the commands in the manual.
+    fn watching(cluster: &Cluster) -> Prometheus {
+        let targets = json!(STORES.map(|store| cluster.http(store))).to_string();
+        let config = read("deploy/prometheus.yml").replace("10s", "1s");
+        let config = format!("{}targets: {targets}\n", config.rsplit_once("targets: ").unwrap().0);
+        fs::write(cluster.path("prometheus.yml"), config).unwrap();
+        fs::write(cluster.path("alerts.yml"), read("deploy/alerts.yml")).unwrap();
+        fs::write(cluster.path("tablestack-password"), cluster.observers_password()).unwrap();
+        fs::write(
+            cluster.path("tablestack-authority.pem"),
+            cluster.run(&["dashboard", "--authority"]).ok().stdout,
+        )
+        .unwrap();
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let mut command = Command::new("prometheus");
+        command.args([
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=series",
+            "--web.listen-address",
+            &address,
+        ]);
+        let prometheus =
+            Prometheus(command.current_dir(cluster.path("")).stderr(Stdio::null()).spawn().unwrap(), address);
+        eventually("Prometheus listens", || TcpStream::connect(&prometheus.1).is_ok());
+        prometheus
+    }
+
+    fn finds(&self, query: &str) -> bool {
+        let query: String = query.bytes().map(|byte| format!("%{byte:02x}")).collect();
+        let reply = send(&self.1, format!("GET /api/v1/query?query={query} HTTP/1.0\r\n\r\n").as_bytes());
+        assert_ne!(reply.status, 400, "{}", reply.body);
+        reply.status == 200 && !reply.json()["data"]["result"][0].is_null()
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn prometheus_scrapes_over_tls_fills_every_grafana_panel_and_sees_a_lost_majority() {
+    let cluster = Cluster::start(&[]);
+    let prometheus = Prometheus::watching(&cluster);
+    eventually("it scrapes every store", || prometheus.finds("sum(up) == 3"));
+    run_night(&cluster);
+    let grafana: Value = serde_json::from_str(&read("deploy/grafana.json")).unwrap();
+    for target in
+        grafana["panels"].as_array().unwrap().iter().flat_map(|it| it["targets"].as_array().unwrap())
+    {
+        let query =
+            target["expr"].as_str().unwrap().replace("$job", "tablestack").replace("$__rate_interval", "1m");
+        eventually(&query, || prometheus.finds(&query));
+    }
+    let alert = r#"ALERTS{alertname="TablestackPartitionDown"}"#;
+    eventually("all partitions are seen to be up", || !prometheus.finds(alert));
+    cluster.kill(&["store-1", "store-2"]);
+    eventually("the alert is raised", || prometheus.finds(alert));
+}
+
+/// An election is worth a line, and a loaded machine may have one at any time.
+#[test]
+fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
+    let cluster = Cluster::unstarted();
+    let mut up = cluster.command(&[
+        "up",
+        "--dir",
+        &cluster.path(""),
+        "--partitions=4",
+        "--shards=2",
+        "--disk-reserve=16M",
+    ]);
+    Outcome::of(up.env("TABLESTACK_LOG_FORMAT", "json"), &[]).ok();
+    let lines = || {
+        let logs = cluster.nodes().iter().map(|node| cluster.log(&node.name)).collect::<String>();
+        let lines = logs.lines().map(|line| serde_json::from_str::<Value>(line).expect(line));
+        lines
+            .filter(|line| !line["target"].as_str().unwrap().starts_with("tablestack_replica"))
+            .collect::<Vec<_>>()
+    };
+    eventually("the workers have started", || {
+        lines().iter().filter(|line| line["message"] == "working").count() == 4
+    });
+    let before = lines();
+    assert!(
+        before
+            .iter()
+            .any(|line| line["message"] == "listening" && line["level"] == "INFO" && line["shards"].is_u64())
+    );
+    run_night(&cluster);
+    scrape(&cluster);
+    cluster.session().query("select count(*) from tasks");
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(lines(), before);
+}

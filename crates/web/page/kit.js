@@ -1,0 +1,103 @@
+// What every panel uses: asking the store, making elements, and writing numbers.
+
+/** Sends statements. Returns a table for each query that began to answer, and the error if one ended them. */
+export async function ask(statements, signal = AbortSignal.timeout(30_000)) {
+  try {
+    const headers = { "Content-Type": "application/sql" };
+    const response = await fetch("sql", { method: "POST", headers, body: statements, signal });
+    if (!response.ok) return { tables: [], error: { state: `${response.status}`, message: await response.text() } };
+    return await response.json();
+  } catch {
+    return { tables: [], error: { state: "unreachable", message: "This store does not answer; any other serves the same page." } };
+  }
+}
+
+/** A table's rows as objects, with numbers and booleans as such. */
+export function records({ columns, rows }) {
+  const typed = (text, kind) => (text === null || kind === "text" ? text : kind === "number" ? Number(text) : text === "t");
+  return rows.map((row) => Object.fromEntries(columns.map(({ name, kind }, at) => [name, typed(row[at], kind)])));
+}
+
+export const quote = (text) => `'${text.replaceAll("'", "''")}'`;
+
+/** `make("td.number", {title}, child, ...)`. A string always becomes text, and never markup. */
+export function make(selector, ...parts) {
+  const [tag, ...classes] = selector.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes);
+  for (const part of parts.flat(Infinity)) {
+    if (part?.constructor === Object) {
+      const { style = {}, ...properties } = part;
+      Object.assign(element, properties);
+      for (const [name, value] of Object.entries(style)) element.style.setProperty(name, value);
+    } else if (part !== null && part !== undefined && part !== false) {
+      element.append(part);
+    }
+  }
+  return element;
+}
+
+export const empty = (text) => make("p.empty", text);
+
+/** A card with a title, which can show the query that it was drawn from. */
+export class Panel {
+  static onOpenInConsole;
+  #text = make("pre");
+  #drawn;
+
+  constructor(id) {
+    this.element = document.getElementById(id);
+    [this.note, this.body] = [make("span.note"), make("div.body", empty("Loading…"))];
+    const open = make("button", { onclick: () => Panel.onOpenInConsole(this.query) }, "Open in the console");
+    const source = make("div.source", { hidden: true }, this.#text, open);
+    const toggle = make("button.show-query", { title: "Show this panel's query", ariaExpanded: "false" }, "SQL");
+    toggle.onclick = () => (toggle.ariaExpanded = `${!(source.hidden = !source.hidden)}`);
+    const header = make("header", make("h2", this.element.ariaLabel), this.note, make("span.stale-mark", "stale"), toggle);
+    this.element.append(header, source, this.body);
+  }
+
+  get query() {
+    return this.#text.textContent;
+  }
+
+  set query(text) {
+    if (text !== this.query) this.#text.textContent = text;
+  }
+
+  set stale(isStale) {
+    this.element.classList.toggle("stale", isStale);
+  }
+
+  /** What has not changed is left alone, so that it keeps its selection and its focus. */
+  show(note, ...children) {
+    const fresh = make("div", children);
+    this.note.textContent = note;
+    if (fresh.innerHTML === this.#drawn) return;
+    this.#drawn = fresh.innerHTML;
+    this.body.replaceChildren(...fresh.childNodes);
+  }
+}
+
+const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const whole = (number) => Math.round(number).toLocaleString("en");
+export const compact = (number) => COMPACT.format(number);
+export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const total = (rows, value) => rows.reduce((sum, row) => sum + value(row), 0);
+/** A timestamp's text, in seconds since 1970. */
+export const moment = (text) => Date.parse(text.replace(" ", "T").replace(/([+-]\d\d)$/, "$1:00")) / 1000;
+export const clock = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
+
+export function bytes(size) {
+  const power = Math.min(Math.floor(Math.log10(size || 1) / 3), 5);
+  return power ? `${(size / 1000 ** power).toFixed(1)} ${" kMGTP"[power]}B` : `${size} B`;
+}
+
+export function duration(exact) {
+  const seconds = Math.round(exact);
+  if (exact < 0.95) return `${Math.max(exact, 0.1).toFixed(1)} s`;
+  if (seconds < 60) return `${seconds} s`;
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  if (seconds < 172_800) return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
+  return `${whole(seconds / 86_400)} days`;
+}

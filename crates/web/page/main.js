@@ -1,0 +1,124 @@
+// Keeps the page fresh, and says so when it is not.
+//
+// Two loops ask in turn. One reads the map of partitions, which answers even when they are down. The other
+// reads all the rest in one transaction, so the whole page is one instant and costs the cluster one snapshot.
+// Neither asks while the page is hidden, or before its last answer has come.
+
+import { Panel, ask, duration, make, moment, records } from "./kit.js";
+import * as live from "./panels.js";
+import { Console, Failures, Files } from "./tools.js";
+
+const REST_MS = 2000;
+const STALE_AFTER_MS = 8000;
+const SPANS = { "1 min": 60, "5 min": 300, "15 min": 900 };
+
+const [failures, files, queryConsole] = [new Failures(), new Files(), new Console()];
+const byId = (id) => document.getElementById(id);
+let span = SPANS["5 min"];
+let trouble = { down: [], weak: [] };
+
+class Loop {
+  answeredAt;
+  error;
+  #expectedSince = Date.now();
+  #wake;
+
+  /** `statements` gives what to ask each time, and `draw` takes a list of rows for each query. */
+  constructor(panels, statements, draw) {
+    Object.assign(this, { panels, statements, draw });
+    document.addEventListener("visibilitychange", () => {
+      this.#expectedSince = Date.now();
+      this.hasten();
+    });
+    this.#run();
+  }
+
+  get isStale() {
+    return Boolean(this.error) || Date.now() - this.#expectedSince > STALE_AFTER_MS;
+  }
+
+  hasten() {
+    this.#wake?.();
+  }
+
+  async #run() {
+    for (;;) {
+      const began = Date.now();
+      if (!document.hidden) await this.#refresh().catch(({ message }) => (this.error = { message }));
+      // A cluster that is slow to answer is asked less often.
+      const rest = Math.min(Math.max(REST_MS, 2 * (Date.now() - began)), 2 * REST_MS);
+      await new Promise((wake) => setTimeout((this.#wake = wake), rest));
+    }
+  }
+
+  async #refresh() {
+    const { tables, error } = await ask(this.statements());
+    this.error = error;
+    if (!error) {
+      this.answeredAt = this.#expectedSince = Date.now();
+      this.draw(tables.map(records));
+    }
+    report();
+  }
+}
+
+const { partitions: partitionsPanel, ...otherPanels } = live.panels;
+
+const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) => (trouble = live.drawPartitions(partitions)));
+
+const rest = new Loop(
+  [...Object.values(otherPanels), failures.panel],
+  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, "commit"].join(";\n"),
+  ([[{ now }], activity, jobs, workers, events]) => {
+    live.drawActivity(activity, moment(now), span, workers);
+    live.drawJobs(jobs, moment(now));
+    live.drawWorkers(workers);
+    live.drawEvents(events);
+    failures.follow(jobs);
+  },
+);
+
+function name(numbers) {
+  const listed = numbers.slice(0, 8).join(", ") + (numbers.length > 8 ? ` and ${numbers.length - 8} more` : "");
+  return numbers.length === 1 ? `Partition ${listed} has` : `Partitions ${listed} have`;
+}
+
+/** The page's condition: a class, a few words, and what to tell the reader. */
+function judge() {
+  const error = map.error ?? rest.error;
+  if (error?.state === "401") return ["down", "signed out", error.message];
+  if (map.error?.state === "unreachable") return ["down", "no answer", map.error.message];
+  if (trouble.down.length && !map.error) {
+    return ["down", "partition down", `${name(trouble.down)} no majority, so work waits. Bring the stores back; tablestack status says more.`];
+  }
+  if (map.isStale || rest.isStale) return ["weak", "stale", error?.message ?? "The cluster is slow to answer."];
+  if (!map.answeredAt) return ["waiting", "connecting"];
+  if (trouble.weak.length) return ["weak", "degraded", `${name(trouble.weak)} an election under way, or a replica that is down or catching up.`];
+  return ["well", "healthy"];
+}
+
+function report() {
+  const [kind, words, notice] = judge();
+  Object.assign(byId("health"), { className: `pill ${kind}`, textContent: words });
+  Object.assign(byId("notice"), { className: kind, hidden: !notice });
+  if (byId("notice").textContent !== (notice ?? "")) byId("notice").textContent = notice ?? "";
+  const age = rest.answeredAt && `last answered ${duration((Date.now() - rest.answeredAt) / 1000)} ago`;
+  byId("freshness").textContent = `${location.host} · ${rest.isStale ? age || "no answer yet" : "live"}`;
+  document.title = kind === "well" ? "Tablestack" : `Tablestack: ${words}`;
+  for (const loop of [map, rest]) loop.panels.forEach((panel) => (panel.stale = loop.isStale));
+}
+
+function offerSpans() {
+  const choose = (seconds) => {
+    span = seconds;
+    offerSpans();
+    rest.hasten();
+  };
+  const button = ([label, seconds]) => make("button", { ariaPressed: `${seconds === span}`, onclick: () => choose(seconds) }, label);
+  byId("span").replaceChildren(...Object.entries(SPANS).map(button));
+}
+
+Panel.onOpenInConsole = (query) => queryConsole.open(query);
+offerSpans();
+files.list("/");
+setInterval(report, 1000);

@@ -1,0 +1,174 @@
+// The panels that a person steers: failures and their logs, the file browser and the console.
+
+import { Panel, ask, bytes, clock, count, empty, make, moment, quote, records, total, whole } from "./kit.js";
+
+const FAILED_JOBS_READ = 3;
+const FAILURES_A_JOB = 20;
+/** Finding failures is a pass over tasks, so the page rests this many times as long as the last one took. */
+const REST_FACTOR = 20;
+const NAMES_A_PAGE = 200;
+const CONSOLE_ROWS = 500;
+
+const problem = ({ message }) => make("p.problem", message);
+
+export class Failures {
+  panel = new Panel("failures");
+  #rows = [];
+  #read;
+  #restsUntil = 0;
+  #opened;
+  #log;
+  #note;
+
+  /** Reads them again, but only if these jobs' counts have changed. */
+  async follow(jobs) {
+    const failing = jobs.filter((job) => job.failed > 0);
+    const read = failing.slice(0, FAILED_JOBS_READ);
+    const counts = JSON.stringify(read.map(({ job, failed, finished_at }) => [job, failed, finished_at]));
+    this.#note = failing.length ? `${count(total(failing, (job) => job.failed), "task")} in ${count(failing.length, "job")}` : "";
+    if (counts === this.#read || performance.now() < this.#restsUntil) return;
+    const queries = read.map(({ job }) => Failures.#query(`job = ${quote(job)} and `));
+    this.panel.query = queries.join(";\n") || Failures.#query("");
+    const began = performance.now();
+    this.#restsUntil = Infinity;
+    const { tables, error } = read.length ? await ask(this.panel.query) : { tables: [] };
+    this.#restsUntil = performance.now() + REST_FACTOR * (performance.now() - began);
+    if (error) return this.panel.show(this.#note, problem(error));
+    [this.#read, this.#rows] = [counts, tables.flatMap(records)];
+    // It is null if the reader has closed it.
+    await this.#open(this.#opened === null ? null : (this.#rows.find(this.#isOpen) ?? this.#rows[0]));
+  }
+
+  #isOpen = ({ job, id }) => job === this.#opened?.job && id === this.#opened.id;
+
+  static #query = (only) => `select job, id, attempts, worker, finished_at, error from tasks
+where ${only}state = 'failed' order by finished_at desc limit ${FAILURES_A_JOB}`;
+
+  async #open(task) {
+    [this.#opened, this.#log] = [task, null];
+    this.#draw();
+    if (!task) return;
+    const query = `select exit_code, stdout, stderr from logs where job = ${quote(task.job)} and id = ${quote(task.id)}`;
+    const { tables, error } = await ask(query);
+    if (this.#opened !== task) return;
+    this.#log = error ? { error } : records(tables[0])[0];
+    this.#draw();
+  }
+
+  #draw() {
+    const entry = (task) => {
+      const isOpen = this.#isOpen(task);
+      const line = make("button.line", { ariaExpanded: `${isOpen}`, onclick: () => this.#open(isOpen ? null : task) },
+        make("span.quiet", task.finished_at && clock(moment(task.finished_at))),
+        make("span.name.clip", make("span.quiet", `${task.job} / `), task.id),
+        make("span.clip.bad", task.error));
+      return [line, isOpen && this.#details(task)];
+    };
+    this.panel.show(this.#note, this.#rows.length ? this.#rows.map(entry) : empty("No task has failed."));
+  }
+
+  #details({ job, id, attempts, worker, error }) {
+    const log = this.#log;
+    const stream = (name) => log?.[name] && [make("h3", `The end of its ${name}`), make("pre", log[name])];
+    return make("div.details",
+      make("p.quiet", `${count(attempts, "attempt")}, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
+      log?.error && problem(log.error),
+      !log?.stderr && make("pre", error),
+      stream("stderr"),
+      stream("stdout"),
+      log && !log.error && make("p.quiet", "For more: ", make("code", `tablestack task log ${job} ${id}`)));
+  }
+}
+
+export class Files {
+  panel = new Panel("files");
+  #asked = 0;
+
+  async list(directory, after = "") {
+    const where = `where directory = ${quote(directory)}` + (after && ` and path > ${quote(after)}`);
+    const rows = await this.#ask(directory, `select path, null as size from directories ${where}
+union all select path, size from files ${where}
+order by path limit ${NAMES_A_PAGE}`);
+    if (!rows) return;
+    const entry = ({ path, size }) =>
+      make("button.line", { onclick: () => (size === null ? this.list(path) : this.describe(path)) },
+        make(size === null ? "i.folder" : "i.file"), make("span.clip", path.split("/").at(-1)), make("span.quiet", size !== null && bytes(size)));
+    const next = rows.length === NAMES_A_PAGE && make("button", { onclick: () => this.list(directory, rows.at(-1).path) }, "Next page");
+    this.#show(directory, rows.length ? rows.map(entry) : empty("Nothing is here."), next);
+  }
+
+  async describe(path) {
+    const rows = await this.#ask(path, `select size, created_at, job, writer from files where path = ${quote(path)}`);
+    if (!rows) return;
+    if (!rows.length) return this.#show(path, empty("It has been moved or deleted."));
+    const [{ size, created_at, job, writer }] = rows;
+    const facts = { Size: count(size, "byte"), Written: new Date(1000 * moment(created_at)).toLocaleString("en-GB"), Job: job, Task: writer };
+    const row = ([name, value]) => value && make("tr", make("td.quiet", name), make("td.fill.clip", value));
+    this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", make("code", `tablestack fs get ${path} -`)));
+  }
+
+  /** Returns nothing if it failed, or something else has been asked for since. */
+  async #ask(path, query) {
+    const number = ++this.#asked;
+    this.panel.query = query;
+    const { tables, error } = await ask(query);
+    if (number !== this.#asked) return;
+    return error ? this.#show(path, problem(error)) : records(tables[0]);
+  }
+
+  #show(path, ...children) {
+    const names = path.split("/").filter(Boolean);
+    const crumb = (name, depth) => make("button", { onclick: () => this.list(`/${names.slice(0, depth).join("/")}`) }, name);
+    this.panel.show(`as of ${clock(Date.now() / 1000)}`, make("nav.crumbs", ["root", ...names].map(crumb)), children);
+    this.panel.body.scrollTop = 0;
+  }
+}
+
+const EXAMPLES = {
+  "Tasks by state": "select job, state, count(*) as tasks\nfrom tasks group by job, state order by job, state",
+  "Running longest": "select job, task, attempt, worker, now() - started_at as running_for\nfrom leases order by started_at limit 10",
+  "Slow workers": "select worker, count(*) as tasks, round(avg(run_ms)) as mean_ms\nfrom tasks where state = 'done' group by worker order by mean_ms desc limit 10",
+  "Hot partitions": "select partition_id, ready, running, workers, messages, parked\nfrom partition_load order by ready + running desc limit 10",
+  "All tables": "select distinct table_name, table_description from columns order by table_name",
+};
+
+export class Console {
+  #text = make("textarea", { spellcheck: false, rows: 3, ariaLabel: "SQL", value: EXAMPLES["Running longest"] });
+  #button = make("button.run", "Run");
+  #note = make("span.note", "Ctrl+Enter runs it");
+  #result = make("div.body.result");
+  #running;
+
+  constructor() {
+    this.#button.onclick = () => (this.#running ? this.#running.abort() : this.#run());
+    this.#text.onkeydown = ({ key, ctrlKey, metaKey }) => void (key === "Enter" && (ctrlKey || metaKey) && this.#run());
+    const examples = Object.entries(EXAMPLES).map(([name, query]) => make("button", { onclick: () => this.open(query) }, name));
+    document.getElementById("console").append(
+      make("header", make("h2", "Console"), this.#note), this.#text, make("div.actions", this.#button, examples), this.#result);
+  }
+
+  open(query) {
+    Object.assign(this.#text, { value: query, rows: Math.min(Math.max(query.split("\n").length, 3), 8) }).focus();
+    this.#run();
+  }
+
+  async #run() {
+    this.#running?.abort();
+    const [running, began] = [(this.#running = new AbortController()), performance.now()];
+    this.#button.textContent = "Stop";
+    const { tables, error } = await ask(this.#text.value, running.signal);
+    if (this.#running !== running) return;
+    [this.#running, this.#button.textContent] = [null, "Run"];
+    const rows = total(tables, (table) => table.rows.length);
+    this.#note.textContent = running.signal.aborted ? "stopped" : `${count(rows, "row")} in ${whole(performance.now() - began)} ms`;
+    const failure = error && !running.signal.aborted ? [problem(error)] : [];
+    this.#result.replaceChildren(...failure, ...tables.flatMap(Console.#table));
+  }
+
+  static #table({ columns, rows }) {
+    const cell = (tag) => (text, at) => make(`${tag}.${columns[at].kind}`, text ?? make("span.quiet", "null"));
+    const lines = rows.slice(0, CONSOLE_ROWS).map((row) => make("tr", row.map(cell("td"))));
+    const table = make("table", make("tr", columns.map(({ name }) => name).map(cell("th"))), lines);
+    return rows.length > CONSOLE_ROWS ? [make("p.quiet", `The first ${CONSOLE_ROWS} of ${whole(rows.length)} rows:`), table] : [table];
+  }
+}

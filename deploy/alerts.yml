@@ -1,0 +1,84 @@
+# Prometheus's alerts. `page` means that work has stopped, or soon will; `ticket` can wait for the morning.
+
+groups:
+  - name: tablestack
+    rules:
+      - alert: TablestackStoreDown
+        expr: up{job=~"tablestack.*"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its partitions go on while the others are up; restart it."
+
+      - alert: TablestackClusterDown
+        expr: max by (job) (up{job=~"tablestack.*"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No store answers."
+
+      - alert: TablestackPartitionDown
+        expr: |
+          max by (job) (tablestack_map_partitions) - (
+            count by (job) (max by (job, partition) (tablestack_replica_leader) == 1)
+            or 0 * max by (job) (tablestack_map_partitions)
+          ) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} partitions have no leader. `tablestack status` names them, and says why."
+
+      - alert: TablestackReplicaLags
+        expr: tablestack_replica_lag_seconds > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Partition {{ $labels.partition }} is behind on {{ $labels.instance }}. Look at its disk and its link."
+
+      - alert: TablestackShardSilent
+        expr: tablestack_shards_silent > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A thread of {{ $labels.instance }} is still recovering, or is stuck. Read its log."
+
+      - alert: TablestackElectionsRepeat
+        expr: max by (job, partition) (delta(tablestack_replica_term[10m])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "Partition {{ $labels.partition }} keeps changing its leader. Look for a slow or flapping store."
+
+      - alert: TablestackOutboxStuck
+        expr: tablestack_outbox_oldest_seconds > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Partition {{ $labels.partition }} cannot deliver to another. The table `streams` says which."
+
+      - alert: TablestackSlowDisk
+        expr: histogram_quantile(0.99, rate(tablestack_fsync_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 250 ms for one sync in a hundred."
+
+      - alert: TablestackMemoryLow
+        expr: tablestack_memory_bytes > 0.85 * tablestack_memory_limit_bytes
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} will soon refuse new work. Remove finished jobs, or add stores."
+
+      - alert: TablestackDiskLow
+        expr: tablestack_disk_free_bytes < 2 * tablestack_disk_reserve_bytes
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} will soon refuse new work. Delete files, or add stores."
+
+      - alert: TablestackNothingStarts
+        expr: sum by (job) (tablestack_tasks_ready) > 0 and sum by (job) (tablestack_tasks_running) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Tasks are ready, and none runs. `waits_for` in the table `tasks` says why."
