@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tablestack_jobfile::generate::Recipe;
 use tablestack_jobfile::plan::{Layout, Planned, plan};
 use tablestack_kernel::{Header, Kernel};
-use tablestack_protocol::cluster::ClusterMap;
+use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{Address, Extent, NewContent, Segment};
 use tablestack_protocol::exchange::{Assignment, Effects, Exchange, Opening, Outcome, Report, Worker};
 use tablestack_protocol::files::FileOp;
@@ -21,7 +21,7 @@ use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::procedures::{Call, Invocation};
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::Work;
-use tablestack_protocol::{GrantId, JobId, PartitionId, Stamp, Time, WorkerId, codec};
+use tablestack_protocol::{GrantId, JobId, NodeId, PartitionId, Stamp, Time, WorkerId, codec};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -51,7 +51,7 @@ fn main() {
     let tasks = arguments.next().map_or(2_000_000, |tasks| tasks.parse().expect("a number of tasks"));
     let file = Recipe::new(shape, tasks, 1).to_vec();
     let partitions: Vec<_> = (1..=PARTITIONS).map(PartitionId).collect();
-    let map = ClusterMap::founding(Vec::new(), 0, PARTITIONS, 0);
+    let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, PARTITIONS, 0);
     let mut kernels: Vec<_> =
         partitions.iter().map(|&partition| Kernel::new(partition, map.clone())).collect();
     let mut blocks =

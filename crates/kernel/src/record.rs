@@ -71,6 +71,8 @@ pub enum Record {
     Recall(Key, Age),
     /// Brings the node back, if the loan was exclusive.
     Return(Key, Option<Node>),
+    /// Asks a name's home to lend it to these partitions.
+    Offer(Key, Vec<PartitionId>),
     Spread(Inode, Arc<Spread>),
     /// The directory has been deleted: free what it held.
     Purge(Inode),
@@ -129,6 +131,7 @@ impl Kernel {
             Record::Lend { key, exclusive, node } => self.hear_lend(from, key, exclusive, node),
             Record::Recall(key, age) => self.files.hear_recall(key, age),
             Record::Return(key, node) => self.hear_return(from, key, node),
+            Record::Offer(key, readers) => self.offer(key, &readers),
             Record::Spread(directory, spread) => self.files.hear_spread(directory, spread),
             Record::Purge(directory) => self.begin_purge(directory),
 

@@ -17,7 +17,7 @@ use tablestack_tables::Tree;
 
 const PARCEL_BYTES: usize = 64 << 10;
 /// An outbox of this size holds back the tasks and steps that would add mail to it.
-pub const CONGESTED_BYTES: u64 = 16 << 20;
+const CONGESTED_BYTES: u64 = 16 << 20;
 /// A stream whose oldest parcel is this old probably leads to a partition that is down.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// The bits of a parcel's number above these count the times that its sender was [forced](crate::loss).
@@ -70,6 +70,10 @@ impl Outbox {
 
     pub fn len(&self) -> usize {
         self.parcels.len()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.bytes >= CONGESTED_BYTES
     }
 
     pub fn is_empty(&self) -> bool {
@@ -143,15 +147,11 @@ impl Streams {
     }
 
     pub(crate) fn is_congested(&self, to: PartitionId) -> bool {
-        self.outboxes.get(&to).is_some_and(|outbox| outbox.bytes >= CONGESTED_BYTES)
+        self.outboxes.get(&to).is_some_and(Outbox::is_congested)
     }
 
     pub(crate) fn congested(&self) -> Vec<PartitionId> {
-        self.outboxes
-            .iter()
-            .filter(|(_, outbox)| outbox.bytes >= CONGESTED_BYTES)
-            .map(|(&to, _)| to)
-            .collect()
+        self.outboxes.iter().filter(|(_, outbox)| outbox.is_congested()).map(|(&to, _)| to).collect()
     }
 
     /// Records that are only advice are not worth posting to a stalled stream.

@@ -75,13 +75,29 @@ impl Files {
 impl Kernel {
     pub(crate) fn hear_lend(&mut self, lender: PartitionId, key: Key, exclusive: bool, node: Option<Node>) {
         let is_awaited = !self.files.recounting.contains(&lender);
-        match self.files.loans.get_mut(&key) {
-            Some(loan) if is_awaited && loan.lender == lender && loan.held().is_none() => {
-                loan.state = LoanState::Held(Held { exclusive, node, recalled: None, used: self.ticks });
-                self.files.touched.push(key);
-            }
+        let is_welcome = match self.files.loans.get(&key) {
+            Some(loan) => loan.lender == lender && loan.held().is_none(),
+            None => !exclusive && self.files.home(&key) == lender,
+        };
+        if is_awaited && is_welcome {
+            let state = LoanState::Held(Held { exclusive, node, recalled: None, used: self.ticks });
+            self.files.loans.insert(key.clone(), Loan { lender, state });
+            self.files.touched.push(key);
+        } else {
             // The directory spread and was then deleted, while the request was on its way.
-            _ => self.post(lender, Record::Return(key, node.filter(|_| exclusive))),
+            self.post(lender, Record::Return(key, node.filter(|_| exclusive)));
+        }
+    }
+
+    /// Gets a file that has just been written here to its likely readers, which only its home can do.
+    pub(crate) fn pass_around(&mut self, key: Key, readers: &[PartitionId]) {
+        match self.files.loans.get(&key) {
+            None => self.offer(key, readers),
+            Some(&Loan { lender, state: LoanState::Held(_) }) if self.files.demand(&key).is_none() => {
+                self.give_back(&key);
+                self.post(lender, Record::Offer(key, [readers, &[self.partition]].concat()));
+            }
+            Some(_) => {}
         }
     }
 

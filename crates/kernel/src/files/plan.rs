@@ -64,6 +64,15 @@ pub(crate) struct Changes {
     witness: Witness,
 }
 
+impl Changes {
+    /// The names that it gives to files.
+    pub fn files(&self) -> impl Iterator<Item = &Key> {
+        let files =
+            self.rows.list.iter().filter(|(_, node)| node.as_ref().is_some_and(|it| !it.is_directory()));
+        files.map(|(key, _)| key)
+    }
+}
+
 /// Changed rows, in the order of their first change. There are mostly a few, and then they need no index.
 #[derive(Default)]
 struct Rows {

@@ -8,7 +8,7 @@ use super::grants::{Finished, Lease};
 use super::task::{Fate, Task};
 use crate::Kernel;
 use crate::events::EventKind;
-use crate::files::{Age, Plan, Purpose, Stop};
+use crate::files::{Age, Key, Plan, Purpose, Stop};
 use crate::record::Record;
 use bytes::Bytes;
 use smol_str::format_smolstr;
@@ -20,7 +20,7 @@ use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_LOSSES, OUTAGES_IN_A_LOSS, SUSPECT_LOSSES};
 use tablestack_protocol::mail::{Message, Receiver};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{GrantId, JobId, Name, TaskNumber, TaskRef, Ticket};
+use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, TaskRef, Ticket};
 
 /// Suspects wait up to this many ticks before they run again, so that they seldom meet.
 const SUSPECT_DELAY_TICKS: u64 = 20;
@@ -30,6 +30,9 @@ enum Verdict {
     /// The attempt's changes to files have been made.
     Applied {
         remote: bool,
+        /// Its new files, if other partitions are likely to read them, and which.
+        shared: Vec<Key>,
+        readers: Vec<PartitionId>,
     },
     Stopped(Stop),
     /// The attempt does not count, for this reason.
@@ -58,7 +61,8 @@ impl Kernel {
         }
         let mut value = effects.yields.as_mut().and_then(|yields| yields.value.take());
         match (verdict, outcome) {
-            (Verdict::Applied { remote }, Some(Outcome::Done { result })) => {
+            (Verdict::Applied { remote, shared, readers }, Some(Outcome::Done { result })) => {
+                shared.into_iter().for_each(|key| self.pass_around(key, &readers));
                 // A task that is done keeps no mail, even if its worker ended it at an early step.
                 let remote = self.publish(&lease, u32::MAX, effects) | remote;
                 self.record_result(&lease, result, remote, parked.is_some());
@@ -167,10 +171,10 @@ impl Kernel {
             moment,
             Some((lease.job, TaskRef { partition: moment.here, number: lease.task })),
         );
-        let doubted = (!inputs_stand).then(|| scheduler.task(lease.job, lease.task).and_then(Task::pending));
+        let pending = scheduler.task(lease.job, lease.task).and_then(Task::pending);
         let mut has_changed = false;
         let planned = plan.run(age, |plan| {
-            match doubted.flatten() {
+            match pending.filter(|_| !inputs_stand) {
                 Some(pending) => {
                     has_changed = pending.spec.reads.iter().zip(&*lease.inputs).any(|(path, (given, _))| {
                         plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked()
@@ -182,7 +186,12 @@ impl Kernel {
         });
         match planned {
             _ if has_changed => Verdict::Void("a file that it read has changed"),
-            Ok(changes) => Verdict::Applied { remote: self.apply(changes).remote },
+            Ok(changes) => {
+                let files = changes.files().count();
+                let readers = pending.map_or_else(Vec::new, |it| it.likely_readers(moment.here, files));
+                let shared = changes.files().take_while(|_| !readers.is_empty()).cloned().collect();
+                Verdict::Applied { remote: self.apply(changes).remote, shared, readers }
+            }
             Err(stop) => Verdict::Stopped(stop),
         }
     }

@@ -101,13 +101,13 @@ impl Part {
 
     /// How many messages the task's next lease consumes. A step takes whole bags, and a bounded number of pages.
     pub(super) fn set_aside_mail(&mut self, number: TaskNumber) -> Option<u32> {
-        let pending = self.tasks.edit(number).pending_mut()?;
+        let pending = self.tasks.get(number)?.pending()?;
         let (unread, consumed) = (pending.unread(), pending.consumed);
         if !pending.spec.in_steps {
             return Some(unread);
         }
         if pending.bag.count > 0 {
-            let (first, bag) = pending.close_bag();
+            let (first, bag) = self.tasks.edit(number).pending_mut()?.close_bag();
             self.bags.insert((number, first), bag);
         }
         let (mut count, mut bytes) = (0, 0);

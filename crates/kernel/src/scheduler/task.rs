@@ -4,8 +4,10 @@ use super::mailbags::Bag;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
-use tablestack_protocol::{Name, Time, WorkerId};
+use tablestack_protocol::{Name, PartitionId, Time, WorkerId};
 use triomphe::Arc;
+
+const SEVERAL: usize = 3;
 
 /// Tens of millions of these outlive their tasks, so all that only an unfinished task needs is apart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,5 +130,18 @@ impl Pending {
     /// Everything that waits for it.
     pub(super) fn dependants(&self) -> impl Iterator<Item = &tablestack_protocol::TaskRef> {
         self.followers.iter().chain(&self.spec.receivers)
+    }
+
+    /// The other partitions where several tasks wait for it, and at least one for each of its `files`.
+    /// Those tasks probably read them, and can start two hops sooner if the names come with the news.
+    pub(super) fn likely_readers(&self, here: PartitionId, files: usize) -> Vec<PartitionId> {
+        let elsewhere = || self.dependants().map(|task| task.partition).filter(|&it| it != here);
+        let least = files.max(SEVERAL);
+        if files == 0 || elsewhere().nth(least - 1).is_none() {
+            return Vec::new();
+        }
+        let mut partitions: Vec<_> = elsewhere().collect();
+        partitions.sort_unstable();
+        partitions.chunk_by(PartitionId::eq).filter(|same| same.len() >= least).map(|same| same[0]).collect()
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 use tablestack_kernel::record::Record;
-use tablestack_kernel::streams::{CONGESTED_BYTES, records};
+use tablestack_kernel::streams::records;
 use tablestack_protocol::{NodeId, PartitionId, Time};
 use tablestack_replica::Kernel;
 
@@ -126,13 +126,14 @@ impl Replicas {
             count("stream: an entry left work for the next");
         }
         for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
-            if outbox.bytes() >= CONGESTED_BYTES {
+            if outbox.is_congested() {
                 count("stream: an entry found an outbox congested");
             }
             let from = self.counted.insert((kernel.partition(), to), outbox.end()).unwrap_or(0);
             for record in outbox.iter_from(from).flat_map(records) {
                 count(match record {
                     Record::Borrow(..) => "stream: a name was asked for",
+                    Record::Offer(..) => "stream: a file was passed around by way of its home",
                     Record::Recall(..) => "stream: a loan was recalled",
                     Record::Spread(..) => "stream: a directory has spread",
                     Record::Purge(..) => "stream: a directory was purged",
