@@ -23,7 +23,7 @@ use crate::wire::Conversation;
 use crate::{Limits, STACK_BYTES};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::os::unix::net;
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,6 +68,7 @@ type Ending = Result<(), Error>;
 
 /// The whole life of a runner. When this returns, the process must end.
 pub fn run() -> io::Result<()> {
+    close_inherited_files()?;
     // If the machine runs out of memory after all, let the system take this process first.
     let _ = fs::write("/proc/self/oom_score_adj", "1000");
     let control = net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -99,6 +100,16 @@ pub fn run() -> io::Result<()> {
         };
         send(&mut reports, &Ending::Err(error)).await
     })
+}
+
+/// The log's engine opens its files so that children inherit them. A runner could then write to them,
+/// and would keep their disk after they were deleted. It has opened nothing of its own yet.
+fn close_inherited_files() -> io::Result<()> {
+    let open = fs::read_dir("/proc/self/fd")?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
+    let inherited: Vec<RawFd> = open.filter(|&fd| fd > io::stderr().as_raw_fd()).collect();
+    // The listing's own is among them, and closed already.
+    inherited.into_iter().for_each(|fd| _ = nix::unistd::close(fd));
+    Ok(())
 }
 
 /// All of a session's tasks share one thread, so whichever of them is stuck, the pulse stops.

@@ -80,6 +80,19 @@ fn processes(cluster: &Cluster) -> Vec<i32> {
     all.filter(|&pid| parent(pid).is_some_and(|parent| stores.contains(&parent))).chain(stores).collect()
 }
 
+#[test]
+fn a_runner_holds_no_file_of_its_store() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.run(&["sql", "select 1"]).ok();
+    let mut runners = processes(&cluster);
+    runners.truncate(runners.len() - STORES.len());
+    assert!(!runners.is_empty());
+    for file in runners.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap()) {
+        let path = fs::read_link(file.unwrap().path()).unwrap_or_default();
+        assert!(!STORES.iter().any(|store| path.starts_with(cluster.node(store).data)), "{path:?}");
+    }
+}
+
 /// The clock ticks that the threads for queries have used.
 fn query_ticks(cluster: &Cluster) -> u64 {
     let threads =
