@@ -261,6 +261,9 @@ impl Leader {
         let mut callers = logged.unwrap_or_default().1.into_iter();
         let before = kernel.stamp().epoch;
         self.images.freeze(cx, kernel, before, body.header.stamp.epoch);
+        if before < body.header.stamp.epoch {
+            self.patches.join_freeze(cx);
+        }
 
         cx.hear(body.header.stamp);
         kernel.begin(body.header);

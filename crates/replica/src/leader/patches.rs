@@ -45,6 +45,14 @@ impl Patches {
         }
     }
 
+    /// The tables are being frozen for a query. The pages that are in use get copied after each freeze,
+    /// so a patch that is nearly due takes its image now too.
+    pub fn join_freeze(&mut self, cx: &Context) {
+        if self.base.is_some() && self.interval_ends < cx.now + cx.config.patch_interval / 4 {
+            self.interval_ends = cx.now;
+        }
+    }
+
     /// Whether it is time to [`offer`](Self::offer) an image.
     pub fn wants_image(&mut self, cx: &Context) -> bool {
         if cx.now < self.interval_ends {
