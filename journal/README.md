@@ -25,6 +25,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A thousand nodes](thousand-nodes.md)
 - [The simulator's shape](simulator.md)
 - [Roles: check at the socket, revoke through the map](roles.md)
+- [Who starts a program](keepers.md)
+- [Where a program's log is kept](logs.md)
+- [A folder over files that never change](mount.md)
 - [Bugs found by faults](bugs.md)
 
 [`spikes/`](spikes) has the throwaway programs behind the choice of engine.
