@@ -4,7 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [The engine: our own tables on `raft` and `raft-engine`](engine.md)
 - [Tables: rows in sorted copy-on-write pages, and no indexes](tables.md)
-- [What the kernel costs, and why it is still too much](kernel-cost.md)
+- [What the kernel costs](kernel-cost.md)
+- [Followers take the leader's pages, and do not run its calls](patches.md)
 - [Names across partitions: borrow the row, instead of two-phase commit](borrowing-names.md)
 - [Slots: a whole worker stays at one partition at a time](moving-workers.md)
 - [Where a task goes](placement.md)

@@ -1,4 +1,4 @@
-# What the kernel costs, and why it is still too much
+# What the kernel costs
 
 **Problem.** The first whole system spent about 100 µs of store CPU on a task of the night, against a
 target of 50. Profiles put three quarters of that in the kernel, which each of three replicas runs, and 2% of
@@ -31,8 +31,7 @@ its files and mail. With all 32 virtual cores busy, each replica takes about 22 
 misses landed, and three better searches changed nothing. And we designed for 5 µs a replica, by counting
 lookups at 60 ns.
 
-**What could reach the target**, untried: followers that do not run calls at all, but take changed pages from
-the leader. That removes the factor of three, at the price of replaying the log since the last pages in a failover.
+**What removed the factor of three** was [followers that do not run calls at all](patches.md).
 
 **Threads.** With four shards a store on 32 cores, a night ran at 107,000 tasks a second and ended in a long
 tail, as the busiest shard finished alone; with eight at 152,000; with sixteen no faster. A store now takes as many as

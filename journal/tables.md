@@ -11,7 +11,7 @@ dear as pages of rows with dense numbers.
    But a frozen image then has no index, so a query for one path must scan; listing a directory in
    pages needs an order; and every index is a place where a restored replica can come to differ.
 2. *A persistent map from a library.* Cheap to freeze, but a checkpoint cannot tell which parts changed.
-3. *Rows in the leaves of a two-level B-tree, each leaf a copy-on-write page.* The table is its own index.
+3. *Rows in the leaves of a shallow B-tree, each leaf a copy-on-write page.* The table is its own index.
 
 **Choice.** Dense pages (`Array`) for task rows, which are the hottest and have numbers anyway, and 3
 (`Tree`) for everything else. An image is a `clone()` of the same type, so every read works on it. A
