@@ -83,7 +83,8 @@ fn an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts() {
 
 #[test]
 fn a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind() {
-    const MESSAGES: u32 = 5000;
+    // More than one step takes.
+    const MESSAGES: u32 = 70_000;
     let collector = TaskRef { partition: HERE, number: 1 };
     let sender = Spec { receivers: (0..MESSAGES).map(|_| collector).collect(), ..Spec::default() };
     let mut story = Story::of(vec![sender, Spec { messages: MESSAGES, in_steps: true, ..Spec::default() }]);
@@ -92,6 +93,10 @@ fn a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind() {
     let effects = Effects { sends: (0..MESSAGES).map(send).collect(), ..Effects::default() };
     let step = story.finish(lease, effects).or_else(|| story.entry(0, None)).unwrap();
     assert!(step.step.as_ref().is_some_and(|step| !step.last));
+    while story.kernel.has_chores() {
+        story.entry(0, None);
+    }
+    assert_eq!(story.kernel.scheduler.parts.get(&JOB).unwrap().unconsumed, u64::from(MESSAGES));
 
     story.finish(step, Effects::default());
     let part = story.kernel.scheduler.parts.get(&JOB).unwrap();
