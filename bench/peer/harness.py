@@ -34,6 +34,11 @@ async def async_task(index, seconds):
     return digest(index)
 
 
+def no_op():
+    """A function that no worker can import, like one in a notebook."""
+    return lambda index: index
+
+
 def task_parser(doc, slots):
     parser = argparse.ArgumentParser(description=doc)
     parser.add_argument("--tasks", type=int, required=True)
@@ -117,6 +122,17 @@ def measure(run, count):
         "cores_busy": round(cpu / wall, 1),
         "seconds": round(wall, 1),
     }
+
+
+def measure_functions(run, count):
+    """`run(count)` returns the results of so many calls of `no_op`. Also times calls one after another."""
+    run(min(count, 2000))
+    results, figures = measure(lambda: run(count), count)
+    assert results == list(range(count)), "wrong or missing results"
+    start = time.monotonic()
+    for _ in range(100):
+        run(1)
+    return {**figures, "round_trip_ms": round((time.monotonic() - start) * 10, 1)}
 
 
 def measure_messages(command, servers):

@@ -31,11 +31,11 @@ class Submitter:
         return ray.get([self.target.remote(*task) for task in tasks])
 
 
-def start_ray(folder):
+def start_ray(folder, cores=1):
     command = Path(sys.executable).with_name("ray")
     harness.spawn(
         command, "start", "--head", f"--node-ip-address={harness.HOST}", f"--port={PORT}",
-        "--num-cpus=1", "--include-dashboard=false", "--disable-usage-stats",
+        f"--num-cpus={cores}", "--include-dashboard=false", "--disable-usage-stats",
         "--min-worker-port=24100", "--max-worker-port=24999", f"--temp-dir={folder}",
         f"--object-store-memory={1 << 30}",
     ).wait()  # fmt: skip

@@ -1,4 +1,6 @@
 import contextlib
+import os
+import signal
 import subprocess
 import sys
 import textwrap
@@ -18,6 +20,12 @@ def is_alive(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
     except OSError:
         return False
+
+
+def kill(cluster, name):
+    (pid,) = [node["pid"] for node in cluster.nodes() if node["name"] == name]
+    os.kill(pid, signal.SIGKILL)
+    until(lambda: not is_alive(pid))
 
 
 def scalar(cluster, sql):

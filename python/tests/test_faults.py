@@ -3,11 +3,10 @@
 import collections
 import concurrent.futures
 import os
-import signal
 import subprocess
 import time
 
-from helpers import is_alive, scalar, until
+from helpers import is_alive, kill, scalar, until
 
 import tablestack
 from tablestack import current_task
@@ -35,12 +34,6 @@ def forward(step):
 
 def is_over(state):
     return int(state or 0) >= TASKS
-
-
-def kill(cluster, name):
-    (pid,) = [node["pid"] for node in cluster.nodes() if node["name"] == name]
-    os.kill(pid, signal.SIGKILL)
-    until(lambda: not is_alive(pid))
 
 
 def is_healthy(cluster):
