@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import collections
 import concurrent.futures
 import contextlib
 import pickle
+import queue
 import threading
+import time
 import weakref
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 from . import _native, pickling
@@ -16,6 +20,8 @@ if TYPE_CHECKING:
     from ._native import _Ending
 
 T = TypeVar("T")
+# Stands for the error of each task that was left when its job was cancelled.
+_CANCELLED = concurrent.futures.CancelledError()
 
 
 class _Unfetched:
@@ -50,9 +56,41 @@ class Future(concurrent.futures.Future[T]):
     def __reduce__(self) -> NoReturn:
         raise TypeError("a future can be sent only among the arguments of a task")
 
-    def _cancel(self) -> None:
-        super().cancel()
-        self.set_running_or_notify_cancel()
+    def _settle(self, id: str, value: Any, error: BaseException | None) -> None:
+        if error is None:
+            self.set_result(value)
+        elif error is _CANCELLED:
+            super().cancel()
+            self.set_running_or_notify_cancel()
+        else:
+            self.set_exception(error)
+
+
+class Batch:
+    """The results of one `map`. A future for each would be most of what a short task costs this program."""
+
+    def __init__(self) -> None:
+        self.ids: collections.deque[str] = collections.deque()
+        self._settled: queue.SimpleQueue[tuple[str, tuple[Any, BaseException | None]]] = queue.SimpleQueue()
+
+    def _settle(self, id: str, value: Any, error: BaseException | None) -> None:
+        self._settled.put((id, (value, error)))
+
+    def results(self, deadline: float | None) -> Iterator[Any]:
+        early: dict[str, tuple[Any, BaseException | None]] = {}
+        while self.ids:
+            id = self.ids.popleft()
+            while id not in early:
+                try:
+                    patience = None if deadline is None else max(deadline - time.monotonic(), 0)
+                    other, outcome = self._settled.get(timeout=patience)
+                except queue.Empty:
+                    raise concurrent.futures.TimeoutError from None
+                early[other] = outcome
+            value, error = early.pop(id)
+            if error is not None:
+                raise concurrent.futures.CancelledError if error is _CANCELLED else error
+            yield value.get() if type(value) is _Unfetched else value
 
 
 def _exception(id: str, state: str, error: str | None, value: bytes | _native.LargeValue | None) -> Exception:
@@ -70,11 +108,11 @@ def _exception(id: str, state: str, error: str | None, value: bytes | _native.La
 
 
 class Resolver:
-    """Holds a job's pending futures. From the first on, a thread hears how the job's tasks end."""
+    """Holds those who wait for a job's tasks. From the first on, a thread hears how the tasks end."""
 
     def __init__(self, job: _native.Job) -> None:
         self._job = job
-        self._pending: dict[str, Future[Any]] = {}
+        self._pending: dict[str, Future[Any] | Batch] = {}
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
         self._thread: threading.Thread | None = None
         self._is_following = False
@@ -82,18 +120,14 @@ class Resolver:
         # Keeps the thread from giving up on a future whose ending is being looked up.
         self._lookup = threading.RLock()
 
-    def expect(self, id: str) -> Future[Any]:
-        """The future of a task that is about to be added."""
-        future: Future[Any] = Future(id, self._job)
+    def expect(self, id: str, waiter: Future[Any] | Batch) -> Future[Any] | Batch:
+        """Comes before the task is added. Returns whoever waits for it, which may be an earlier one."""
         with self._lock:
             if not self._is_following:
                 self._thread = threading.Thread(target=self._follow, name="tablestack-futures", daemon=True)
                 self._thread.start()
                 self._is_following = True
-            return self._pending.setdefault(id, future)
-
-    def is_pending(self, id: str) -> bool:
-        return id in self._pending
+            return self._pending.setdefault(id, waiter)
 
     def forget(self, id: str) -> None:
         self._pending.pop(id, None)
@@ -101,14 +135,16 @@ class Resolver:
     def find(self, id: str) -> Future[Any]:
         """The future of a task that may have ended long ago."""
         with self._lookup:
-            future = self.expect(id)
-            if (ending := self._job.ending(id)) and self._pending.pop(id, None):
-                self._resolve(future, ending)
+            future = self.expect(id, Future(id, self._job))
+            if isinstance(future, Batch):
+                raise ValueError(f"task {id} belongs to a map, whose results come only from that")
+            if ending := self._job.ending(id):
+                self._resolve([ending])
         return future
 
     def resolved(self, ending: _Ending) -> Future[Any]:
         future: Future[Any] = Future(ending[0], self._job)
-        self._resolve(future, ending)
+        self._settle(future, ending)
         return future
 
     def finish(self) -> None:
@@ -123,39 +159,35 @@ class Resolver:
             with contextlib.suppress(Exception):
                 value.get()
 
-    def _resolve(self, future: Future[Any], ending: _Ending) -> None:
-        _, state, _, value = ending
-        result: Any
+    def _resolve(self, endings: list[_Ending]) -> None:
+        for ending in endings:
+            if waiter := self._pending.pop(ending[0], None):
+                self._settle(waiter, ending)
+
+    def _settle(self, waiter: Future[Any] | Batch, ending: _Ending) -> None:
+        id, state, _, stored = ending
+        value, error = None, None
         try:
             if state != "done":
-                return future.set_exception(_exception(*ending))
-            if isinstance(value, _native.LargeValue):
-                self._large.add(result := _Unfetched(value))
+                error = _exception(*ending)
+            elif isinstance(stored, _native.LargeValue):
+                self._large.add(value := _Unfetched(stored))
             else:
-                result = pickling.load_value(value)
-        except Exception as error:
-            return future.set_exception(error)
-        future.set_result(result)
+                value = pickling.load_value(stored)
+        except Exception as raised:
+            error = raised
+        waiter._settle(id, value, error)
 
     def _follow(self) -> None:
-        failure, is_cancelled = None, False
+        failure: BaseException | None
         try:
             follower = self._job.follow()
             while (endings := follower.next()) is not None:
-                self._resolve_all(endings)
-            is_cancelled = self._job.report()[0] == "cancelled"
+                self._resolve(endings)
+            failure = _CANCELLED if self._job.report()[0] == "cancelled" else None
         except Exception as error:
             failure = error
         with self._lookup, self._lock:
             left, self._pending, self._is_following = self._pending, {}, False
-        for id, future in left.items():
-            if is_cancelled:
-                future._cancel()
-            else:
-                future.set_exception(failure or NotFound(f"job {self._job.name} ended without a task {id}"))
-
-    def _resolve_all(self, endings: list[_Ending]) -> None:
-        take = self._pending.pop
-        for ending in endings:
-            if future := take(ending[0], None):
-                self._resolve(future, ending)
+        for id, waiter in left.items():
+            waiter._settle(id, None, failure or NotFound(f"job {self._job.name} ended without a task {id}"))

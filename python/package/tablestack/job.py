@@ -9,7 +9,7 @@ from __future__ import annotations
 import concurrent.futures
 import contextlib
 import itertools
-import os
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -20,7 +20,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 from . import _native
 from .calls import DEFAULTS, Caller, Options, TaskId
 from .errors import Error
-from .futures import Future, Resolver
+from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
 
@@ -63,16 +63,15 @@ class Submitter:
     ) -> Iterator[T]:
         """Submits all the calls at once, and yields their results in order. Each is a task of its own."""
         deadline = None if timeout is None else time.monotonic() + timeout
-        caller = self._job._open_caller()
-        function = caller.function(fn)
-        futures = [self._add(fn, caller.call, function, args, {}) for args in zip(*iterables)]
-
-        def results() -> Iterator[T]:
-            futures.reverse()
-            while futures:
-                yield futures.pop().result(None if deadline is None else deadline - time.monotonic())
-
-        return results()
+        if self._options.id is not None:
+            raise ValueError("the tasks of a map cannot all have one id")
+        job, batch, caller = self._job, Batch(), self._job._open_caller()
+        function, stem = caller.function(fn), job._stem(fn)
+        for args in zip(*iterables):
+            batch.ids.append(id := f"{stem}{next(job._numbers)}")
+            job._resolver.expect(id, batch)
+            caller.call(id, function, args, {}, self._options)
+        return batch.results(deadline)
 
     def run(
         self,
@@ -89,18 +88,16 @@ class Submitter:
     def _add(self, fn: object, add: Callable[..., None], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
         if id is None:
-            id = f"{getattr(fn, '__name__', 'task')[:32]}-{job._token}-{next(job._numbers)}"
-        elif job._resolver.is_pending(id):
-            # Only the first task of an id counts, but nobody may have added that one yet.
-            add(id, *what, self._options)
-            return job._resolver.find(id)
-        future = job._resolver.expect(id)
+            id = f"{job._stem(fn)}{next(job._numbers)}"
+        future: Future[Any] = Future(id, job._native)
+        is_first = job._resolver.expect(id, future) is future
         try:
             add(id, *what, self._options)
         except BaseException:
-            job._resolver.forget(id)
+            if is_first:
+                job._resolver.forget(id)
             raise
-        return future
+        return future if is_first else job._resolver.find(id)
 
 
 class Job(Submitter, concurrent.futures.Executor):
@@ -110,7 +107,7 @@ class Job(Submitter, concurrent.futures.Executor):
         super().__init__(self, DEFAULTS)
         self._native, self._is_named, self._owners = job, is_named, owners
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
-        self._token, self._numbers = os.urandom(6).hex(), itertools.count()
+        self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._is_closed = self._is_removed = False
         if owners is not None:
             owners.add(self)
@@ -259,6 +256,10 @@ class Job(Submitter, concurrent.futures.Executor):
         if self._is_closed or not self._native.grows:
             raise RuntimeError(f"job {self.name} takes no more tasks")
         return self._caller
+
+    def _stem(self, fn: object) -> str:
+        """Ids begin with this. The token keeps them apart from those of other programs."""
+        return f"{getattr(fn, '__name__', 'task')[:32].strip('<>')}-{self._token}-"
 
     def _task_of(self, item: object) -> str | None:
         if isinstance(item, Future) and item._job is not self._native:

@@ -22,7 +22,7 @@ from .errors import Error
 # Waits for a line from this program, or for its death, however that comes.
 _WATCHDOG = 'read -r _; "$1" down --dir "$2"; [ -z "$3" ] || rm -rf "$3"'
 # Tasks beyond one for each interpreter wait at the worker, so that an interpreter never waits for a store.
-_SLOTS = 256
+_SLOTS = 1024
 
 
 def find_program(given: str | os.PathLike[str] | None = None) -> str:
