@@ -114,6 +114,10 @@ impl Connection {
         self.home.wait(python, self.client.files().delete(&path(at)?, recursive))
     }
 
+    fn remove_directory(&self, python: Python<'_>, at: &str) -> PyResult<()> {
+        self.home.wait(python, self.client.files().remove_empty_directory(&path(at)?))
+    }
+
     fn open(&self, python: Python<'_>, at: &str) -> PyResult<Reader> {
         let at = path(at)?;
         let file = self.home.wait::<_, Error>(python, self.client.files().open(&at))?;

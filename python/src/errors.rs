@@ -1,5 +1,6 @@
 //! The exception for each of the client's errors. Those about files are Python's own.
 
+use nix::errno::Errno;
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::{PyErr, import_exception};
 use std::sync::Arc;
@@ -15,13 +16,6 @@ import_exception!(tablestack.errors, OutcomeUnknown);
 import_exception!(tablestack.errors, QueryError);
 import_exception!(tablestack.errors, Unavailable);
 
-const ENOENT: i32 = 2;
-const EIO: i32 = 5;
-const EEXIST: i32 = 17;
-const ENOTDIR: i32 = 20;
-const EISDIR: i32 = 21;
-const EINVAL: i32 = 22;
-
 pub trait Raise {
     fn raise(&self) -> PyErr;
 }
@@ -33,7 +27,7 @@ impl Raise for ClientError {
             ClientError::Refused(refusal) => refusal.raise(),
             ClientError::OutcomeUnknown { .. } => OutcomeUnknown::new_err(message),
             ClientError::NoSuchJob(_) | ClientError::NoSuchTask { .. } => NotFound::new_err(message),
-            ClientError::FileChanged(_) | ClientError::FileDamaged(_) => PyOSError::new_err((EIO, message)),
+            ClientError::FileChanged(_) | ClientError::FileDamaged(_) => os_error(Errno::EIO, message),
             ClientError::TooLarge { .. } => PyValueError::new_err(message),
             ClientError::Local(error) => std::io::Error::new(error.kind(), message).into(),
             _ if self.is_unavailable() => Unavailable::new_err(message),
@@ -46,12 +40,12 @@ impl Raise for Refusal {
     fn raise(&self) -> PyErr {
         let message = self.to_string();
         match self {
-            // Python chooses the subclass by the number.
-            Refusal::File(FileError::NotFound(_)) => PyOSError::new_err((ENOENT, message)),
-            Refusal::File(FileError::Exists(_)) => PyOSError::new_err((EEXIST, message)),
-            Refusal::File(FileError::NotADirectory(_)) => PyOSError::new_err((ENOTDIR, message)),
-            Refusal::File(FileError::IsADirectory(_)) => PyOSError::new_err((EISDIR, message)),
-            Refusal::File(_) => PyOSError::new_err((EINVAL, message)),
+            Refusal::File(FileError::NotFound(_)) => os_error(Errno::ENOENT, message),
+            Refusal::File(FileError::Exists(_)) => os_error(Errno::EEXIST, message),
+            Refusal::File(FileError::NotADirectory(_)) => os_error(Errno::ENOTDIR, message),
+            Refusal::File(FileError::IsADirectory(_)) => os_error(Errno::EISDIR, message),
+            Refusal::File(FileError::NotEmpty(_)) => os_error(Errno::ENOTEMPTY, message),
+            Refusal::File(_) => os_error(Errno::EINVAL, message),
             Refusal::Malformed(why) => PyValueError::new_err(why.clone()),
             Refusal::MailboxChanged(_) => MailboxChanged::new_err(message),
             Refusal::JobExists(_) => JobExists::new_err(message),
@@ -74,6 +68,11 @@ impl<E: Raise> Raise for Arc<E> {
     fn raise(&self) -> PyErr {
         E::raise(self)
     }
+}
+
+/// Python chooses the subclass by the number.
+fn os_error(number: Errno, message: String) -> PyErr {
+    PyOSError::new_err((number as i32, message))
 }
 
 pub fn path(text: &str) -> Result<Path, PyErr> {

@@ -3,6 +3,7 @@
 use crate::errors::{Raise, path};
 use crate::job::{Needs, What};
 use bytes::Bytes;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
@@ -62,6 +63,10 @@ impl Worker {
     fn next<'py>(&mut self, python: Python<'py>) -> PyResult<Option<Task<'py>>> {
         let next = python.detach(|| {
             self.writer.flush()?;
+            // Asleep in `read`, it would also be woken when the worker takes what it has just written.
+            if self.reader.buffer().is_empty() {
+                let _ = poll(&mut [PollFd::new(self.reader.get_ref().as_fd(), PollFlags::POLLIN)], PollTimeout::NONE);
+            }
             if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) }
         });
         match next? {

@@ -31,6 +31,22 @@ def test_it_is_a_standard_executor(executor):
     assert asyncio.run(awaited()) == 3
 
 
+def test_a_map_raises_in_order_and_can_time_out_or_be_cancelled(cluster):
+    with cluster.executor() as executor:
+        quotients, large = executor.map(divide, [1, 1], [2, 0]), executor.map(bytes, [100_000])
+    assert next(quotients) == 0.5 and list(large) == [bytes(100_000)]
+    with pytest.raises(ZeroDivisionError):
+        next(quotients)
+
+    executor = cluster.executor()
+    with pytest.raises(concurrent.futures.TimeoutError):
+        next(executor.map(time.sleep, [1000], timeout=0.01))
+    sleeps = executor.map(time.sleep, [1000])
+    executor.shutdown(cancel_futures=True)
+    with pytest.raises(concurrent.futures.CancelledError):
+        next(sleeps)
+
+
 def test_threads_may_share_it(executor):
     with concurrent.futures.ThreadPoolExecutor(8) as threads:
         assert list(threads.map(lambda n: executor.submit(abs, -n).result(), range(200))) == list(range(200))

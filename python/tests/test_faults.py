@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import os
+import signal
 import subprocess
 import time
 
@@ -104,3 +105,21 @@ def test_an_interpreter_ends_with_its_worker_and_its_task_runs_elsewhere(tmp_pat
         until(lambda: not is_alive(note.name))
         cluster.revive()
         assert future.result() == "second"
+
+
+def test_a_paused_worker_loses_its_interpreters_and_fails_no_task(tmp_path):
+    def linger():
+        if current_task().attempt == 1:
+            (tmp_path / str(os.getpid())).touch()
+            time.sleep(1000)
+        return "second"
+
+    with tablestack.LocalCluster(stores=1, interpreters=3) as cluster, cluster.executor() as executor:
+        future = executor.submit(linger)
+        (note,) = until(lambda: list(tmp_path.iterdir()))
+        idle = executor.submit(os.getpid).result()
+        (worker,) = [node["pid"] for node in cluster.nodes() if node["role"] == "worker"]
+        os.kill(worker, signal.SIGSTOP)
+        until(lambda: not is_alive(note.name) and not is_alive(idle))
+        os.kill(worker, signal.SIGCONT)
+        assert list(executor.map(abs, range(100))) == list(range(100)) and future.result() == "second"

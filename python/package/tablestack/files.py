@@ -98,15 +98,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._connection.make_directory(self._strip_protocol(path), exist_ok)
 
     def rmdir(self, path: str) -> None:
-        """The cluster deletes only whole trees. So this moves the directory aside before its last look."""
-        path = self._strip_protocol(path)
-        if not self._connection.entries(path):
-            aside = posixpath.join(posixpath.dirname(path), f".removing-{os.urandom(8).hex()}")
-            self._connection.rename(path, aside)
-            if not self._connection.entries(aside):
-                return self._connection.delete(aside, True)
-            self._connection.rename(aside, path)
-        raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), path)
+        self._connection.remove_directory(self._strip_protocol(path))
 
     def rm_file(self, path: str) -> None:
         self._connection.delete(self._strip_protocol(path), False)

@@ -108,7 +108,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._native, self._is_named, self._owners = job, is_named, owners
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
-        self._is_closed = self._is_removed = False
+        self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
         if owners is not None:
             owners.add(self)
 
@@ -165,6 +165,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def close(self) -> None:
         """Lets the job end when its tasks have. From now on, only they can add to it."""
+        self._takes_tasks = False
         if self._native.grows and not self._is_closed:
             try:
                 self.flush()
@@ -193,6 +194,9 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def remove(self) -> None:
         """Frees a job that has ended, with its results. Its files stay."""
+        if self.report().state == "running":
+            raise Error(f"job {self.name} is running; wait for it, or cancel it")
+        self.wait()
         self._resolver.fetch_large()
         self._native.remove()
         self._is_closed = self._is_removed = True
@@ -253,7 +257,7 @@ class Job(Submitter, concurrent.futures.Executor):
             self.close()
 
     def _open_caller(self) -> Caller:
-        if self._is_closed or not self._native.grows:
+        if self._is_closed or not self._takes_tasks:
             raise RuntimeError(f"job {self.name} takes no more tasks")
         return self._caller
 
