@@ -55,6 +55,13 @@ fn close_inherited_files() -> io::Result<()> {
     Ok(())
 }
 
+/// The keeper keeps no copy, so the worker sees the socket close when the program has gone.
+fn take_output() -> io::Result<Stdio> {
+    let output = io::stdout().as_fd().try_clone_to_owned()?;
+    nix::unistd::dup2_stdout(File::open("/dev/null")?)?;
+    Ok(output.into())
+}
+
 /// The socket to the worker. It has no buffer, so that `poll` tells whether a request waits.
 struct Line(UnixStream);
 
@@ -100,9 +107,8 @@ impl Keeper {
                 }
                 Request::RunResident(command) => {
                     let folder = self.folder();
-                    let ended = self.watch.run(command, io::stdout().into(), &folder, line);
-                    // Its exit closes the last copy of the program's socket.
-                    return line.answer(ended);
+                    let ended = self.watch.run(command, take_output()?, &folder, line);
+                    line.answer(ended)?
                 }
                 Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
