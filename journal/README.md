@@ -23,6 +23,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Mending damage](damage.md)
 - [SQL: send the bottom of the physical plan to the images](sql-push-down.md)
 - [Computing the right answers](expected-results.md)
+- [Jobs that grow](growing-jobs.md)
+- [Python functions, beside Dask and Ray](python-functions.md)
 - [A thousand nodes](thousand-nodes.md)
 - [The simulator's shape](simulator.md)
 - [Roles: check at the socket, revoke through the map](roles.md)

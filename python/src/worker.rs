@@ -65,7 +65,10 @@ impl Worker {
             self.writer.flush()?;
             // Asleep in `read`, it would also be woken when the worker takes what it has just written.
             if self.reader.buffer().is_empty() {
-                let _ = poll(&mut [PollFd::new(self.reader.get_ref().as_fd(), PollFlags::POLLIN)], PollTimeout::NONE);
+                let _ = poll(
+                    &mut [PollFd::new(self.reader.get_ref().as_fd(), PollFlags::POLLIN)],
+                    PollTimeout::NONE,
+                );
             }
             if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) }
         });
