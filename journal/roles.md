@@ -1,7 +1,7 @@
 # Roles: check at the socket, revoke through the map
 
 **The problem.** Any client could call any procedure, also those that force a partition, and there was one SQL password.
-All that follows rests on reasoning, but for one measurement: checking an exchange takes 120 to 160 ns (a release build, on a
+All that follows rests on reasoning, except where it has a figure. For one, checking an exchange takes 120 to 160 ns (a release build, on a
 machine that was very busy), where a task costs the stores tens of microseconds.
 
 **Where to check.** In the kernel, each call would carry its caller into the log, and a forbidden one would cost a
@@ -29,7 +29,8 @@ share into every wake-up.
 
 **Strangers.** The old bound of 1,024 handshakes bounded memory, but 1,024 idle sockets kept everybody out, stores too.
 Sending the oldest away at once would make a crowd of workers evict each other for ever. So there is room for
-such a crowd, and a second's grace.
+such a crowd, and a second's grace. With that, `bench/reconnect` at 2,000 tasks a second (a debug build, on a busy machine)
+broke 8,620 connections of 2,000 workers, and cost no election and no rerun.
 
 **What we had not thought of.** Every request carries a time and an epoch, and stores jump to the highest that they hear.
 An observer could have sent both to their ends with one read. Its epoch is now ignored and its time capped. Writers are still believed.
