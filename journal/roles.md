@@ -1,7 +1,7 @@
 # Roles: check at the socket, revoke through the map
 
 **The problem.** Any client could call any procedure, also those that force a partition, and there was one SQL password.
-All that follows rests on reasoning, except where it has a figure. For one, checking an exchange takes 120 to 160 ns (a release build, on a
+All that follows rests on reasoning, except where it has a figure. Checking an exchange takes 120 to 160 ns (a release build, on a
 machine that was very busy), where a task costs the stores tens of microseconds.
 
 **Where to check.** In the kernel, each call would carry its caller into the log, and a forbidden one would cost a
