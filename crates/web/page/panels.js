@@ -20,11 +20,11 @@ export const NOW = "select now() as now";
 export const WORKERS = `select state, slots, busy, count(*) as workers
 from workers group by state, slots, busy`;
 
-export const JOBS = `select job, state, tasks, done, running, failed, skipped, submitted_at, finished_at
+export const JOBS = `select job, state, tasks, sealed, done, running, failed, skipped, submitted_at, finished_at
 from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const EVENTS = `select at, kind, subject, detail, partition_id
-from events order by at desc limit 30`;
+from events where kind <> 'directory_spread' order by at desc limit 30`;
 
 export const PARTITIONS = `select p.partition_id, p.kind, p.leader,
   string_agg(r.node || ' ' || r.role, ',' order by r.node) as replicas,
@@ -73,7 +73,7 @@ export function drawJobs(jobs, now) {
     paces.set(job.job + began, [...recent, { at: now, ended }]);
     const since = recent[0]?.at < now - 5 ? recent[0] : { at: began, ended: 0 };
     const pace = (ended - since.ended) / (now - since.at);
-    if (ended === job.tasks) return "being submitted";
+    if (!job.sealed) return make("span.quiet", "still growing");
     return pace > 0 ? `${duration((job.tasks - ended) / pace)} left` : "none ended lately";
   };
   const row = (job) => {
@@ -84,8 +84,8 @@ export function drawJobs(jobs, now) {
       make("td.name", { title: job.job }, job.job),
       make("td", make(`span.pill.${job.state}`, job.state)),
       make("td.fill", make("div.bar", { title }, names.map(part))),
-      make("td.number", whole(job.done), make("span.quiet", ` / ${whole(job.tasks)}`)),
-      make("td.number.bad", job.failed > 0 && `${whole(job.failed)} failed`),
+      make("td.number.counts", whole(job.done), make("span.quiet", ` / ${whole(job.tasks)}`)),
+      make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),
       make("td.number.timing", timing(job)));
   };
   const running = jobs.filter((job) => job.state === "running").length;
@@ -104,7 +104,7 @@ export function drawWorkers(groups) {
     const cell = () => make(`i.${group.state}`, { title, style: { "--load": `${Math.round(100 * Math.max(load(group), 0))}%` } });
     return Array.from({ length: Math.ceil(group.workers / each) }, cell);
   });
-  const side = Math.min(Math.max(Math.floor(Math.sqrt(56_000 / cells.length)), 4), 30);
+  const side = Math.min(Math.max(Math.floor(Math.sqrt(44_000 / cells.length)), 4), 30);
   const tally = (state) => total(shown.filter((group) => group.state === state), (group) => group.workers);
   const note = ["active", "draining", "lost"].filter(tally).map((state) => `${whole(tally(state))} ${state}`).join(", ");
   const legend = make("p.legend", "idle", make("i.ramp"), "full", each > 1 && make("span", `a square is ${each} workers`));

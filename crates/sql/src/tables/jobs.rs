@@ -20,6 +20,8 @@ table! {
         state: Text = row.job.state.to_string(),
         /// The tasks that have been saved so far.
         tasks: Integer = row.job.progress.tasks,
+        /// Whether those are all: its submission has ended, and it cannot grow.
+        sealed: Boolean = row.job.sealed.is_some(),
         /// Tasks that have a lease.
         running: Integer = row.running,
         /// Tasks whose result is recorded.
