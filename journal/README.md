@@ -22,6 +22,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Forcing a partition back](forcing.md)
 - [Mending damage](damage.md)
 - [SQL: send the bottom of the physical plan to the images](sql-push-down.md)
+- [SQL: each session is a process](sql-runners.md)
+- [Metrics and the dashboard](watching.md)
 - [Computing the right answers](expected-results.md)
 - [Jobs that grow](growing-jobs.md)
 - [Python functions, beside Dask and Ray](python-functions.md)

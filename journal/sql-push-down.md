@@ -66,4 +66,5 @@ Cancelling worked all along, through a channel that is outside that budget, whic
 
 A limit on the depth of the parsed statement was meant to keep planning short. But the parser itself reads a
 call's arguments twice, so 40 nested calls never came back from it. The limit is now taken on the tokens too,
-and counts a `WITH` query each time that it is used. There may be other such shapes.
+and counts a `WITH` query each time that it is used. There are other such shapes, which is why
+[a session can now be killed](sql-runners.md).

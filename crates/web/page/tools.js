@@ -71,7 +71,7 @@ where ${only}state = 'failed' order by finished_at desc limit ${FAILURES_A_JOB}`
     const log = this.#log;
     const stream = (name) => log?.[name] && [make("h3", `The end of its ${name}`), make("pre", log[name])];
     return make("div.details",
-      make("p.quiet", `${count(attempts, "attempt")}, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
+      make("p.quiet", count(attempts, "attempt"), worker && `, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
       log?.error && problem(log.error),
       !log?.stderr && make("pre", error),
       stream("stderr"),

@@ -92,6 +92,7 @@ impl Pool {
         let child = Command::new("/proc/self/exe")
             .arg0("tablestack")
             .arg(COMMAND)
+            .current_dir("/")
             .env("MIMALLOC_ALLOW_THP", "0")
             .stdin(OwnedFd::from(its_control))
             .stdout(OwnedFd::from(net::UnixListener::bind_addr(&address)?))
