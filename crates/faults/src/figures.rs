@@ -1,12 +1,12 @@
 //! What the records add up to: how much was tried, which shows that the checks had something to check,
 //! and how long things took.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::checks::seconds;
 use crate::faults::Fault;
-use crate::record::{Answer, Event, FileCall, JobOutcome, Micros, SECOND, What, longest_pulse};
+use crate::record::{Answer, Door, Event, FileCall, JobOutcome, Micros, SECOND, What, longest_pulse};
 
 const STALL_TARGET: Micros = 3 * SECOND;
 
@@ -20,6 +20,7 @@ pub struct Figures {
 
 impl Figures {
     pub fn add(&mut self, record: &[Event]) {
+        let mut seen = BTreeSet::new();
         for event in record {
             match &event.what {
                 What::File { answer, .. } => self.count_call("file calls", answer),
@@ -33,6 +34,17 @@ impl Figures {
                     self.count(if *reruns_allowed { "tasks" } else { "tasks that must not rerun" }, *tasks);
                     self.count("tasks rerun", *reruns);
                 }
+                What::Document { door: Door::Fsspec, answer, .. } => self.count_call("fsspec calls", answer),
+                What::Document { answer, .. } => self.count_call("calls through a mount", answer),
+                What::Task { look, .. } if seen.insert((&look.job, &look.id)) => {
+                    let kind = look.job.split('-').next().unwrap_or_default();
+                    self.count(kind, 1);
+                    self.count(&format!("{kind} rerun"), look.reruns);
+                }
+                What::Forbidden { .. } => self.count("credentials forbidden to write", 1),
+                What::Write { answered: true, .. } => self.count("their writes, answered", 1),
+                What::Write { answered: false, .. } => self.count("their writes, not answered", 1),
+                What::Patch => self.count("patches", 1),
                 What::Fault(fault) => self.add_fault(record, event, *fault),
                 What::Isolated { store: isolated } => {
                     let asked = during(record, event).filter(
@@ -57,6 +69,11 @@ impl Figures {
         self.faults += 1;
         if fault.is_lesser() {
             return self.count(&format!("{fault:?}, on top of another fault"), 1);
+        }
+        let just_before = event.began.saturating_sub(2 * SECOND)..event.began;
+        if record.iter().any(|other| matches!(other.what, What::Patch) && just_before.contains(&other.began))
+        {
+            self.count("main faults within 2 s after a patch", 1);
         }
         let stall = longest_pulse(record, event).map_or(0, Event::length);
         self.stalls.entry(fault).or_default().push(stall);

@@ -86,6 +86,34 @@ pub enum What {
         name: String,
         outcome: JobOutcome,
     },
+    /// A look at a program or function that has ended.
+    Task {
+        look: TaskLook,
+        reruns_allowed: bool,
+    },
+    /// A process of this task still held its lock 10 s after a later attempt or task had begun.
+    Survivor {
+        job: String,
+        id: String,
+    },
+    /// A call on a shared file, from its opening until its save. Without a change it is a read.
+    /// The answer has the paragraphs that it read.
+    Document {
+        file: u64,
+        door: Door,
+        change: Option<Change>,
+        answer: Answer<Vec<u64>>,
+    },
+    /// From now on this credential may not write: it is an observer's, or every store has heard of its revocation.
+    Forbidden {
+        credential: String,
+    },
+    Write {
+        credential: String,
+        answered: bool,
+    },
+    /// A leader's log says that it sent its followers the pages that had changed.
+    Patch,
     Fault(Fault),
     /// No byte passed between this store and the others.
     Isolated {
@@ -216,6 +244,43 @@ pub enum JobOutcome {
     },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskLook {
+    pub job: String,
+    pub id: String,
+    /// Every attempt at it fails, after it has asked for its effects.
+    pub doomed: bool,
+    pub state: String,
+    /// Its runs that no retry explains, as they counted themselves outside the cluster.
+    pub reruns: u64,
+    /// For each place where it has an effect, the marks of the attempts that were found there.
+    pub traces: BTreeMap<String, Vec<String>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Door {
+    PatientMount,
+    ImpatientMount,
+    Fsspec,
+}
+
+/// No two changes write the same paragraph.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub how: How,
+    pub paragraph: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum How {
+    Replace,
+    /// Writes a new file, and gives it the name while it is still open.
+    RenameOver,
+    Append,
+    /// Reads the file, and writes at its end without `O_APPEND`.
+    Edit,
+}
+
 impl<T> From<tablestack_client::Result<T>> for Answer<T> {
     fn from(result: tablestack_client::Result<T>) -> Self {
         let refusal = match result {
@@ -240,13 +305,15 @@ impl<T> From<tablestack_client::Result<T>> for Answer<T> {
 
 pub struct Recorder {
     origin: Instant,
+    origin_by_the_clock: jiff::Timestamp,
     events: Mutex<Vec<Event>>,
 }
 
 impl Recorder {
     pub fn start(seed: u64) -> Recorder {
-        let recorder = Recorder { origin: Instant::now(), events: Mutex::default() };
-        recorder.add(0, What::Start { seed, at: jiff::Timestamp::now().to_string() });
+        let at = jiff::Timestamp::now();
+        let recorder = Recorder { origin: Instant::now(), origin_by_the_clock: at, events: Mutex::default() };
+        recorder.add(0, What::Start { seed, at: at.to_string() });
         recorder
     }
 
@@ -258,6 +325,14 @@ impl Recorder {
     pub fn add(&self, began: Micros, what: What) {
         let ended = self.now();
         self.events.lock().push(Event { began, ended, what });
+    }
+
+    /// Adds something that a node has logged. It is left out if that node's clock puts it outside the trial.
+    pub fn add_logged(&self, at: jiff::Timestamp, what: What) {
+        let time = Micros::try_from(at.duration_since(self.origin_by_the_clock).as_micros());
+        if let Some(time) = time.ok().filter(|&time| time < self.now()) {
+            self.events.lock().push(Event { began: time, ended: time, what });
+        }
     }
 
     pub fn take(&self) -> Vec<Event> {

@@ -9,11 +9,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::{Notify, watch};
 
-use crate::cluster::node::{Dial, Programs};
+use crate::cluster::node::{Dial, Node, Programs};
 use crate::cluster::{Cluster, Size};
 use crate::faults::{self, Fault};
 use crate::load;
-use crate::record::Recorder;
+use crate::record::{Recorder, What};
 
 /// One seed in so many only restarts one store at a time and kills submitters, and then no task may run twice.
 const GENTLE_ONE_IN: u64 = 6;
@@ -28,6 +28,18 @@ pub struct Settings {
     /// Tasks submitted each second, in each cluster
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(100..))]
     pub rate: u64,
+    /// Work partitions in each cluster
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    pub partitions: u16,
+    /// Fail unless partitions get so busy that followers take patches. Try --partitions 2 --rate 4000
+    #[arg(long)]
+    pub patches: bool,
+    /// Also run programs and Python functions, share files through mounts and fsspec, and revoke credentials
+    #[arg(long)]
+    pub real_work: bool,
+    /// For that, a Python that has the package `tablestack`
+    #[arg(long, default_value = "target/python-venv/bin/python")]
+    pub python: PathBuf,
     /// Draw only these faults
     #[arg(long, value_delimiter = ',', value_name = "FAULTS", hide_possible_values = true)]
     pub only: Vec<Fault>,
@@ -49,6 +61,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub fn python(&self) -> Result<PathBuf> {
+        Ok(std::path::absolute(&self.python)?)
+    }
+
     fn allowed(&self, seed: u64) -> Vec<Fault> {
         let wanted = |fault: &Fault| match self.only.is_empty() {
             true => !seed.is_multiple_of(GENTLE_ONE_IN) || fault.forbids_reruns(),
@@ -86,11 +102,25 @@ impl Trial {
         // With a fourth store, one partition can lose its majority while another keeps it.
         let stores = if seed % 4 == 3 { 4 } else { 3 };
         // A worker does about 580 tasks a second, so one process alone could keep up.
-        let size = Size { stores, workers_in_a_process: settings.rate.div_ceil(500).max(2) };
-        let cluster = Cluster::start(programs, folder, size, settings.volumes).await?;
+        let size = Size {
+            stores,
+            partitions: settings.partitions,
+            workers_in_a_process: settings.rate.div_ceil(500).max(2),
+        };
+        let cluster = Cluster::found(programs, folder, size, settings.volumes).await?;
         for store in &cluster.stores {
             store.set(Dial::SkipSyncs, settings.skip_syncs.into())?;
+            if settings.patches {
+                store.set_variable("TABLESTACK_LOG", "info,tablestack_store::shard=debug");
+            }
         }
+        for worker in cluster.workers.iter().filter(|_| settings.real_work) {
+            worker.set_variable("FAULTS_SPARE_CHILDREN", "yes");
+            worker.set_variable("TABLESTACK_PYTHON", settings.python()?);
+            worker.set_variable("TABLESTACK_INTERPRETERS", "4");
+            worker.set_variable("TMPDIR", folder);
+        }
+        cluster.nodes().try_for_each(Node::start)?;
         Ok(Trial {
             settings,
             recorder,
@@ -125,6 +155,9 @@ impl Trial {
         };
         tokio::try_join!(harm, load)?;
         faults::recover(self).await?;
+        let patches = self.cluster.patches()?;
+        ensure!(!self.settings.patches || !patches.is_empty(), "no partition was busy enough for a patch");
+        patches.into_iter().for_each(|at| self.recorder.add_logged(at, What::Patch));
         Ok(())
     }
 

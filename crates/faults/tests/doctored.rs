@@ -3,7 +3,7 @@
 use tablestack_faults::checks::{Promise, check};
 use tablestack_faults::faults::Fault;
 use tablestack_faults::record::{
-    Answer, Event, FileCall, Inbox, JobOutcome, Node, Reason, SECOND, Seen, What,
+    Answer, Change, Door, Event, FileCall, How, Inbox, JobOutcome, Node, Reason, SECOND, Seen, TaskLook, What,
 };
 
 /// Events with labels, by which a test finds them. Each takes a second, and none overlaps the next.
@@ -42,6 +42,16 @@ fn honest() -> Story {
         ("fault", What::Fault(Fault::PauseLeader)),
         ("pulse", What::Pulse { partition: 1, answered: true }),
         ("recovery", What::Recovery { healthy: true }),
+        ("task", task("sound", "done", &["x"], &["x"])),
+        ("task again", task("sound", "done", &["x"], &["x"])),
+        ("doomed task", task("doomed", "failed", &[], &[])),
+        ("save", change(How::Replace, 1, Answer::Done(vec![]))),
+        ("append", change(How::Append, 2, Answer::Done(vec![]))),
+        ("edit", change(How::Edit, 3, Answer::Done(vec![1, 2]))),
+        ("open", open(&[1, 2, 3])),
+        ("allowed write", write(true)),
+        ("revocation", What::Forbidden { credential: "guest".into() }),
+        ("forbidden write", write(false)),
     ];
     let timed = events.into_iter().zip((0..).step_by(2));
     let event = |what, second: u64| Event { began: second * SECOND, ended: (second + 1) * SECOND, what };
@@ -162,6 +172,83 @@ fn lies_about_jobs_and_the_cluster_are_caught() {
     honest().with("recovery", What::Recovery { healthy: false }).breaks(Promise::RecoversByItself);
     let set_aside = What::SetAsideUndamaged { line: "logs/0 is damaged; setting it aside".into() };
     honest().with("recovery", set_aside).breaks(Promise::OnlyDamageIsSetAside);
+}
+
+#[test]
+fn lies_about_programs_and_functions_are_caught() {
+    let lies = [
+        ("task", task("sound", "done", &["x"], &[])),
+        ("task", task("sound", "done", &["x"], &["x", "x"])),
+        ("task", task("sound", "done", &["x"], &["y"])),
+        ("task", task("other", "done", &[], &[])),
+        ("task again", task("sound", "done", &["y"], &["y"])),
+        ("task again", task("sound", "done", &[], &[])),
+        ("doomed task", task("doomed", "failed", &[], &["x"])),
+        ("doomed task", task("doomed", "failed", &["x"], &["x"])),
+    ];
+    for (label, lie) in lies {
+        honest().with(label, lie).breaks(Promise::EffectsOnce);
+    }
+    honest().with("task", task("sound", "failed", &[], &[])).breaks(Promise::RightResults);
+    honest().with("doomed task", task("doomed", "done", &[], &[])).breaks(Promise::RightResults);
+    let survivor = What::Survivor { job: "programs".into(), id: "sound".into() };
+    honest().with("task again", survivor).breaks(Promise::ProcessesEnd);
+    let mut rerun = honest();
+    let What::Task { look, .. } = &mut rerun.event("task").what else { unreachable!() };
+    look.reruns = 1;
+    rerun.breaks(Promise::NoRerunWithoutLostWorker);
+}
+
+#[test]
+fn lies_about_shared_files_are_caught() {
+    let lies = [
+        ("open", open(&[1, 2])),
+        ("open", open(&[])),
+        ("open", open(&[1, 3])),
+        ("open", open(&[1, 2, 2, 3])),
+        ("open", document(None, Answer::Refused(Reason::NotFound))),
+        ("edit", change(How::Edit, 3, Answer::Done(vec![1]))),
+        ("append", change(How::Append, 2, Answer::Refused(Reason::FileChanged))),
+    ];
+    for (label, lie) in lies {
+        honest().with(label, lie).breaks(Promise::SavesAreSeen);
+    }
+    // Nobody else is at the file, and the mount has not waited for long.
+    for error in [Answer::Refused(Reason::FileChanged), Answer::Unknown, Answer::Broken("other bytes".into())]
+    {
+        honest().with("open", document(None, error)).breaks(Promise::NeverAWrongAnswer);
+    }
+    let overtaken = document(None, Answer::Refused(Reason::FileChanged));
+    assert_eq!(honest().with("open", overtaken).lasting("edit", 3).broken_promises(), []);
+}
+
+#[test]
+fn a_write_with_a_revoked_credential_is_caught() {
+    honest().with("forbidden write", write(true)).breaks(Promise::RightsHold);
+}
+
+fn task(id: &str, state: &str, result: &[&str], letters: &[&str]) -> What {
+    let marks = |marks: &[&str]| marks.iter().map(ToString::to_string).collect();
+    let traces = [("result".into(), marks(result)), ("letter".into(), marks(letters))].into();
+    let (job, doomed) = ("functions".into(), id == "doomed");
+    let look = TaskLook { job, id: id.into(), doomed, state: state.into(), reruns: 0, traces };
+    What::Task { look, reruns_allowed: false }
+}
+
+fn document(change: Option<Change>, answer: Answer<Vec<u64>>) -> What {
+    What::Document { file: 0, door: Door::PatientMount, change, answer }
+}
+
+fn change(how: How, paragraph: u64, answer: Answer<Vec<u64>>) -> What {
+    document(Some(Change { how, paragraph }), answer)
+}
+
+fn open(paragraphs: &[u64]) -> What {
+    document(None, Answer::Done(paragraphs.into()))
+}
+
+fn write(answered: bool) -> What {
+    What::Write { credential: "guest".into(), answered }
 }
 
 fn file(call: FileCall, answer: Answer<Seen>) -> What {

@@ -4,8 +4,10 @@
 //! with how long the machine itself was slow meanwhile, but that excuses nothing.
 
 mod cluster;
+mod documents;
 mod files;
 mod mail;
+mod work;
 
 use std::fmt;
 use std::time::Duration;
@@ -30,6 +32,10 @@ pub enum Promise {
     MinorityRefuses,
     RecoversByItself,
     OnlyDamageIsSetAside,
+    EffectsOnce,
+    ProcessesEnd,
+    SavesAreSeen,
+    RightsHold,
     /// Every answer is a right one, or says that the cluster is unavailable.
     NeverAWrongAnswer,
 }
@@ -76,6 +82,8 @@ pub fn check(record: &[Event]) -> Vec<Violation> {
     cluster::check(record, &mut findings);
     files::check(record, &mut findings);
     mail::check(record, &mut findings);
+    documents::check(record, &mut findings);
+    work::check(record, &mut findings);
     // In the order in which they came to light, so that a cause comes before what follows from it.
     findings.0.sort_by_key(|violation| violation.known_at);
     findings.0

@@ -27,7 +27,6 @@ use self::network::Network;
 use self::node::{Node, Programs};
 
 const WORKER_PROCESSES: usize = 3;
-pub const WORK_PARTITIONS: u16 = 6;
 /// Where the connections of clients and commands come from.
 pub const CLIENTS: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const ADVERTISED_PORT: u16 = 7100;
@@ -36,15 +35,18 @@ const LISTENING_PORT: u16 = 7200;
 /// The longer faults outlast `--dead-after`, so that replicas are rebuilt where a store is to spare.
 const TUNING: &str =
     "--shards 2 --checkpoint-after 256K --cache 16M --disk-reserve 64M --scrub-rest 10 --dead-after 7";
-const UNAVAILABLE: Option<i32> = Some(3);
+pub const UNAVAILABLE: Option<i32> = Some(3);
 
 pub struct Size {
     pub stores: usize,
+    pub partitions: u16,
     pub workers_in_a_process: u64,
 }
 
 pub struct Cluster {
     pub folder: PathBuf,
+    /// The number of work partitions.
+    pub partitions: u16,
     pub stores: Vec<Node>,
     pub disks: Vec<Disk>,
     pub workers: Vec<Node>,
@@ -54,11 +56,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub async fn start(programs: &Programs, folder: &Path, size: Size, volumes: bool) -> Result<Cluster> {
-        let Size { stores, workers_in_a_process } = size;
+    /// Founds the cluster, but starts none of its nodes.
+    pub async fn found(programs: &Programs, folder: &Path, size: Size, volumes: bool) -> Result<Cluster> {
+        let Size { stores, partitions, workers_in_a_process } = size;
         fs::create_dir_all(folder)?;
         let mut cluster = Cluster {
             folder: folder.into(),
+            partitions,
             stores: Vec::new(),
             disks: Vec::new(),
             workers: Vec::new(),
@@ -72,7 +76,7 @@ impl Cluster {
         let host = |last: usize| Ipv4Addr::new(127, second, third, last as u8);
         let addresses: String =
             (1..=stores).map(|n| format!(" --store {}:{ADVERTISED_PORT}", host(n))).collect();
-        cluster.expect(&format!("init --dir . --partitions {WORK_PARTITIONS}{addresses}")).await?;
+        cluster.expect(&format!("init --dir . --partitions {partitions}{addresses}")).await?;
         for number in 1..=stores {
             let (name, host) = (format!("store-{number}"), host(number));
             let store = format!("store --config store.toml --node {number} --data {name}/data {TUNING}");
@@ -89,7 +93,6 @@ impl Cluster {
             );
             cluster.workers.push(Node::new(programs, folder, &name, host(100 + number), &arguments)?);
         }
-        cluster.nodes().try_for_each(Node::start)?;
         Ok(cluster)
     }
 
@@ -104,6 +107,25 @@ impl Cluster {
              --join {host}:{ADVERTISED_PORT} --listen {host}:{LISTENING_PORT}"
         );
         Node::new(&self.programs, &self.folder, &name, host, &arguments)
+    }
+
+    /// A command that keeps running, with a log of its own.
+    pub fn start_client(&self, name: &str, arguments: &str) -> Result<Node> {
+        let node = Node::new(&self.programs, &self.folder, name, CLIENTS, arguments)?;
+        node.start()?;
+        Ok(node)
+    }
+
+    /// When the stores say that they sent patches, if they were told to log that.
+    pub fn patches(&self) -> Result<Vec<jiff::Timestamp>> {
+        let mut times = Vec::new();
+        for store in &self.stores {
+            let log = fs::read(self.folder.join(format!("{}.log", store.name)))?;
+            let log = String::from_utf8_lossy(&log);
+            let lines = log.lines().filter(|line| line.contains("packed a patch"));
+            times.extend(lines.filter_map(|line| line.split(' ').next()?.parse::<jiff::Timestamp>().ok()));
+        }
+        Ok(times)
     }
 
     /// The lines in which any store set aside what nobody had damaged.
@@ -157,17 +179,25 @@ impl Cluster {
     }
 
     pub async fn client(&self) -> Result<Client> {
-        self.connect(|connector| Arc::new(connector)).await
+        self.client_as("access").await
+    }
+
+    pub async fn client_as(&self, credential: &str) -> Result<Client> {
+        self.connect(credential, |connector| Arc::new(connector)).await
     }
 
     /// A client on the same side of every cut as this store.
     pub async fn client_beside(&self, store: usize) -> Result<Client> {
         let address = format!("{}:{ADVERTISED_PORT}", self.stores[store].host);
-        self.connect(|connector| Arc::new(OneStore { connector, address })).await
+        self.connect("access", |connector| Arc::new(OneStore { connector, address })).await
     }
 
-    async fn connect(&self, network: impl FnOnce(Connector) -> Arc<dyn Connects>) -> Result<Client> {
-        let access = Access::load(&self.folder.join("access.toml"))?;
+    async fn connect(
+        &self,
+        credential: &str,
+        network: impl FnOnce(Connector) -> Arc<dyn Connects>,
+    ) -> Result<Client> {
+        let access = Access::load(&self.folder.join(format!("{credential}.toml")))?;
         let addresses: Vec<_> = access.stores.iter().map(Into::into).collect();
         let options = Options { timeout: Duration::from_secs(30), seed: SmallRng::from_os_rng().random() };
         Ok(Client::connect(network(Connector::new(&access)?), &addresses, options).await?)

@@ -1,5 +1,6 @@
 //! One store or worker process, with the shim that makes its clock and disk misbehave.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::Ipv4Addr;
@@ -76,6 +77,10 @@ impl Node {
         command.env("FAULTS_SOURCE", host.to_string());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
         Ok(Node { name: name.into(), host, dials, log, command: command.into(), process: Mutex::default() })
+    }
+
+    pub fn set_variable(&self, name: &str, value: impl AsRef<OsStr>) {
+        self.command.lock().env(name, value);
     }
 
     /// Does nothing if it runs already.

@@ -31,6 +31,8 @@ static int64_t dial(int which) { return dials ? dials[which] : 0; }
 __attribute__((constructor)) static void start(void) {
     // No node outlives the harness, however that ends.
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    // That would also kill a worker's keepers with it, before they had ended its programs.
+    if (getenv("FAULTS_SPARE_CHILDREN")) unsetenv("LD_PRELOAD");
     source = inet_addr(getenv("FAULTS_SOURCE"));
     int file = open(getenv("FAULTS_DIALS"), O_RDONLY);
     void *mapped = mmap(0, DIALS * sizeof(int64_t), PROT_READ, MAP_SHARED, file, 0);

@@ -21,8 +21,8 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::cluster::Cluster;
 use crate::cluster::node::{Dial, Node};
-use crate::cluster::{Cluster, WORK_PARTITIONS};
 use crate::record::{SECOND, What};
 use crate::trial::{Trial, sleep_ms};
 
@@ -128,7 +128,7 @@ pub async fn inflict(trial: &Trial, plan: &[Episode]) -> Result<()> {
     for episode in plan {
         let mut random = SmallRng::seed_from_u64(episode.seed);
         sleep_ms(random.random_range(300..1200)).await;
-        let leader = leader_of(&trial.cluster, random.random_range(0..=WORK_PARTITIONS)).await?;
+        let leader = leader_of(&trial.cluster, random.random_range(0..=trial.cluster.partitions)).await?;
         let mut faults = vec![(episode.main, 0)];
         faults.extend(episode.lesser.iter().map(|&fault| (fault, random.random_range(0..1500))));
         let harms = faults.into_iter().map(|(fault, delay)| {

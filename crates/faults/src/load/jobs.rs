@@ -46,10 +46,10 @@ async fn run_lane(trial: &Trial, lane: u64) -> Result<()> {
     Ok(())
 }
 
-struct Job<'a> {
-    trial: &'a Trial,
-    name: String,
-    rate: u64,
+pub struct Job<'a> {
+    pub trial: &'a Trial,
+    pub name: String,
+    pub rate: u64,
 }
 
 impl Job<'_> {
@@ -72,7 +72,7 @@ impl Job<'_> {
         Ok(digest.with_context(|| format!("no digest in {report}"))?.into())
     }
 
-    async fn submit(&self, verb: &str) -> Result<bool> {
+    pub async fn submit(&self, verb: &str) -> Result<bool> {
         let (name, record) = (&self.name, &self.trial.recorder);
         let command = format!("{verb} {name}.jsonl --name {name} --rate {}", self.rate);
         loop {
@@ -129,7 +129,7 @@ impl Job<'_> {
         Ok(None)
     }
 
-    fn note(&self, began: u64, outcome: JobOutcome) {
+    pub fn note(&self, began: u64, outcome: JobOutcome) {
         self.trial.recorder.add(began, What::Job { name: self.name.clone(), outcome });
     }
 }

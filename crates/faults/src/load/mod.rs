@@ -1,16 +1,21 @@
 //! The clients of a trial. Each kind of load runs until the faults are over, and then takes a last look at
 //! all that it has saved. None of them judges: they only record.
 
+mod credentials;
+mod documents;
 mod files;
+mod functions;
 mod jobs;
 mod mail;
 mod probes;
+mod programs;
 mod queries;
 
 use std::time::Duration;
 
 use anyhow::Result;
 use tablestack_client::Client;
+use tokio::process::Command;
 
 use crate::trial::Trial;
 
@@ -25,9 +30,30 @@ pub async fn run(trial: &Trial) -> Result<()> {
         mail::run(trial),
         jobs::run(trial),
         probes::run(trial),
-        queries::run(trial)
+        queries::run(trial),
+        real_work(trial)
     )?;
     Ok(())
+}
+
+async fn real_work(trial: &Trial) -> Result<()> {
+    if trial.settings.real_work {
+        tokio::try_join!(
+            programs::run(trial),
+            functions::run(trial),
+            documents::run(trial),
+            credentials::run(trial)
+        )?;
+    }
+    Ok(())
+}
+
+/// Python with this script and these words, in the cluster's folder.
+fn python(trial: &Trial, script: &str, words: &str) -> Result<Command> {
+    let mut command = Command::new(trial.settings.python()?);
+    command.args(["-c", script]).args(words.split_whitespace());
+    command.current_dir(&trial.cluster.folder).kill_on_drop(true);
+    Ok(command)
 }
 
 /// The first of each group of clients is impatient.

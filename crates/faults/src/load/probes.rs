@@ -10,24 +10,26 @@ use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use tablestack_client::Client;
 
-use crate::cluster::WORK_PARTITIONS;
 use crate::record::{SECOND, What};
 use crate::trial::{Trial, sleep_ms};
 
 pub async fn run(trial: &Trial) -> Result<()> {
     let client = trial.cluster.client().await?;
-    let pulses = join_all(mailboxes(&client, "pulse").into_iter().map(|home| pulse(trial, &client, home)));
+    let pulses =
+        join_all(mailboxes(trial, &client, "pulse").into_iter().map(|home| pulse(trial, &client, home)));
     let witnesses = try_join_all((0..trial.cluster.stores.len()).map(|store| witness(trial, store)));
     tokio::try_join!(async { Ok(pulses.await) }, witnesses, watch_machine(trial))?;
     Ok(())
 }
 
 /// A mailbox on each work partition.
-fn mailboxes(client: &Client, prefix: &str) -> Vec<(u16, String)> {
+fn mailboxes(trial: &Trial, client: &Client, prefix: &str) -> Vec<(u16, String)> {
     let map = client.map();
     let names = (0..).map(|number| format!("{prefix}-{number}"));
     let homes = names.map(|name| (map.mailbox_home(&name).0, name));
-    (1..=WORK_PARTITIONS).filter_map(|partition| homes.clone().find(|(home, _)| *home == partition)).collect()
+    (1..=trial.cluster.partitions)
+        .filter_map(|partition| homes.clone().find(|(home, _)| *home == partition))
+        .collect()
 }
 
 async fn pulse(trial: &Trial, client: &Client, (partition, mailbox): (u16, String)) {
@@ -52,7 +54,7 @@ async fn witness(trial: &Trial, store: usize) -> Result<()> {
             sleep_ms(300).await;
         }
     };
-    let homes = mailboxes(client, "witness").into_iter();
+    let homes = mailboxes(trial, client, "witness").into_iter();
     join_all(homes.flat_map(|(_, mailbox)| [ask(mailbox.clone(), false), ask(mailbox, true)])).await;
     Ok(())
 }

@@ -62,7 +62,7 @@ pub async fn run(trial: &Trial) -> Result<()> {
     Ok(())
 }
 
-async fn ask(trial: &Trial, invariant: &str, query: &str) -> Result<()> {
+pub async fn ask(trial: &Trial, invariant: &str, query: &str) -> Result<()> {
     let began = trial.recorder.now();
     let setting = if trial.settings.tear_snapshots { "set tablestack.snapshot = 'torn'; " } else { "" };
     let output = trial

@@ -1,0 +1,109 @@
+//! Files that mounts and fsspec share: each must behave as one list of paragraphs, on which every save
+//! happens at one instant before its `close`, `fsync` or `rename` returns.
+//!
+//! The model is written from `docs/mount.md`. It takes a missing file for an empty one, since a new file
+//! is empty until its first save.
+
+use std::collections::BTreeMap;
+
+use porcupine_rs::Model;
+
+use super::{Findings, Promise, operation, search};
+use crate::record::{Answer, Change, Door, Event, How, Micros, Reason, SECOND, What};
+
+/// The timeout of the patient clients. The loss of a store must cost them a pause, and no error.
+const PATIENCE: Micros = 30 * SECOND;
+
+#[derive(Clone)]
+struct Document;
+
+#[derive(Clone, Debug)]
+enum Claim {
+    Holds(Vec<u64>),
+    Replaced(u64),
+    /// Also an edit without an answer, of which it is not known what it had read.
+    Appended(u64),
+    /// It was changed in place, so nobody else may have saved it since it was read.
+    Edited(Vec<u64>, u64),
+}
+
+pub fn check(record: &[Event], findings: &mut Findings) {
+    let mut files: BTreeMap<u64, Vec<&Event>> = BTreeMap::new();
+    for event in record {
+        if let What::Document { file, .. } = event.what {
+            files.entry(file).or_default().push(event);
+        }
+    }
+    for (file, events) in files {
+        let mut history = Vec::new();
+        for event in &events {
+            let What::Document { change, answer, .. } = &event.what else { continue };
+            if !is_excused(event, &events) {
+                findings.add(Promise::NeverAWrongAnswer, event, format!("{:?}", event.what));
+            }
+            history.extend(claim(*change, answer).map(|it| operation(event, *answer != Answer::Unknown, it)));
+        }
+        if let Some(why) = search::<Document>(&history) {
+            findings.add(Promise::SavesAreSeen, events[0], format!("document {file}: {why}"));
+        }
+    }
+}
+
+fn claim(change: Option<Change>, answer: &Answer<Vec<u64>>) -> Option<Claim> {
+    Some(match (change, answer) {
+        (None, Answer::Done(seen)) => Claim::Holds(seen.clone()),
+        (None, Answer::Refused(Reason::NotFound)) => Claim::Holds(Vec::new()),
+        (Some(Change { how, paragraph }), Answer::Done(_) | Answer::Unknown) => match (how, answer) {
+            (How::Replace | How::RenameOver, _) => Claim::Replaced(paragraph),
+            (How::Edit, Answer::Done(seen)) => Claim::Edited(seen.clone(), paragraph),
+            (How::Append | How::Edit, _) => Claim::Appended(paragraph),
+        },
+        _ => return None,
+    })
+}
+
+/// Whether the documents allow this call to fail as it did, if it did.
+fn is_excused(event: &Event, all: &[&Event]) -> bool {
+    let What::Document { door, change, answer, .. } = &event.what else { return true };
+    let mut rivals = all.iter().filter_map(|other| match &other.what {
+        What::Document { change: Some(rival), answer, .. }
+            if Some(*rival) != *change
+                && other.began < event.ended
+                && (other.ended > event.began || *answer == Answer::Unknown) =>
+        {
+            Some(rival.how)
+        }
+        _ => None,
+    });
+    match (answer, change.map(|change| change.how)) {
+        (Answer::Done(_), _) | (Answer::Refused(Reason::NotFound), None) => true,
+        (Answer::Refused(Reason::FileChanged), None | Some(How::Edit)) => rivals.next().is_some(),
+        (Answer::Refused(Reason::FileChanged), Some(How::Replace | How::Append)) => {
+            rivals.any(|how| how == How::RenameOver)
+        }
+        (Answer::Unavailable | Answer::Unknown, _) => {
+            *door == Door::ImpatientMount || event.length() >= PATIENCE
+        }
+        (Answer::Refused(_) | Answer::Broken(_), _) => false,
+    }
+}
+
+impl Model for Document {
+    type State = Vec<u64>;
+    type Op = Claim;
+    type Metadata = ();
+
+    fn init() -> Vec<u64> {
+        Vec::new()
+    }
+
+    fn step(paragraphs: &Vec<u64>, claim: &Claim) -> (bool, Vec<u64>) {
+        let with = |paragraph: &u64| [&paragraphs[..], &[*paragraph]].concat();
+        match claim {
+            Claim::Holds(seen) => (seen == paragraphs, paragraphs.clone()),
+            Claim::Replaced(paragraph) => (true, vec![*paragraph]),
+            Claim::Appended(paragraph) => (true, with(paragraph)),
+            Claim::Edited(seen, paragraph) => (seen == paragraphs, with(paragraph)),
+        }
+    }
+}
