@@ -29,7 +29,6 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | Two leaders that each had their majority, and were cut off from each other, passed no parcels for as long as the cut lasted. A stream now [goes by way of a third store](partial-cuts.md). | reading | `replica`: `a_stream_goes_round_a_cut_between_two_leaders_and_returns_to_the_direct_way`, `a_stream_finds_a_way_though_no_replica_of_its_receiver_is_in_reach` |
 | The harness passed a trial in which a store had set a healthy log aside, since the other replicas made that good. It now reads the stores' logs, and knows which disks it has damaged. | reading the logs of seed 1006 | `faults`: `only_damage_to_the_present_folder_excuses_setting_it_aside` |
 | A field was added to checkpoints under the same format version, so an earlier build's folder would have been misread instead of refused. | reading | `replica`: `the_format_changes_only_with_its_version` |
-| A garbled report ended a `collect` task at an early step, and its unread mail stayed behind for ever. A result now consumes all of a task's mail. | the simulator's mutants, in 3 of 68,000 seeds | seeds 34979, 40393 and 41800 |
 | After a forcing, a replica seemed to lack bytes. It was catching up, and had rightly been sent zeros for a file that later entries delete. The check allows for that, but had forgotten at the forcing what was released. Nothing was lost. | the simulator with `--forcing`: 1 of 1,600 seeds | `sim`: `the_check_of_tapes_remembers_what_was_released_before_a_forcing` |
 | Dead bytes stayed on an idle partition's tape until the periodic checkpoint: those of an entry that the next leader overwrote, and those of a slow write that a received checkpoint overtook. Only applied work had made a checkpoint due. Now a write to the tape, a new term and a restart do too. | the simulator: leaks, in 2 of 100,000 seeds | `replica`: `the_bytes_of_an_entry_that_was_overwritten_do_not_stay_on_the_tape`, and the two after it |
 | An upload waited 5 s for a store that had lost power, restarted and been elected again. Nothing was sent on its connection, so nothing reset it. An overdue call that is costly to repeat now probes its own connection. | the simulator: progress, in 2 of 100,000 seeds | `sim`: `an_upload_soon_learns_that_its_store_has_lost_it_and_leads_again` |

@@ -98,7 +98,7 @@ impl Scenario {
                 _ => LONGEST_FAULT,
             },
         };
-        match (random.random_ratio(1, 64), random.random_ratio(1, 12)) {
+        let mut scenario = match (random.random_ratio(1, 64), random.random_ratio(1, 12)) {
             (true, _) => light.made_heavy(),
             // Borrowing names is the subtlest part of the kernel, and gets some seeds to itself.
             (_, true) => Scenario {
@@ -110,7 +110,12 @@ impl Scenario {
                 ..light
             },
             _ => light,
-        }
+        };
+        // New draws go last, so that a seed keeps the scenario that it had.
+        let config = &mut scenario.config;
+        config.patch_interval = pick(random, &[Duration::from_millis(100), config.patch_interval]);
+        config.patch_from_bytes = pick(random, &[0, 2 << 10, config.patch_from_bytes]);
+        scenario
     }
 
     /// With wide workers, and batches of the size that users get.
@@ -122,6 +127,8 @@ impl Scenario {
             checkpoint_interval,
             keep_log,
             checkpoint_bytes: 1 << 20,
+            patch_interval: self.config.patch_interval,
+            patch_from_bytes: self.config.patch_from_bytes,
             ..Config::default()
         };
         Scenario { heavy: true, config, workers: vec![(4, 64); 3], submitters: 2, ..self }
@@ -170,8 +177,6 @@ fn draw_config(random: &mut SmallRng) -> Config {
         checkpoint_interval: pick(random, &[seconds(3), seconds(10), usual.checkpoint_interval]),
         keep_log: pick(random, &[seconds(0), seconds(2), usual.keep_log]),
         kept_log_bytes: pick(random, &[32 << 10, usual.kept_log_bytes, usual.kept_log_bytes]),
-        patch_interval: pick(random, &[Duration::from_millis(100), usual.patch_interval]),
-        patch_from_bytes: pick(random, &[0, 2 << 10, usual.patch_from_bytes]),
         ..usual
     }
 }
