@@ -93,7 +93,9 @@ impl Kernel {
     pub(crate) fn pass_around(&mut self, key: Key, readers: &[PartitionId]) {
         match self.files.loans.get(&key) {
             None => self.offer(key, readers),
-            Some(&Loan { lender, state: LoanState::Held(_) }) if self.files.demand(&key).is_none() => {
+            Some(&Loan { lender, state: LoanState::Held(_) })
+                if self.files.demand(&key).is_none() && !self.streams.is_stalled(lender, self.now()) =>
+            {
                 self.give_back(&key);
                 self.post(lender, Record::Offer(key, [readers, &[self.partition]].concat()));
             }

@@ -66,8 +66,12 @@ impl Kernel {
             return;
         }
         let Some(node) = self.files.entries.get(&key).cloned() else { return };
-        let is_able =
-            |reader: &PartitionId| *reader != self.partition && !self.files.recounting.contains(reader);
+        // Nobody could change the file until a reader that is down had come back.
+        let is_able = |&reader: &PartitionId| {
+            reader != self.partition
+                && !self.files.recounting.contains(&reader)
+                && !self.streams.is_stalled(reader, self.now())
+        };
         for reader in readers.iter().copied().filter(is_able).collect::<Vec<_>>() {
             let lent = self.files.lent.get_or_insert_with(&key, Lent::default);
             lent.holders.push(reader);

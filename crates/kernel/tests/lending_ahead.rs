@@ -1,0 +1,45 @@
+//! A new file is lent to the partitions where several tasks wait for its writer, unless they are down.
+
+use tablestack_kernel::{Header, Kernel};
+use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worker};
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::procedures::{Call, Invocation};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+use tablestack_protocol::{GrantId, JobId, NodeId, PartitionId, Stamp, TaskRef, Time, WorkerId, codec};
+
+const GRANT: GrantId = GrantId { worker: WorkerId(1), stay: 1 };
+
+fn entry(kernel: &mut Kernel, seconds: u64, call: impl Into<Call>) {
+    let time = Time(1 + seconds * 1_000_000);
+    kernel.begin(Header { stamp: Stamp { time, ..Stamp::default() }, ..Header::default() });
+    kernel.call(&codec::encode(&Invocation { id: None, call: call.into() }), None).unwrap();
+    kernel.finish();
+}
+
+fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
+    Exchange { grant: GRANT, opening, lent: 2, leaving: false, resend_from: None, reports }
+}
+
+#[test]
+fn a_file_is_not_lent_ahead_to_a_partition_that_could_not_give_it_back() {
+    let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, 2, 0);
+    let kernel = &mut Kernel::new(PartitionId(1), map);
+    let task = |number| NewTask { number, id: format!("{number}").into(), slots: 1, spec: Spec::default() };
+    let waiting = |writer| (0..3).map(move |number| (writer, TaskRef { partition: PartitionId(2), number }));
+    let (tasks, edges) = ((0..2).map(task).collect(), (0..2).flat_map(waiting).collect());
+    entry(kernel, 0, Submit { job: JobId(1), chunk: 0, tasks, edges });
+    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 2 };
+    entry(kernel, 0, exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
+
+    // Partition 2 never answers, which is plain to see by the time of the second.
+    for (ticket, (seconds, path)) in (0..).zip([(0, "/early"), (3, "/late")]) {
+        let write = FileOp::Write { path: path.parse().unwrap(), content: NewContent::Empty, replace: false };
+        let effects = Effects { files: vec![write], ..Effects::default() };
+        let outcome = Some(Outcome::Done { result: [0; 32] });
+        entry(kernel, seconds, exchange(None, vec![Report { ticket, part: 0, effects, outcome }]));
+    }
+    let lent: Vec<_> = kernel.files.lent.iter().map(|(key, _)| key.name.as_str()).collect();
+    assert_eq!((kernel.files.entries.len(), lent), (2, vec!["early"]));
+}
