@@ -20,6 +20,7 @@ pub enum Bug {
     SkipFree,
     SkipLeap,
     SkipRecount,
+    PatchOlderTables,
 }
 
 #[cfg(debug_assertions)]

@@ -54,6 +54,7 @@ macro_rules! planted {
 planted! {
     saved_means_synced: AcknowledgeBeforeSync breaks Agreement in Storm with CutAllPower;
     an_empty_disk_must_not_vote: VoteWithEmptyDisk breaks Agreement in Storm with RollBackWitness;
+    a_patch_keeps_only_unchanged_pages: PatchOlderTables breaks Agreement in Storm with BadWeather;
     a_read_needs_a_majority: ReadWithoutMajority breaks Majority in Storm with IsolateStore;
     a_snapshot_needs_frozen_images: SkipFreeze breaks Snapshot in Calm with;
     a_parcel_counts_once: SkipStreamDedup breaks Snapshot in Storm with BadWeather;

@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::patch::Leap;
 use std::time::Duration;
 use tablestack_protocol::NodeId;
+use tablestack_protocol::planted::Bug;
 use tablestack_tables::Persist;
 
 /// After this many missed heartbeats a follower runs all that it has, so as to be ready for an election.
@@ -51,7 +52,9 @@ impl Replica {
         }
         let log = &self.raft.raft_log;
         let is_reached = |leap: &mut Box<Leap>| {
-            leap.since <= log.applied && leap.mark.index <= log.committed.min(log.persisted)
+            // Older tables have pages that the patch keeps, though they have changed since.
+            let fits = leap.since <= log.applied || Bug::PatchOlderTables.is_planted();
+            fits && leap.mark.index <= log.committed.min(log.persisted)
         };
         let Some(leap) = self.deferral.leap.take_if(is_reached) else { return };
         let Leap { since, mark, logged, mut patch } = *leap;
