@@ -18,6 +18,8 @@ use tablestack_protocol::{GrantId, PartitionId};
 
 /// How many partitions are asked at a time. In a larger cluster they are asked in turn.
 const ASKED_AT_ONCE: usize = 16;
+/// What one partition is expected to spare.
+const SLOTS_FROM_EACH: u64 = 32;
 /// A want that has not been repeated for this many ticks is void.
 const WANT_TICKS: u64 = 3;
 /// How long a worker stays at a partition that needs it, before another that needs it gets a turn.
@@ -56,6 +58,22 @@ impl Market {
             self.requests.iter().position(|request| request.from == from).unwrap_or(self.requests.len());
         self.requests.retain(|request| request.from != from);
         self.requests.splice(position..position, wants.into_iter().map(|want| Request { from, want, heard }));
+    }
+
+    /// `top_up` is how many slots it wants, if it already has workers that will do.
+    ///
+    /// Each that is asked may send a whole worker, and a worker that comes from afar needs a new connection.
+    /// So in a large cluster a new shortage goes to the nearest few, and only one that lasts goes round.
+    fn choose_whom_to_ask(&mut self, here: PartitionId, mut others: Vec<PartitionId>, top_up: Option<u64>) {
+        if others.len() > ASKED_AT_ONCE {
+            let is_new = self.asked.is_empty();
+            others.sort_by_key(|other| other.0.abs_diff(here.0));
+            self.next_to_ask = if is_new { 0 } else { (self.next_to_ask + self.asked.len()) % others.len() };
+            others.rotate_left(self.next_to_ask);
+            let enough = top_up.filter(|_| is_new).map(|slots| 1 + slots.div_ceil(SLOTS_FROM_EACH) as usize);
+            others.truncate(enough.unwrap_or(usize::MAX).min(ASKED_AT_ONCE));
+        }
+        self.asked = others;
     }
 }
 
@@ -123,13 +141,7 @@ impl Kernel {
                 .map
                 .of_kind(PartitionKind::Work)
                 .filter(|&other| other != here && !self.streams.is_stalled(other, now));
-            market.asked = others.collect();
-            if market.asked.len() > ASKED_AT_ONCE {
-                market.next_to_ask += ASKED_AT_ONCE;
-                let first = (usize::from(here.0) + market.next_to_ask) % market.asked.len();
-                market.asked.rotate_left(first);
-                market.asked.truncate(ASKED_AT_ONCE);
-            }
+            market.choose_whom_to_ask(here, others.collect(), lacked.is_none().then(|| wants[0].slots));
             market.asked.clone()
         } else {
             Vec::new()
