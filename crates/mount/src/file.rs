@@ -34,6 +34,9 @@ pub struct Status {
     pub time: Time,
     /// `None` if all is saved.
     pub change: Option<Change>,
+    /// Its save was refused, since another machine had been there first. It then no longer stands for its
+    /// name, and is not saved unless it is begun anew. Linux may tell of its last `close` much later.
+    pub overtaken: bool,
     /// When it was last saved from here. What the cluster said before that is out of date.
     pub saved_at: Option<Instant>,
 }
@@ -58,7 +61,7 @@ pub struct State {
 
 impl File {
     pub fn new(version: Arc<Version>, time: Time, saved_at: Option<Instant>) -> File {
-        let status = Status { version: version.inode, size: version.size(), time, change: None, saved_at };
+        let status = Status { version: version.inode, size: version.size(), time, change: None, overtaken: false, saved_at };
         let state = State { draft: Draft::new(version), handles: 0, time: None };
         File { status: Mutex::new(status), state: RwLock::new(state) }
     }
@@ -116,6 +119,7 @@ impl Locked<'_> {
 
     pub fn resize(&mut self, size: u64) -> Result<()> {
         self.state.draft.resize(self.volume, size)?;
+        self.status.lock().overtaken &= size > 0;
         self.note(if size == 0 { Change::Rewritten } else { Change::Edited });
         Ok(())
     }
@@ -150,8 +154,11 @@ impl Locked<'_> {
     }
 
     pub async fn save(&mut self) -> Result<()> {
-        let change = self.status.lock().change;
+        let Status { change, overtaken, .. } = *self.status.lock();
         let Some(change) = change.filter(|_| !self.entry.is_removed()) else { return Ok(()) };
+        if overtaken {
+            return Err(Errno::ESTALE.into());
+        }
         let mut races = 0;
         loop {
             let failure = match self.replace(change).await {
@@ -215,13 +222,14 @@ impl Locked<'_> {
         tracing::warn!(
             "a file was not saved, since another machine has changed its name or its bytes: {why}"
         );
+        self.status.lock().overtaken = true;
         Errno::ESTALE.into()
     }
 
     fn start_from(&mut self, version: Arc<Version>) {
         let mut status = self.status.lock();
         let (size, saved_at) = (version.size(), Some(Instant::now()));
-        *status = Status { version: version.inode, size, change: None, saved_at, ..*status };
+        *status = Status { version: version.inode, size, change: None, overtaken: false, saved_at, ..*status };
         (self.state.draft, self.state.time) = (Draft::new(version), None);
     }
 

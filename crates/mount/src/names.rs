@@ -34,6 +34,7 @@ impl Volume {
                     node.is_directory()
                 }),
                 Kind::File(file) => match (&mut *file.status.lock(), &found) {
+                    (status, _) if status.overtaken => false,
                     // This machine sees its own writes.
                     (status, _) if status.change.is_some() => true,
                     (status, Ok(node)) if node.inode == status.version => {

@@ -189,6 +189,12 @@ def two_writers():
     assert race(os.O_APPEND, rewrite) == (None, "secondHE")
     assert race(os.O_TRUNC, rewrite) == (None, "HE")
     assert race(0, rewrite) == ("ESTALE", "second")
+
+    # A second descriptor keeps Linux from releasing the refused draft, which it may anyway do late.
+    (HERE / "file").write_text("first")
+    with open(HERE / "file"):
+        assert race(0, rewrite) == ("ESTALE", "second")
+        assert (HERE / "file").read_text() == "second"
     os.unlink(HERE / "file")
     assert race(os.O_TRUNC, os.unlink) == ("ESTALE", "ENOENT")
 
