@@ -40,3 +40,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | Tasks ran again in a rolling restart while all disks were slow, because one election took three terms. A candidate's wait began before its own disk had let its request out, and left no time for the voter's. It now begins afterwards, and is longer by twice that write. | the fault harness: seed 1008, on a busy disk | `replica`: `an_election_among_slow_disks_is_not_begun_again_before_it_can_end` |
 | The processes that run SQL inherited their store's logs, open for writing, and would have kept the disk of deleted ones. They now close them first. | the fault harness: seed 5006 could not unmount a dead store's volume | `cli`: `a_runner_holds_no_file_of_its_store` |
 | After a `close` had failed with `ESTALE`, the same mount went on showing the refused draft, and not the version that had been saved, until Linux released the file. Such a draft no longer stands for its name. | the fault harness with `--real-work`: seed 7001 | `cli`: the mount's `two_writers` |
+| A write in place to a file that was empty replaced another machine's saved version without a word: the mount took an empty file for one that the writer had emptied. | the fault harness with `--real-work`: seed 7004 | `cli`: the mount's `two_writers` |

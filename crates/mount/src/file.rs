@@ -109,11 +109,7 @@ impl Locked<'_> {
     pub async fn write(&mut self, offset: Option<u64>, bytes: &[u8]) -> Result<()> {
         let size = self.state.draft.size;
         self.state.draft.write(self.volume, offset.unwrap_or(size), bytes).await?;
-        self.note(match offset {
-            None => Change::Appended,
-            Some(_) if size == 0 => Change::Rewritten,
-            Some(_) => Change::Edited,
-        });
+        self.note(if offset.is_some() { Change::Edited } else { Change::Appended });
         Ok(())
     }
 

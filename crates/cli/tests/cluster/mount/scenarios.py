@@ -176,8 +176,8 @@ def two_writers():
     for writer in range(4):
         assert [int(number) for who, number in lines if who == str(writer)] == list(range(40))
 
-    def race(flags, meanwhile):
-        (HERE / "file").write_text("first")
+    def race(flags, meanwhile, before="first"):
+        (HERE / "file").write_text(before)
         file = os.open(HERE / "file", os.O_WRONLY | flags)
         os.write(file, b"HE")
         meanwhile(THERE / "file")
@@ -189,6 +189,7 @@ def two_writers():
     assert race(os.O_APPEND, rewrite) == (None, "secondHE")
     assert race(os.O_TRUNC, rewrite) == (None, "HE")
     assert race(0, rewrite) == ("ESTALE", "second")
+    assert race(0, rewrite, before="") == ("ESTALE", "second")
 
     # A second descriptor keeps Linux from releasing the refused draft, which it may anyway do late.
     (HERE / "file").write_text("first")
