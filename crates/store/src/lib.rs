@@ -23,6 +23,7 @@ mod queries;
 mod settings;
 mod shard;
 mod sockets;
+mod tidy;
 
 pub use error::StoreError;
 pub use instruments::{Instruments, Readings, ReplicaReadings, WorkReadings};

@@ -6,7 +6,7 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, Maps};
 use crate::shard::{self, Inbox, Input, Report};
 use crate::sockets::Peers;
-use crate::{Instruments, QUERY_THREADS, Queries, Settings, pressure, sockets};
+use crate::{Instruments, QUERY_THREADS, Queries, Settings, pressure, sockets, tidy};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -218,7 +218,11 @@ pub fn claim(folder: &Folder, settings: &Settings) -> Result<Layout> {
 
 fn socket_threads(count: usize) -> Result<Runtime> {
     let mut builder = runtime::Builder::new_multi_thread();
-    builder.worker_threads(count).max_blocking_threads(64).thread_name("sockets");
+    builder
+        .worker_threads(count)
+        .max_blocking_threads(64)
+        .thread_name("sockets")
+        .on_thread_park(tidy::if_due);
     builder.enable_all().build().map_err(StoreError::NoThread)
 }
 

@@ -25,8 +25,8 @@ use tablestack_replica::{Entry, LogState, Write};
 pub const LARGE_ATTACHMENTS_BYTES: usize = 32 << 10;
 const FILE_BYTES: u64 = 16 << 20;
 /// Old files are freed beyond this size, and somewhat more is kept to be written over, which
-/// needs no change to metadata and so makes syncs cheaper.
-const PURGE_BYTES: u64 = 64 << 20;
+/// needs no change to metadata and so makes syncs cheaper. A log at rest has three files at most.
+const PURGE_BYTES: u64 = FILE_BYTES;
 /// The most entries in one read.
 const READ_ENTRIES: u64 = 4096;
 

@@ -11,11 +11,11 @@
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
 use super::{Inbox, Input};
-use crate::damage;
 use crate::disk::{ShardDisk, Span};
 use crate::error::Result;
 use crate::node::{Node, Port};
 use crate::sockets::Links;
+use crate::{damage, tidy};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -81,7 +81,7 @@ impl Crew {
         node.spawn(format!("writer-{number}"), move |node| write(&node.shards[number], work, saver));
         spawn(
             "saver",
-            Box::new(|disk, inbox| saves.into_iter().try_for_each(|work| save(disk, inbox, work))),
+            Box::new(move |disk, inbox| tidy::between(&saves).try_for_each(|work| save(disk, inbox, work))),
         );
         spawn("sweeper", Box::new(sweep));
         node.spawn(format!("reader-{number}"), move |node| read(node, number, reads));
@@ -107,8 +107,8 @@ impl Crew {
 
 /// Patches are large, so they have links of their own.
 fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
-    let mut links = Links::new(node.clone());
-    for order in orders {
+    let mut links = Links::new(node.clone(), 0);
+    for order in tidy::between(&orders) {
         let (partition, message) = (order.partition(), order.make());
         tracing::debug!(%partition, bytes = message.as_ref().map(PeerMessage::size), "packed a patch");
         if let Some(message) = &message {
@@ -123,7 +123,7 @@ fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Res
     let (disk, inbox) = (port.disk.wait(), &port.inbox);
     let (mut writes, mut saves) = (Vec::new(), Vec::new());
     let mut first_write = true;
-    while let Ok(first) = work.recv() {
+    for first in tidy::between(&work) {
         let mut bytes = 0;
         for piece in [first].into_iter().chain(work.try_iter()) {
             for item in piece {
@@ -177,7 +177,7 @@ fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
 
 fn read(node: &Node, number: usize, reads: Receiver<LogRead>) -> Result<()> {
     let (disk, inbox) = (node.shards[number].disk.wait(), &node.shards[number].inbox);
-    for read in reads {
+    for read in tidy::between(&reads) {
         let entries = match disk.read_log(&read, |entry| damage::mend_entry(node, read.partition, entry)) {
             // A checkpoint can stand in for entries that have been applied, and for no others.
             Err(error) if error.is_damage() && is_applied(node, &read) => {

@@ -11,6 +11,7 @@ use crate::disk::ShardDisk;
 use crate::error::Result;
 use crate::node::Node;
 use crate::sockets::{Links, Outbox};
+use crate::tidy;
 use crew::{Crew, DiskWork, Save};
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,10 +22,9 @@ use tablestack_replica::{ConnectionId, Effect, Shard};
 
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+/// Links are few and busy, so they keep large buffers.
+const LINK_IDLE_BYTES: usize = 4 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_millis(5);
-/// The allocator gives memory back only as a thread allocates, which an idle one hardly does. A store
-/// that was at its limit would stay there, whatever was deleted.
-const TIDY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a shard last said of itself. With it, a store gives its status without troubling any shard.
 #[derive(Default)]
@@ -66,7 +66,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
         node,
         shard,
         clients: HashMap::new(),
-        links: Links::new(node.clone()),
+        links: Links::new(node.clone(), LINK_IDLE_BYTES),
         crew: Crew::start(node, number),
         disk_work: Vec::new(),
         filled: Vec::new(),
@@ -75,7 +75,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     };
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
-    let (mut reported, mut tidied) = (Duration::ZERO, Duration::ZERO);
+    let mut reported = Duration::ZERO;
     loop {
         let now = origin.elapsed();
         inputs.drain(..).for_each(|input| host.give(now, input));
@@ -88,10 +88,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
             let shard = &host.shard;
             *port.report.lock() =
                 Report { stamp: shard.stamp(now), replicas: shard.status(), has_left: shard.has_left() };
-        }
-        if now >= tidied + TIDY_INTERVAL {
-            tidied = now;
-            mimalloc::collect(false);
+            tidy::if_due();
         }
         port.inbox.take(&mut inputs, origin + host.shard.next_poll().min(now + LONGEST_SLEEP));
     }

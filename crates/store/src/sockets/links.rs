@@ -12,22 +12,22 @@ use tablestack_protocol::{NodeId, codec};
 use tablestack_replica::PeerMessage;
 
 const REDIAL: Duration = Duration::from_millis(50);
-/// Links are few and busy, so they keep large buffers.
-const IDLE_BYTES: usize = 4 << 20;
 
 pub struct Links {
     node: Arc<Node>,
     outboxes: BTreeMap<NodeId, Arc<Outbox>>,
+    /// The largest buffer that each keeps while it has nothing to send.
+    idle_bytes: usize,
 }
 
 impl Links {
-    pub fn new(node: Arc<Node>) -> Links {
-        Links { node, outboxes: BTreeMap::new() }
+    pub fn new(node: Arc<Node>, idle_bytes: usize) -> Links {
+        Links { node, outboxes: BTreeMap::new(), idle_bytes }
     }
 
     pub fn to(&mut self, peer: NodeId) -> &Arc<Outbox> {
         self.outboxes.entry(peer).or_insert_with(|| {
-            let outbox = Outbox::new(IDLE_BYTES, None);
+            let outbox = Outbox::new(self.idle_bytes, None);
             self.node.runtime.spawn(keep_open(self.node.clone(), peer, outbox.clone()));
             outbox
         })
