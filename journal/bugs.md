@@ -41,3 +41,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | The processes that run SQL inherited their store's logs, open for writing, and would have kept the disk of deleted ones. They now close them first. | the fault harness: seed 5006 could not unmount a dead store's volume | `cli`: `a_runner_holds_no_file_of_its_store` |
 | After a `close` had failed with `ESTALE`, the same mount went on showing the refused draft, and not the version that had been saved, until Linux released the file. Such a draft no longer stands for its name. | the fault harness with `--real-work`: seed 7001 | `cli`: the mount's `two_writers` |
 | A write in place to a file that was empty replaced another machine's saved version without a word: the mount took an empty file for one that the writer had emptied. | the fault harness with `--real-work`: seed 7004 | `cli`: the mount's `two_writers` |
+| A fetch waited 1.8 s for the one replica that was left of its old map, and was dead, though it had since learned of the others. | the simulator with `--moves`: seed 500649 | `sim`: `a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others` |

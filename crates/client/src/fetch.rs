@@ -102,10 +102,16 @@ impl Client {
         extents: &[Extent],
     ) -> Result<Vec<Bytes>, Misses> {
         let head_start = HEAD_START + transfer_time(size(extents));
-        let (mut unasked, mut asked) = (replicas.iter(), FuturesUnordered::new());
+        let (mut replicas, mut turn, mut asked) = (replicas.to_vec(), 0, FuturesUnordered::new());
         let mut misses = Misses::default();
         loop {
-            if let Some(&node) = unasked.next() {
+            if turn == replicas.len() {
+                // A survey may have brought a newer map, while a dead store of the old one is awaited.
+                let latest = self.leader_first(partition);
+                replicas.extend(latest.into_iter().find(|node| !replicas.contains(node)));
+            }
+            if let Some(&node) = replicas.get(turn) {
+                turn += 1;
                 asked.push(self.ask_replica(node, partition, extents, head_start * LOST_AFTER));
             }
             match timeout(head_start, asked.next()).await {

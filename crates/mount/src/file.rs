@@ -61,7 +61,14 @@ pub struct State {
 
 impl File {
     pub fn new(version: Arc<Version>, time: Time, saved_at: Option<Instant>) -> File {
-        let status = Status { version: version.inode, size: version.size(), time, change: None, overtaken: false, saved_at };
+        let status = Status {
+            version: version.inode,
+            size: version.size(),
+            time,
+            change: None,
+            overtaken: false,
+            saved_at,
+        };
         let state = State { draft: Draft::new(version), handles: 0, time: None };
         File { status: Mutex::new(status), state: RwLock::new(state) }
     }
@@ -225,7 +232,8 @@ impl Locked<'_> {
     fn start_from(&mut self, version: Arc<Version>) {
         let mut status = self.status.lock();
         let (size, saved_at) = (version.size(), Some(Instant::now()));
-        *status = Status { version: version.inode, size, change: None, overtaken: false, saved_at, ..*status };
+        *status =
+            Status { version: version.inode, size, change: None, overtaken: false, saved_at, ..*status };
         (self.state.draft, self.state.time) = (Draft::new(version), None);
     }
 

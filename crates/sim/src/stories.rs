@@ -8,8 +8,9 @@ use std::time::Duration;
 use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error};
-use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::cluster::{PartitionKind, Store, StoreState};
 use tablestack_protocol::limits::SUSPECT_LOSSES;
+use tablestack_protocol::membership::{AddStore, SetStoreState};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::{Config, Kernel};
 use tokio::time::sleep;
@@ -245,4 +246,31 @@ fn stores_that_stall_for_longer_than_a_lease_have_no_task_run_twice() {
             assert_eq!((progress.done, progress.reruns), (1, 0));
         },
     );
+}
+
+#[test]
+fn a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others() {
+    tell_with(with_tcp, async |sim, client| {
+        let (files, path) = (client.files(), "/file".parse().unwrap());
+        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        let file = files.open(&path).await.unwrap();
+        let work = first_of(&client, PartitionKind::Work);
+        let old = client.map().partitions[&work].replicas.clone();
+
+        let operator = sim.connect(sim.new_process(), Duration::from_secs(5)).await;
+        for (new, store) in [(NodeId(4), old[1]), (NodeId(5), old[2])] {
+            sim.world().add_store(new, &sim.scenario);
+            operator.call(PartitionId::MAP, AddStore(Store::new(new, &new.to_string(), ""))).await.unwrap();
+            let drain = SetStoreState { store, state: StoreState::Draining };
+            operator.call(PartitionId::MAP, drain).await.unwrap();
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(old[1..].iter().all(|&node| !sim.world().learn_map().holds(node, work)));
+        let read = async {
+            let began = sim.now();
+            file.read(0..5).await.unwrap();
+            assert!(sim.now() - began < Duration::from_secs(1), "it took {:?}", sim.now() - began);
+        };
+        tokio::join!(biased; cut_power(sim, old[0], Duration::from_secs(5)), read);
+    });
 }
