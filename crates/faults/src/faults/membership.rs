@@ -1,6 +1,6 @@
 //! Replicas that move between stores, with crashes in the middle.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
@@ -15,6 +15,13 @@ use crate::trial::sleep_ms;
 const CHANGE_LIMIT: Duration = Duration::from_secs(120);
 /// Half a second apart.
 const STUCK_LOOKS: u32 = 3;
+/// A store that has run for this long beside all the others has no excuse for not having rejoined.
+const REJOIN_LIMIT: Duration = Duration::from_secs(10);
+
+struct Restart {
+    store: String,
+    at: Instant,
+}
 
 impl Harm<'_> {
     /// A store joins and takes replicas, the leader gives up all of its own, and then all is undone.
@@ -51,13 +58,15 @@ impl Harm<'_> {
 
     /// If a store that has just `restarted` has not rejoined yet, this harms two replicas of three. Their
     /// partition must then have no leader, say just that, and recover by itself when the newcomer is back.
-    async fn kill_and_remove(&self, newcomer: &Node, name: &str, restarted: &[String]) -> Result<()> {
+    async fn kill_and_remove(&self, newcomer: &Node, name: &str, restarted: &[Restart]) -> Result<()> {
         let remove = format!("node remove {name}");
+        let recent = restarted.iter().filter(|restart| restart.at.elapsed() < REJOIN_LIMIT);
+        let recent: Vec<String> = recent.map(|restart| restart.store.clone()).collect();
         newcomer.kill().await;
         let began = self.trial.recorder.now();
         tokio::select! {
             removed = self.change(&remove) => return removed,
-            stuck = self.await_stuck(name, restarted) => stuck?,
+            stuck = self.await_stuck(name, &recent) => stuck?,
         }
         self.trial.recorder.add(began, What::AwaitedDeadStore);
         newcomer.start()?;
@@ -86,18 +95,17 @@ impl Harm<'_> {
         Ok(())
     }
 
-    /// Kills the leader, another store or `third` while the command runs, starts it again at once, and
-    /// returns its name.
-    async fn amid_crash(&mut self, command: &str, third: &Node) -> Result<String> {
+    /// Kills the leader, another store or `third` while the command runs, and starts it again at once.
+    async fn amid_crash(&mut self, command: &str, third: &Node) -> Result<Restart> {
         let victim = [self.store(0), self.store(1), third][self.random.random_range(0..3)];
         let delay_ms = self.random.random_range(0..1500);
         let crash = async {
             sleep_ms(delay_ms).await;
             victim.kill().await;
-            victim.start()
+            victim.start()?;
+            Ok(Restart { store: victim.name.clone(), at: Instant::now() })
         };
-        tokio::try_join!(self.change(command), crash)?;
-        Ok(victim.name.clone())
+        Ok(tokio::try_join!(self.change(command), crash)?.1)
     }
 
     async fn change(&self, command: &str) -> Result<()> {
