@@ -42,3 +42,5 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | After a `close` had failed with `ESTALE`, the same mount went on showing the refused draft, and not the version that had been saved, until Linux released the file. Such a draft no longer stands for its name. | the fault harness with `--real-work`: seed 7001 | `cli`: the mount's `two_writers` |
 | A write in place to a file that was empty replaced another machine's saved version without a word: the mount took an empty file for one that the writer had emptied. | the fault harness with `--real-work`: seed 7004 | `cli`: the mount's `two_writers` |
 | A fetch waited 1.8 s for the one replica that was left of its old map, and was dead, though it had since learned of the others. | the simulator with `--moves`: seed 500649 | `sim`: `a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others` |
+| A forced partition asked again for a name whose earlier loan was still on its way. The home took the return of the old loan for that of the new one, so both could write the name. It now asks only after the recount. | reading | `kernel`: `a_name_is_in_one_place_though_its_loan_crossed_with_a_forcing` |
+| A file that was lent ahead to a partition that was down could not be changed until that came back. Nothing is lent ahead along a stalled stream now. | reading | `kernel`: `a_file_is_not_lent_ahead_to_a_partition_that_could_not_give_it_back` |

@@ -83,8 +83,8 @@ impl Kernel {
             let state = LoanState::Held(Held { exclusive, node, recalled: None, used: self.ticks });
             self.files.loans.insert(key.clone(), Loan { lender, state });
             self.files.touched.push(key);
-        } else {
-            // The directory spread and was then deleted, while the request was on its way.
+        } else if is_awaited || exclusive && node.is_some() {
+            // The lender is not known here as its home, or it is the only copy of a loan that is written off.
             self.post(lender, Record::Return(key, node.filter(|_| exclusive)));
         }
     }
@@ -126,7 +126,9 @@ impl Kernel {
         }
         if let Some(demand) = demand {
             self.files.loans.insert(key.clone(), Loan { lender, state: LoanState::Asked(demand) });
-            self.post(lender, Record::Borrow(key.clone(), demand));
+            if !self.files.recounting.contains(&lender) {
+                self.post(lender, Record::Borrow(key.clone(), demand));
+            }
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Both sides give back all that they hold of the other's, and say so. Each then writes off whatever it
 //! still thinks the other holds. Until that answer comes, the forced partition takes no request and no
-//! loan from the other, since those may belong to the past that it has lost.
+//! loan from the other, since those may belong to the past that it has lost. Nor does it ask for any,
+//! since the return of an old loan would be taken for that of the new one.
 //!
 //! A name whose only copy was lost is gone. One whose last change was lost is back as it was before.
 
@@ -32,12 +33,15 @@ impl Kernel {
     pub(crate) fn answer_recount(&mut self, forced: PartitionId) {
         self.files.recounting.insert(forced);
         self.end_recount(forced);
-        self.give_up_loans(|loan| loan.lender == forced);
         self.post(forced, Record::Recounted);
     }
 
     pub(crate) fn end_recount(&mut self, other: PartitionId) {
-        if !self.files.recounting.remove(&other) || Bug::SkipRecount.is_planted() {
+        if !self.files.recounting.remove(&other) {
+            return;
+        }
+        self.give_up_loans(|loan| loan.lender == other);
+        if Bug::SkipRecount.is_planted() {
             return;
         }
         let keys: Vec<Key> = self.files.lent.iter().map(|(key, _)| key.clone()).collect();
