@@ -28,6 +28,8 @@ use tablestack_replica::{Checkpoint, Kernel, LogRead, PatchOrder, PeerMessage, W
 const BATCH_BYTES: usize = 16 << 20;
 /// A tape is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
 const UNSYNCED_TAPE_BYTES: u64 = 2 << 20;
+/// A follower for which this much waits would get its next patch too late to use it.
+const PATCH_BACKLOG_BYTES: usize = 16 << 20;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The engine copies the entries that outlast ten purges, so ten must take longer than a checkpoint, and
 /// than a log is kept for a replica that is down.
@@ -112,7 +114,12 @@ fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
         let (partition, message) = (order.partition(), order.make());
         tracing::debug!(%partition, bytes = message.as_ref().map(PeerMessage::size), "packed a patch");
         if let Some(message) = &message {
-            order.to.iter().for_each(|&to| links.to(to).send(message));
+            for &to in &order.to {
+                let link = links.to(to);
+                if link.waiting() < PATCH_BACKLOG_BYTES {
+                    link.send(message);
+                }
+            }
         }
         node.inbox_of(partition).push(Input::PatchSent(partition, message.is_some()));
     }

@@ -59,6 +59,11 @@ impl Outbox {
         }
     }
 
+    /// The bytes that the socket has yet to take.
+    pub fn waiting(&self) -> usize {
+        self.state.lock().frames.len()
+    }
+
     /// Waits until little enough waits for the socket.
     pub async fn room(&self) {
         while self.state.lock().frames.len() > BACKLOG_BYTES {
