@@ -36,12 +36,17 @@ struct Lane {
 impl Lane {
     /// Sends for a while, then waits until all is consumed, and returns how much that was.
     async fn run(&self, length: Duration) -> Outcome<u64> {
-        let (room, mut consumed) = (Semaphore::new(self.window as usize), 0);
+        let (room, mut consumed) = (Arc::new(Semaphore::new(self.window as usize)), 0);
         let end = Instant::now() + length;
         let send_all = async {
-            let sent = try_join_all((0..self.senders).map(|sender| self.send(sender, &room, end))).await?;
+            // As futures of one task, thousands of senders would have one core between them and the receiver.
+            let start = |sender| {
+                let (lane, room) = (self.clone(), room.clone());
+                tokio::spawn(async move { lane.send(sender, &room, end).await })
+            };
+            let sent = try_join_all((0..self.senders).map(start)).await?;
             let _all_consumed = room.acquire_many(self.window).await?;
-            Outcome::Ok(sent.iter().sum::<u64>())
+            sent.into_iter().sum::<Outcome<u64>>()
         };
         let sent = tokio::select! {
             sent = send_all => sent?,
