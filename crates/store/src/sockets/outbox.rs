@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use std::mem;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tablestack_net::{Writer, append_frame};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -17,6 +18,9 @@ const OUTBOX_BYTES: usize = 128 << 20;
 const BACKLOG_BYTES: usize = 4 << 20;
 /// Up to this much may wait without being paid for.
 const FREE_BYTES: usize = 64 << 10;
+/// A buffer that is not small is given back once all writes have been small for a while.
+const SMALL_BYTES: usize = 32 << 10;
+const KEPT_FOR: Duration = Duration::from_secs(5);
 
 pub struct Outbox {
     state: Mutex<State>,
@@ -99,7 +103,7 @@ impl Outbox {
     }
 
     async fn write(&self, writer: &mut Writer) {
-        let mut frames = Vec::new();
+        let (mut frames, mut needed_at) = (Vec::new(), Instant::now());
         loop {
             self.wanted().await;
             let _paid = {
@@ -113,8 +117,12 @@ impl Outbox {
             if writer.send_framed(&frames).await.is_err() {
                 return;
             }
+            if frames.len() > SMALL_BYTES {
+                needed_at = Instant::now();
+            }
             frames.clear();
-            if frames.capacity() > self.idle_bytes {
+            let is_unneeded = frames.capacity() > SMALL_BYTES && needed_at.elapsed() > KEPT_FOR;
+            if is_unneeded || frames.capacity() > self.idle_bytes {
                 frames = Vec::new();
             }
         }
