@@ -9,6 +9,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Names across partitions: borrow the row, instead of two-phase commit](borrowing-names.md)
 - [Slots: a whole worker stays at one partition at a time](moving-workers.md)
 - [Where a task goes](placement.md)
+- [Shapes from another hand](other-shapes.md)
 - [Batching: two entries in flight, and no timer](batching.md)
 - [How bytes reach the disk](bytes-to-disk.md)
 - [A store's threads and connections](threads-and-connections.md)

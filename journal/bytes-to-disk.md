@@ -70,7 +70,7 @@ expire. The allocator gave back only whole huge pages, and only while a thread a
 together. That levels off, but much of the memory is the allocator's. Those nights wrote 4.2, 6.1 and 7.5 kB a task, at
 falling rates; smaller batches are the likely cause, and that has not been shown.
 
-**Still short.** `bench/bytes` gave 29% of `fio`'s best (222 MB/s a store, against 2,325 for the disk) at a load of 130,
+**Then still short** ([since improved](other-shapes.md)). `bench/bytes` gave 29% of `fio`'s best (222 MB/s a store, against 2,325 for the disk) at a load of 130,
 and the small tasks beside it waited 360 ms at p99, against 24 alone.
 
 **Around it**, by reasoning alone:
