@@ -18,7 +18,7 @@ only in a block where neither edges nor directories stay within them. With every
 **Blocks were sent about four times**, judging by the time that workers spent encrypting. A full leader refuses a block after it has arrived.
 The store could stop reading instead, but reads share that connection, and a client takes two silent seconds for a dead link.
 So a worker process lets whole files through [a throttle](../crates/client/src/throttle.rs) that follows the refusals. On a busy machine,
-4,000 tasks went from 187 to 263 MB/s a store, and the workers' CPU was halved. We expected more bulk partitions to help next, and they did not.
+4,000 tasks went from 187 to 263 MB/s a store, with a file's window also widened from 4 blocks to 16, and the workers' CPU was halved. We expected more bulk partitions to help next, and they did not.
 
 Small tasks beside the bytes run probably wait because their syncs queue behind the blocks. Smaller batches are the obvious cure. At a load of 150,
 entries of 4 MiB, 1 MiB and 256 KiB gave a p99 of 311, 328 and 172 ms, at equal rates. That is too weak to act on, and needs a quiet machine.
