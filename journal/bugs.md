@@ -44,3 +44,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A fetch waited 1.8 s for the one replica that was left of its old map, and was dead, though it had since learned of the others. | the simulator with `--moves`: seed 500649 | `sim`: `a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others` |
 | A forced partition asked again for a name whose earlier loan was still on its way. The home took the return of the old loan for that of the new one, so both could write the name. It now asks only after the recount. | reading | `kernel`: `a_name_is_in_one_place_though_its_loan_crossed_with_a_forcing` |
 | A file that was lent ahead to a partition that was down could not be changed until that came back. Nothing is lent ahead along a stalled stream now. | reading | `kernel`: `a_file_is_not_lent_ahead_to_a_partition_that_could_not_give_it_back` |
+| When a store came back with its clock an hour ahead, calls that were 3 s old failed as too old to be repeated. Answers were aged by the cluster's clock, and are now aged by ticks. | the fault harness with `--real-work`: seed 7106 | `kernel`: `an_answer_is_kept_for_five_minutes_of_ticks_however_the_clock_leaps` |

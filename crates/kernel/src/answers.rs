@@ -6,14 +6,16 @@
 use crate::Kernel;
 use crate::procedure::{self, Query, require};
 use serde::Serialize;
-use std::time::Duration;
+use std::collections::VecDeque;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::procedures::{Answer, AwaitAnswer, Call, CallId, Invocation};
 use tablestack_protocol::{Refusal, Time};
 use tablestack_tables::Tree;
 
-const KEEP_FOR: Duration = Duration::from_secs(300);
+/// Answers are kept for five minutes. Those are counted in ticks, since the clock may leap ahead.
+pub(crate) const MARK_EVERY_TICKS: u64 = 100;
+const MARKS: usize = 31;
 const MAX_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Default, Serialize)]
@@ -22,12 +24,14 @@ pub(crate) struct Answers {
     bytes: u64,
     /// The newest id that has been forgotten.
     horizon: Option<CallId>,
+    /// The time at every so many ticks, as far back as answers are kept.
+    marks: VecDeque<Time>,
     /// The id of the call that is running.
     #[serde(skip)]
     pub current: Option<CallId>,
 }
 
-tablestack_tables::persist!(Answers { values: bytes, horizon; tables: rows; scratch: current });
+tablestack_tables::persist!(Answers { values: bytes, horizon, marks; tables: rows; scratch: current });
 
 fn footprint(answer: &Answer) -> u64 {
     128 + answer.as_ref().map_or(128, |output| output.len() as u64)
@@ -47,9 +51,17 @@ impl Answers {
         }
     }
 
-    pub fn forget_old(&mut self, now: Time) {
+    pub fn mark(&mut self, now: Time) {
+        if self.marks.len() == MARKS {
+            self.marks.pop_front();
+        }
+        self.marks.push_back(now);
+    }
+
+    pub fn forget_old(&mut self) {
+        let kept_from = self.marks.front().copied().filter(|_| self.marks.len() == MARKS);
         while let Some(&(id, _)) = self.rows.first()
-            && (self.bytes > MAX_BYTES || now.since(id.at) > KEEP_FOR)
+            && (self.bytes > MAX_BYTES || Some(id.at) < kept_from)
         {
             self.bytes -= self.rows.remove(&id).as_ref().map_or(0, footprint);
             self.horizon = Some(id);

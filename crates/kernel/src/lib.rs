@@ -136,7 +136,10 @@ impl Kernel {
             self.return_idle_loans();
             self.review_uploads();
             self.note_activity();
-            self.answers.forget_old(self.now());
+            if self.is_time_for(answers::MARK_EVERY_TICKS) {
+                self.answers.mark(self.now());
+            }
+            self.answers.forget_old();
         }
         self.resume_parked();
         self.deliver_own_records();
