@@ -5,6 +5,7 @@
 //! worth a second sync: they ride in the record, and reach the tape unsynced. Batches grow
 //! when the disk is behind, so bytes are written twice only while it has time to spare.
 
+use super::spares::Spares;
 use super::{Span, Tape, engine_flaws};
 use crate::error::{At, Result, StoreError};
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{io, thread};
 use tablestack_net::private;
 use tablestack_protocol::content::Address;
@@ -24,8 +27,7 @@ use tablestack_replica::{Entry, LogState, Write};
 /// What one batch has for one tape is large from this size on.
 pub const LARGE_ATTACHMENTS_BYTES: usize = 32 << 10;
 const FILE_BYTES: u64 = 16 << 20;
-/// Old files are freed beyond this size, and somewhat more is kept to be written over, which
-/// needs no change to metadata and so makes syncs cheaper. A log at rest has three files at most.
+/// Old files are freed beyond this size. A log at rest has three files at most.
 const PURGE_BYTES: u64 = FILE_BYTES;
 /// The most entries in one read.
 const READ_ENTRIES: u64 = 4096;
@@ -66,7 +68,11 @@ pub struct Logged {
 
 pub struct Log {
     folder: PathBuf,
-    engine: Engine,
+    engine: Engine<Spares>,
+    spares: Arc<Spares>,
+    /// How often a partition has dropped its oldest entries since the last purge.
+    compactions: AtomicUsize,
+    written_bytes: AtomicUsize,
     /// The engine panics if two threads rewrite its files at once.
     rewriting: Mutex<()>,
     writing: Mutex<()>,
@@ -84,7 +90,10 @@ impl Log {
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Default::default()
         };
-        let engine = engine_flaws::watch(&folder, || Engine::open(config)).map_err(|error| match error {
+        let spares = Arc::<Spares>::default();
+        spares.clear(&folder).at(&folder)?;
+        let open = || Engine::open_with_file_system(config, spares.clone());
+        let engine = engine_flaws::watch(&folder, open).map_err(|error| match error {
             // It has tried to cut damage off a file that is not the last, and so is open only for reading.
             raft_engine::Error::Io(cause) if cause.kind() == io::ErrorKind::InvalidInput => {
                 StoreError::damaged(&folder, "one of its older files ends in damage")
@@ -93,7 +102,8 @@ impl Log {
         })?;
         // The engine has made files whose headers it does not sync.
         private::sync_tree(&folder).at(&folder)?;
-        let log = Log { folder, engine, rewriting: Mutex::default(), writing: Mutex::default() };
+        let (compactions, written_bytes, rewriting, writing) = Default::default();
+        let log = Log { folder, engine, spares, compactions, written_bytes, rewriting, writing };
         if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
             return Err(StoreError::OtherFormat { path: log.folder, found });
         }
@@ -176,9 +186,26 @@ impl Log {
         self.engine.get_used_size()
     }
 
+    /// In this life.
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether half of its partitions have dropped entries since the last purge, so that one would free files.
+    pub fn is_worth_purging(&self) -> bool {
+        let partitions = self.engine.raft_groups().into_iter().filter(|&group| group != OWN_GROUP).count();
+        2 * self.compactions.load(Ordering::Relaxed) >= partitions.max(1)
+    }
+
+    /// Gives back the disk under the files that were kept to be written over.
+    pub fn drop_spares(&self) -> Result<()> {
+        self.spares.clear(&self.folder).at(&self.folder)
+    }
+
     /// Frees old files, and names the partitions whose entries keep it from freeing more.
     pub fn purge(&self) -> Result<Vec<PartitionId>> {
         let _alone = self.rewriting.lock();
+        self.compactions.store(0, Ordering::Relaxed);
         let groups = self.engine.purge_expired_files().map_err(|error| translate(error, &self.folder))?;
         Ok(groups.into_iter().filter_map(|group| group.try_into().ok()).map(PartitionId).collect())
     }
@@ -201,6 +228,7 @@ impl Log {
         let index = write.state.range().start;
         if self.engine.first_index(group).is_some_and(|first| first < index) {
             batch.add_command(group, Command::Compact { index });
+            self.compactions.fetch_add(1, Ordering::Relaxed);
         }
         batch.put(group, STATE_KEY.into(), codec::encode(&write.state).into())
     }
@@ -208,7 +236,8 @@ impl Log {
     fn commit(&self, fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>) -> Result<()> {
         let (mut batch, _alone) = (LogBatch::default(), self.writing.lock());
         let written = fill(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
-        written.map(drop).map_err(io::Error::other).at(&self.folder)
+        self.written_bytes.fetch_add(written.map_err(io::Error::other).at(&self.folder)?, Ordering::Relaxed);
+        Ok(())
     }
 
     fn get<T: serde::de::DeserializeOwned>(&self, group: u64, key: &[u8]) -> Result<Option<T>> {

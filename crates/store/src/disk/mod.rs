@@ -18,6 +18,7 @@ mod packs;
 mod recovery;
 mod runs;
 mod sealed;
+mod spares;
 mod tape;
 #[cfg(test)]
 mod tests;

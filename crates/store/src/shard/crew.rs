@@ -12,7 +12,7 @@
 
 use super::{Inbox, Input};
 use crate::disk::{ShardDisk, Span};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::node::{Node, Port};
 use crate::sockets::Links;
 use crate::{damage, tidy};
@@ -34,8 +34,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The engine copies the entries that outlast ten purges, so ten must take longer than a checkpoint, and
 /// than a log is kept for a replica that is down.
 const SWEEPS_PER_PURGE: usize = 16;
-/// A purge hastens checkpoints, so a log that grows faster than this between two is left to reach
-/// [`BUSY_LOG_BYTES`] first.
+/// A purge hastens checkpoints, so a log that grows faster than this between two is purged only after
+/// checkpoints that came by themselves, or when it reaches [`BUSY_LOG_BYTES`].
 const BUSY_GROWTH_BYTES: usize = 1 << 20;
 const BUSY_LOG_BYTES: usize = 512 << 20;
 
@@ -204,21 +204,30 @@ fn is_applied(node: &Node, read: &LogRead) -> bool {
 }
 
 fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {
+    let purge = || {
+        let laggards = disk.log.purge()?;
+        laggards.into_iter().for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
+        Ok::<_, StoreError>(())
+    };
+    let mut was_busy = false;
     loop {
-        let before = disk.log.size();
+        let before = disk.log.written_bytes();
         for _ in 0..SWEEPS_PER_PURGE {
             thread::sleep(SWEEP_INTERVAL);
             let tapes = disk.partitions.values().map(|files| &files.tape);
             tapes
                 .filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES)
                 .try_for_each(|tape| tape.sync())?;
+            if was_busy && disk.log.is_worth_purging() {
+                purge()?;
+            }
         }
-        let size = disk.log.size();
-        if size > BUSY_LOG_BYTES || size < before + BUSY_GROWTH_BYTES {
-            disk.log
-                .purge()?
-                .into_iter()
-                .for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
+        was_busy = disk.log.written_bytes() >= before + BUSY_GROWTH_BYTES;
+        if !was_busy || disk.log.size() > BUSY_LOG_BYTES {
+            purge()?;
+        }
+        if !was_busy {
+            disk.log.drop_spares()?;
         }
     }
 }
