@@ -2,6 +2,7 @@
 
 use super::cannot;
 use crate::Settings;
+use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{self, User};
@@ -13,6 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{io, mem};
 use tablestack_worker::sandbox::Mishap;
+
+const COVER_TRIES: u32 = 8;
 
 /// What the secrets were when they were covered. A file that is new, or is replaced, has no cover.
 pub struct Covers {
@@ -72,20 +75,31 @@ fn become_user(name: &str) -> io::Result<()> {
 /// round the covers through `/proc`, and the worker's memory.
 pub fn hide(settings: &Settings) -> io::Result<Covers> {
     enter_namespaces()?;
-    let secrets = secrets(settings);
-    for secret in &secrets {
-        match fs::metadata(secret) {
-            Ok(found) if found.is_dir() => {
-                mount(Some("hidden"), secret, Some("tmpfs"), MsFlags::MS_RDONLY, Some("mode=0"))?
-            }
-            Ok(_) => mount(Some("/dev/null"), secret, None::<&str>, MsFlags::MS_BIND, None::<&str>)?,
-            Err(_) => {}
-        }
-    }
+    let covered = secrets(settings).into_iter().map(|secret| cover(&secret).map(|cover| (secret, cover)));
+    let identities = covered.collect::<io::Result<_>>()?;
     // Mounts that a namespace inherits are locked, even against its root.
     enter_namespaces()?;
-    let identities = secrets.iter().map(|secret| (secret.clone(), identity(secret))).collect();
     Ok(Covers { identities, access_file: settings.access_file.clone(), searched: None })
+}
+
+/// Returns the identity of the cover, if there was anything to cover.
+fn cover(secret: &Path) -> io::Result<Option<(u64, u64)>> {
+    let nothing = Path::new("/dev/null");
+    let mut tries_left = COVER_TRIES;
+    loop {
+        let (mounted, cover) = match fs::metadata(secret) {
+            Ok(found) if found.is_dir() => {
+                (mount(Some("hidden"), secret, Some("tmpfs"), MsFlags::MS_RDONLY, Some("mode=0")), secret)
+            }
+            Ok(_) => (mount(Some(nothing), secret, None::<&str>, MsFlags::MS_BIND, None::<&str>), nothing),
+            Err(_) => return Ok(None),
+        };
+        match mounted {
+            // It has been deleted or replaced since the look at it.
+            Err(Errno::ENOENT) if tries_left > 0 => tries_left -= 1,
+            mounted => return Ok(mounted.map(|()| identity(cover))?),
+        }
+    }
 }
 
 fn enter_namespaces() -> io::Result<()> {
