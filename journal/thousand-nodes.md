@@ -59,9 +59,16 @@ times. The map hears from each partition five times a second, and whenever that 
 partitions and not the tasks. It adds up all of a job's reports for each that comes, which will show at some thousands
 of partitions.
 
-## What is left
+## Workers that roam
 
-That night cost about 1,000 µs of store CPU a task, paced at 200 tasks a second a partition. Batches are tiny, and in another, 40% of the
-stores' time was the arithmetic of handshakes: the machine opened 59,000 connections. A partition asks ever different
-others for workers, so a worker that moves nearly always lands on a store that it has no connection to. Untried: asking
-neighbours first, and session tickets that every store accepts.
+That night cost about 1,000 µs of store CPU a task, paced at 200 tasks a second a partition, and the machine opened 59,000 connections.
+A partition that lacked one slot asked sixteen others, ever different ones, and each sent a whole worker. Now a new shortage goes to the
+nearest partitions, as many as its size calls for, and only one that lasts goes round. One run of each, at a load of 30 to 45:
+
+| | a worker's connections, median | worker µs a task | ready to started at p99, ms | store µs a task |
+| --- | --- | --- | --- | --- |
+| sixteen at a time, in turn (`0b53e70`) | 8, its limit | 348 | 229 | 1,098 |
+| the nearest few first (`a75f3d2`) | 3 | 146 | 78 | 1,030 |
+
+We had expected the stores' cost to fall by the 40% that handshakes took in an earlier profile. It hardly did. At this rate an entry holds about two tasks,
+and what is left is probably the cost of an entry, three syncs and all. Waiting to fill entries is untried.

@@ -13,6 +13,7 @@
 //! one row the older gets it, and the younger has nothing to undo.
 
 mod borrow;
+mod changes;
 mod lend;
 mod parked;
 mod plan;

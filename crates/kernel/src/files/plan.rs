@@ -1,11 +1,10 @@
 //! What a transaction means, worked out without changing anything.
 
+use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
 use super::{Age, Files, Key, Need, Row, Shortcuts, Witness};
-use crate::{Kernel, Moment};
-use smallvec::SmallVec;
-use std::collections::BTreeMap;
-use std::{iter, mem};
+use crate::Moment;
+use std::iter;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Node};
 use tablestack_protocol::{Inode, JobId, Name, Path, TaskRef, Time, path};
@@ -50,67 +49,6 @@ pub(crate) struct Plan<'a> {
     last_directory: (&'a str, Inode),
     /// Whether it has removed a name, after which paths may not lead where the shortcuts say.
     has_removed: bool,
-}
-
-/// A plan that can be applied, as long as nothing else has happened since it was made.
-#[derive(Default)]
-pub(crate) struct Changes {
-    rows: Rows,
-    deleted: Vec<Node>,
-    inodes_made: u64,
-    directories_made: SmallVec<[Inode; 2]>,
-    loans_used: SmallVec<[Key; 2]>,
-    answers: Vec<Option<Node>>,
-    witness: Witness,
-}
-
-impl Changes {
-    /// The names that it gives to files.
-    pub fn files(&self) -> impl Iterator<Item = &Key> {
-        let files =
-            self.rows.list.iter().filter(|(_, node)| node.as_ref().is_some_and(|it| !it.is_directory()));
-        files.map(|(key, _)| key)
-    }
-}
-
-/// Changed rows, in the order of their first change. There are mostly a few, and then they need no index.
-#[derive(Default)]
-struct Rows {
-    list: SmallVec<[(Key, Option<Node>); 4]>,
-    index: BTreeMap<Key, usize>,
-}
-
-impl Rows {
-    const UNINDEXED: usize = 16;
-
-    fn position(&self, key: &Key) -> Option<usize> {
-        let unindexed = self.list.iter().take(Self::UNINDEXED).position(|(other, _)| other == key);
-        unindexed.or_else(|| self.index.get(key).copied())
-    }
-
-    fn get(&self, key: &Key) -> Option<&Option<Node>> {
-        self.position(key).map(|position| &self.list[position].1)
-    }
-
-    fn insert(&mut self, key: Key, node: Option<Node>) {
-        if let Some(position) = self.position(&key) {
-            self.list[position].1 = node;
-            return;
-        }
-        if self.list.len() >= Self::UNINDEXED {
-            self.index.insert(key.clone(), self.list.len());
-        }
-        self.list.push((key, node));
-    }
-}
-
-pub(crate) struct Applied {
-    /// One for each `Stat` and `Peek`.
-    pub answers: Vec<Option<Node>>,
-    /// Whether it changed a name whose home is elsewhere.
-    pub remote: bool,
-    /// The names that its reads relied on.
-    pub witness: Witness,
 }
 
 impl<'a> Plan<'a> {
@@ -377,35 +315,5 @@ impl<'a> Plan<'a> {
             created_at: self.moment.now,
             writer: self.writer,
         }
-    }
-}
-
-impl Kernel {
-    pub(crate) fn apply(&mut self, changes: Changes) -> Applied {
-        let files = &mut self.files;
-        let mut remote = false;
-        files.inodes_made = changes.inodes_made;
-        for directory in changes.directories_made {
-            files.visits.insert(directory, 0);
-        }
-        for (key, node) in changes.rows.list {
-            let at_home = files.home(&key) == self.partition;
-            remote |= !at_home;
-            let before = match node {
-                _ if !at_home => files.held_mut(&key).and_then(|held| mem::replace(&mut held.node, node)),
-                Some(node) => files.entries.insert(key.clone(), node),
-                None => files.entries.remove(&key),
-            };
-            if before.is_some() {
-                self.shortcuts.disturb(&key);
-            }
-        }
-        for key in &changes.loans_used {
-            if let Some(held) = files.held_mut(key) {
-                held.used = self.ticks;
-            }
-        }
-        changes.deleted.into_iter().for_each(|node| self.destroy(node));
-        Applied { answers: changes.answers, remote, witness: changes.witness }
     }
 }
