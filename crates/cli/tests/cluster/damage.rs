@@ -18,17 +18,22 @@ struct Spot {
 }
 
 impl Spot {
-    /// Waits until one of the store's files of this kind has these bytes.
-    fn find(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Spot {
+    /// Where one of the store's files of this kind has these bytes.
+    fn look_for(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Option<Spot> {
         let look = |path: PathBuf| {
             let content =
                 fs::read(&path).ok().filter(|_| path.extension().is_some_and(|it| it == extension))?;
             let offset = content.windows(bytes.len()).position(|window| window == bytes)? as u64;
             Some(Spot { path, offset, original: bytes.into() })
         };
+        files_under(&cluster.node(store).data).into_iter().find_map(look)
+    }
+
+    /// Waits until they are there.
+    fn find(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Spot {
         let mut found = None;
         eventually("the bytes are on the disk", || {
-            found = files_under(&cluster.node(store).data).into_iter().find_map(look);
+            found = Spot::look_for(cluster, store, extension, bytes);
             found.is_some()
         });
         found.unwrap()
@@ -148,11 +153,16 @@ fn the_scrub_mends_logs_and_checkpoints() {
             attempt += 1;
             let name = format!("a-name-to-look-for-{attempt}");
             cluster.run_with_input(&["fs", "put", "-", &format!("/{name}")], b"").ok();
+            let is_found = || cluster.log("store-2").contains("will take its place");
             match extension {
-                "pack" => Spot::first_page(&cluster, "store-2").damage(),
-                _ => Spot::find(&cluster, "store-2", extension, name.as_bytes()).damage(),
-            };
-            cluster.log("store-2").contains("will take its place")
+                "pack" => _ = Spot::first_page(&cluster, "store-2").damage(),
+                // Mending an earlier attempt's damage takes this name out of the log too.
+                _ => eventually("the name is in the log, or the damage has been found", || {
+                    let spot = Spot::look_for(&cluster, "store-2", extension, name.as_bytes());
+                    spot.as_ref().map(Spot::damage).is_some() || is_found()
+                }),
+            }
+            is_found()
         });
         let mended = format!("mended the {what}");
         eventually("it is mended", || cluster.log("store-2").contains(&mended));
