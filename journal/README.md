@@ -29,6 +29,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Jobs that grow](growing-jobs.md)
 - [Python functions, beside Dask and Ray](python-functions.md)
 - [A thousand nodes](thousand-nodes.md)
+- [What stops the night on separate machines](separate-machines.md)
 - [The simulator's shape](simulator.md)
 - [Roles: check at the socket, revoke through the map](roles.md)
 - [Who starts a program](keepers.md)
