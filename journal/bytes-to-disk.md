@@ -84,5 +84,5 @@ and the small tasks beside it waited 360 ms at p99, against 24 alone.
 - Bulk tapes drop their oldest pages from the page cache. With a bound of 128 MiB, 184 MB of a store's
   1.2 to 1.4 GB of tape was cached after the bytes run; that includes small files, which have no bound.
 
-**What is not caught.** Damage in the middle of the log's newest file can look like a torn tail, and is
-cut off. With replicas that is an old disk, which is safe. With one store it loses the later entries.
+**What is not caught.** Damage to the very end of a log looks like a torn tail, and is cut off. With replicas that is an old disk,
+which is safe. Damage further in is given away by [the serial numbers](../crates/store/src/disk/serial.rs) of the batches behind it.

@@ -1,18 +1,20 @@
 //! Damage that the log's engine does not survive. Left alone, it would end a store at every start.
 
-use crate::error::{Result, StoreError};
+use crate::error::{At, Result, StoreError};
 use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
+use tablestack_net::private;
 
 /// Where a file's header has its version, and after that its alignment, which is always 0.
 const VERSION_OFFSET: u64 = 53;
 /// It has no alignment. The engine falls back to it for a file whose header a power cut has dropped.
 const FIRST_VERSION: [u8; 8] = 1u64.to_be_bytes();
-/// Left in a log that has made the engine panic.
+/// Left in a log that has made the engine panic, or of which it has cut off too much.
 const HAS_A_HOLE: &str = "has-a-hole";
+const HOLE: &str = "entries are missing from its middle";
 
 /// The engine panics on threads of its own, so logs are opened in turn, to know which is to blame.
 static TURN: Mutex<()> = Mutex::new(());
@@ -20,7 +22,7 @@ static OPENING: Mutex<Option<PathBuf>> = Mutex::new(None);
 
 pub fn check(folder: &Path) -> Result<()> {
     if folder.join(HAS_A_HOLE).exists() {
-        return Err(StoreError::damaged(folder, "entries are missing from its middle"));
+        return Err(StoreError::damaged(folder, HOLE));
     }
     // The alignment has no checksum, and the engine would allocate as much as it says.
     let is_log = |name: &str| (name.ends_with(".raftlog") || name.ends_with(".rewrite")).then_some(());
@@ -33,6 +35,12 @@ pub fn check(folder: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The engine has already cut the file, so a later start would find nothing wrong.
+pub fn note_hole(folder: &Path) -> StoreError {
+    let noted = fs::write(folder.join(HAS_A_HOLE), []).and_then(|()| private::sync_folder(folder));
+    noted.at(folder).err().unwrap_or_else(|| StoreError::damaged(folder, HOLE))
 }
 
 pub fn watch<T>(folder: &Path, open: impl FnOnce() -> T) -> T {

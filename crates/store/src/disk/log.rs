@@ -5,6 +5,7 @@
 //! worth a second sync: they ride in the record, and reach the tape unsynced. Batches grow
 //! when the disk is behind, so bytes are written twice only while it has time to spare.
 
+use super::serial::{self, Serial};
 use super::spares::Spares;
 use super::{Span, Tape, engine_flaws};
 use crate::error::{At, Result, StoreError};
@@ -34,6 +35,7 @@ const READ_ENTRIES: u64 = 4096;
 
 const STATE_KEY: &[u8] = b"state";
 const FORMAT_KEY: &[u8] = b"format";
+const SERIAL_KEY: &[u8] = b"serial";
 /// The group for what belongs to no partition.
 const OWN_GROUP: u64 = 1 << 32;
 
@@ -75,7 +77,8 @@ pub struct Log {
     written_bytes: AtomicUsize,
     /// The engine panics if two threads rewrite its files at once.
     rewriting: Mutex<()>,
-    writing: Mutex<()>,
+    /// That of the last batch. It is held while one is written.
+    writing: Mutex<Serial>,
 }
 
 impl Log {
@@ -90,6 +93,7 @@ impl Log {
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Default::default()
         };
+        let newest_file = serial::newest_file(&folder)?;
         let spares = Arc::<Spares>::default();
         spares.clear(&folder).at(&folder)?;
         let open = || Engine::open_with_file_system(config, spares.clone());
@@ -102,10 +106,17 @@ impl Log {
         })?;
         // The engine has made files whose headers it does not sync.
         private::sync_tree(&folder).at(&folder)?;
-        let (compactions, written_bytes, rewriting, writing) = Default::default();
+        let (compactions, written_bytes, rewriting) = Default::default();
+        let writing = Mutex::new(Serial::first());
         let log = Log { folder, engine, spares, compactions, written_bytes, rewriting, writing };
         if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
             return Err(StoreError::OtherFormat { path: log.folder, found });
+        }
+        if let Some(last) = log.get::<Serial>(OWN_GROUP, SERIAL_KEY)? {
+            if last.is_outrun_in(&newest_file) {
+                return Err(engine_flaws::note_hole(&log.folder));
+            }
+            *log.writing.lock() = last;
         }
         // This also syncs whatever a killed store had written, before anything is made of it.
         log.commit(|batch| batch.put(OWN_GROUP, FORMAT_KEY.into(), codec::encode(&FORMAT_VERSION).into()))?;
@@ -234,8 +245,11 @@ impl Log {
     }
 
     fn commit(&self, fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>) -> Result<()> {
-        let (mut batch, _alone) = (LogBatch::default(), self.writing.lock());
-        let written = fill(&mut batch).and_then(|()| self.engine.write(&mut batch, true));
+        let (mut batch, mut serial) = (LogBatch::default(), self.writing.lock());
+        *serial = serial.next();
+        let written = fill(&mut batch)
+            .and_then(|()| batch.put(OWN_GROUP, SERIAL_KEY.into(), codec::encode(&*serial).into()))
+            .and_then(|()| self.engine.write(&mut batch, true));
         self.written_bytes.fetch_add(written.map_err(io::Error::other).at(&self.folder)?, Ordering::Relaxed);
         Ok(())
     }

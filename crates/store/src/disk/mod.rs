@@ -18,6 +18,7 @@ mod packs;
 mod recovery;
 mod runs;
 mod sealed;
+mod serial;
 mod spares;
 mod tape;
 #[cfg(test)]

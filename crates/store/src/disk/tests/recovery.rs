@@ -153,6 +153,19 @@ fn a_torn_tail_is_cut_off() {
     assert_eq!(entries.iter().filter_map(Entry::placement).count(), 1);
 }
 
+/// A record whose header is gone looks to the engine like the end of the file.
+#[test]
+fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
+    let disk = Disk::with_blocks(&[SMALL; 4]);
+    let mut bytes = fs::read(disk.log_file()).unwrap();
+    bytes[disk.position_of(0) + SMALL..disk.position_of(2)].fill(0);
+    fs::write(disk.log_file(), bytes).unwrap();
+    for _restart in 0..2 {
+        assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+    }
+    assert_eq!(disk.recovered_entries(), None);
+}
+
 #[test]
 fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
     let harms: [fn(&Disk); 2] = [
