@@ -121,9 +121,10 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
         let mut session = cluster.session();
         for round in 0..5 {
             let mut worker = String::new();
-            eventually("a task is running", || {
+            eventually("a task is running, and another waits", || {
                 worker = session.query("rollback; begin; select max(worker) from leases");
                 !worker.is_empty()
+                    && session.query("select count(*) from tasks where state = 'waiting'") != "0"
             });
             let (running, own) = ("state = 'running'".to_owned(), format!("worker = '{worker}'"));
             for condition in [format!("{own} and {running}"), running, own, "state = 'waiting'".into()] {
@@ -132,7 +133,8 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
                     .map(|from| {
                         session.query(&format!("select job, id from {from} where {condition} order by 1, 2"))
                     });
-                assert!(lookup == scan && !scan.is_empty(), "{condition}, in round {round}");
+                assert_eq!(lookup, scan, "{condition}, in round {round}");
+                assert!(!scan.is_empty(), "{condition} found nothing, in round {round}");
             }
         }
     });
