@@ -103,7 +103,9 @@ fn the_format_changes_only_with_its_version() {
     written.add_partition(PartitionId(1), work());
     let (len, checksum) = (written.0.len(), codec::checksum(&written.0));
     let found = format!("format {FORMAT_VERSION}: {len} bytes with checksum {checksum:08x}\n");
-    if std::env::var_os("UPDATE_FORMAT").is_some() {
+    let is_raised =
+        !std::fs::read_to_string(RECORD).unwrap().starts_with(&format!("format {FORMAT_VERSION}:"));
+    if is_raised && std::env::var_os("UPDATE_FORMAT").is_some() {
         std::fs::write(RECORD, &found).unwrap();
     }
     assert_eq!(

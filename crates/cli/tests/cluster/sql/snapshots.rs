@@ -123,8 +123,9 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
             let mut worker = String::new();
             eventually("a task is running, and another waits", || {
                 worker = session.query("rollback; begin; select max(worker) from leases");
-                !worker.is_empty()
-                    && session.query("select count(*) from tasks where state = 'waiting'") != "0"
+                let waiting =
+                    "select count(*) from (select state from tasks limit 10000000) where state = 'waiting'";
+                !worker.is_empty() && session.query(waiting) != "0"
             });
             let (running, own) = ("state = 'running'".to_owned(), format!("worker = '{worker}'"));
             for condition in [format!("{own} and {running}"), running, own, "state = 'waiting'".into()] {
