@@ -47,3 +47,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | When a store came back with its clock an hour ahead, calls that were 3 s old failed as too old to be repeated. Answers were aged by the cluster's clock, and are now aged by ticks. | the fault harness with `--real-work`: seed 7106 | `kernel`: `an_answer_is_kept_for_five_minutes_of_ticks_however_the_clock_leaps` |
 | A sound program failed with "cannot hide the worker's credentials", while credentials were being issued beside the worker's. By the code, a file can vanish between the look at it and its cover; that is now tried again. The cause is inferred, not reproduced. | the fault harness with `--real-work`: once in about 12,000 programs | none of its own |
 | Damage in the middle of a log's newest file was taken for a torn tail. When all three stores had it, they went on without acknowledged writes. Each batch now has a serial number, and one that lies beyond the cut gives the damage away. | a checker, by hand, on real processes | `store`: `damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it` |
+| Damage to a log's first record was taken for an empty log, which a lone store then wrote over; and a log with damage further in was cut before it was set aside. Both are now reported, and the file is kept as it was found. | a checker, by hand | the same |

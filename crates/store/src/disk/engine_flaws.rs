@@ -37,9 +37,10 @@ pub fn check(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The engine has already cut the file, so a later start would find nothing wrong.
-pub fn note_hole(folder: &Path) -> StoreError {
-    let noted = fs::write(folder.join(HAS_A_HOLE), []).and_then(|()| private::sync_folder(folder));
+/// The engine has already cut the file, so a later start would find nothing wrong. The note holds the
+/// file as it was found, since the rest of it may be the only copy.
+pub fn note_hole(folder: &Path, as_found: &[u8]) -> StoreError {
+    let noted = fs::write(folder.join(HAS_A_HOLE), as_found).and_then(|()| private::sync_tree(folder));
     noted.at(folder).err().unwrap_or_else(|| StoreError::damaged(folder, HOLE))
 }
 

@@ -112,12 +112,11 @@ impl Log {
         if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
             return Err(StoreError::OtherFormat { path: log.folder, found });
         }
-        if let Some(last) = log.get::<Serial>(OWN_GROUP, SERIAL_KEY)? {
-            if last.is_outrun_in(&newest_file) {
-                return Err(engine_flaws::note_hole(&log.folder));
-            }
-            *log.writing.lock() = last;
+        let last = log.get(OWN_GROUP, SERIAL_KEY)?;
+        if serial::goes_on_after(last, &newest_file) {
+            return Err(engine_flaws::note_hole(&log.folder, &newest_file));
         }
+        *log.writing.lock() = last.unwrap_or_else(Serial::first);
         // This also syncs whatever a killed store had written, before anything is made of it.
         log.commit(|batch| batch.put(OWN_GROUP, FORMAT_KEY.into(), codec::encode(&FORMAT_VERSION).into()))?;
         Ok(log)

@@ -11,6 +11,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use tablestack_protocol::codec;
 
+/// A new log's header and first batch end well before this.
+const FIRST_BATCH_BYTES: usize = 1 << 10;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Serial {
     /// Drawn for each log, so that no client's bytes are taken for a serial.
@@ -34,12 +37,19 @@ impl Serial {
         Serial::new(self.badge, self.number + 1)
     }
 
-    /// Whether `file` shows that the batch after this one was saved.
-    pub fn is_outrun_in(self, file: &[u8]) -> bool {
+    fn is_outrun_in(self, file: &[u8]) -> bool {
         let found = memchr::memmem::find_iter(file, &self.badge);
         found.filter_map(|start| codec::decode::<Serial>(&file[start..]).ok()).any(|later| {
             later.number > self.number + 1 && later.checksum == Serial::new(self.badge, later.number).checksum
         })
+    }
+}
+
+/// Whether `file` shows that a batch was saved after the `last` that was recovered.
+pub fn goes_on_after(last: Option<Serial>, file: &[u8]) -> bool {
+    match last {
+        Some(last) => last.is_outrun_in(file),
+        None => file.iter().skip(FIRST_BATCH_BYTES).any(|&byte| byte != 0),
     }
 }
 

@@ -156,14 +156,19 @@ fn a_torn_tail_is_cut_off() {
 /// A record whose header is gone looks to the engine like the end of the file.
 #[test]
 fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
-    let disk = Disk::with_blocks(&[SMALL; 4]);
-    let mut bytes = fs::read(disk.log_file()).unwrap();
-    bytes[disk.position_of(0) + SMALL..disk.position_of(2)].fill(0);
-    fs::write(disk.log_file(), bytes).unwrap();
-    for _restart in 0..2 {
-        assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+    let after_header = |_: &Disk| 69;
+    let after_first_block = |disk: &Disk| disk.position_of(0) + SMALL;
+    for start in [after_header, after_first_block] {
+        let disk = Disk::with_blocks(&[SMALL; 4]);
+        let mut bytes = fs::read(disk.log_file()).unwrap();
+        bytes[start(&disk)..disk.position_of(2)].fill(0);
+        fs::write(disk.log_file(), &bytes).unwrap();
+        for _restart in 0..2 {
+            assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+        }
+        assert!(fs::read(disk.folder.log(0).join("has-a-hole")).unwrap() == bytes);
+        assert_eq!(disk.recovered_entries(), None);
     }
-    assert_eq!(disk.recovered_entries(), None);
 }
 
 #[test]
