@@ -86,3 +86,20 @@ and the small tasks beside it waited 360 ms at p99, against 24 alone.
 
 **What is not caught.** Damage to the very end of a log looks like a torn tail, and is cut off. With replicas that is an old disk,
 which is safe. Damage further in is given away by [the serial numbers](../crates/store/src/disk/serial.rs) of the batches behind it.
+
+## When the disk is the limit
+
+**Problem.** Nights fell from 240,000 tasks a second to 90,000, for 20 s and more at a time. We had suspected checkpoints. But the cores were idle
+then, and the disk stood at 400 to 450 MB/s. `dd` into new files fell likewise, from 2,100 to 470 MB/s after 15 GB, while writing over the same 4 GB kept 2,400.
+That virtual disk is slow to find new space, and the logs, which are two fifths of our bytes, nearly always took new space.
+
+**Options.** Fewer bytes: three quarters of them are the tasks' random files and messages, so little is to be had. The engine's own reuse of files: it keeps
+them for ever, and three nights had left gigabytes. Or [spare files of our own](../crates/store/src/disk/spares.rs), with a purge as soon as checkpoints have freed something; chosen.
+
+| tasks a second in a night of 10M, at `a75f3d2`, in pairs | | | |
+| --- | --- | --- | --- |
+| old files are written over | 106,360 | 126,356 | 95,856 |
+| they are deleted (`MAX_SPARES` 0) | 101,506 | 102,858 | 83,590 |
+
+Every pair favours spares, by 5 to 23%, but the host's speed changed within the second pair. That host was also so slow that it seldom reached the disk's limit, so the
+case that this was built for has hardly been measured.
