@@ -1,10 +1,11 @@
 //! The options that every command takes, and how a command finds its cluster.
 
+use crate::local::LocalCluster;
 use crate::{Exit, OrExit};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use std::env;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::{Client, Options};
@@ -47,6 +48,26 @@ impl Global {
         Global { cluster: self.cluster.clone().or_else(|| Some(folder.join(ACCESS_FILE))), ..self.clone() }
     }
 
+    /// The folder of the local cluster that the user means: `--dir`, or else that of the access file.
+    pub fn local_folder(&self, chosen: Option<&Path>) -> anyhow::Result<PathBuf> {
+        if let Some(chosen) = chosen {
+            return Ok(chosen.into());
+        }
+        let (folder, file) = (self.folder()?, self.access_file()?);
+        if LocalCluster::is_in(&folder) || default_folder().is_ok_and(|default| default == folder) {
+            return Ok(folder);
+        }
+        let advice = "name a folder with --dir, or leave out --cluster and TABLESTACK_CLUSTER";
+        Err(Exit::Usage.because(format!("{} is not a local cluster's; {advice}", file.display())))
+    }
+
+    /// The folder that the access file is in.
+    pub fn folder(&self) -> anyhow::Result<PathBuf> {
+        let mut path = path::absolute(self.access_file()?)?;
+        path.pop();
+        Ok(path)
+    }
+
     /// Connects to the cluster that the user means.
     pub async fn client(&self) -> anyhow::Result<Client> {
         connect(&self.access()?, self.timeout).await
@@ -62,7 +83,7 @@ pub async fn connect(access: &Access, timeout: Duration) -> anyhow::Result<Clien
 }
 
 /// The folder of the default local cluster.
-pub fn default_folder() -> anyhow::Result<PathBuf> {
+fn default_folder() -> anyhow::Result<PathBuf> {
     let data = env::var_os("XDG_DATA_HOME").filter(|folder| !folder.is_empty()).map(PathBuf::from);
     data.or_else(|| Some(env::home_dir()?.join(".local/share")))
         .map(|data| data.join("tablestack/local"))

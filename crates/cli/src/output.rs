@@ -1,5 +1,6 @@
 //! Standard output. When its reader has left, as `head` does, the process ends quietly.
 
+use indicatif::HumanCount;
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -32,6 +33,12 @@ pub fn line(text: impl Display) -> anyhow::Result<()> {
 /// Prints a value as one line of JSON.
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     line(serde_json::to_string(value)?)
+}
+
+/// Such as "1 store" or "2,000 workers".
+pub fn counted(count: impl Into<u64>, noun: &str) -> String {
+    let count = count.into();
+    format!("{} {noun}{}", HumanCount(count), if count == 1 { "" } else { "s" })
 }
 
 /// A time of the cluster's, in UTC, to the millisecond.

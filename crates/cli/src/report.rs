@@ -118,18 +118,21 @@ impl fmt::Display for JobReport {
         let percent = |share: f64| format!("{:.1}%", share * 100.0);
         writeln!(f, "job       {} ({})", self.job, self.state)?;
         write!(f, "tasks     {} of {} done", HumanCount(self.done), HumanCount(self.tasks))?;
-        for (count, what) in [(self.failed, "failed"), (self.skipped, "skipped"), (self.reruns, "reruns")] {
+        for (count, what) in [(self.failed, "failed"), (self.skipped, "skipped")] {
             if count > 0 {
                 write!(f, ", {} {what}", HumanCount(count))?;
             }
+        }
+        if self.reruns > 0 {
+            write!(f, ", {}", output::counted(self.reruns, "rerun"))?;
         }
         let rate = HumanCount(self.tasks_per_s.round() as u64);
         writeln!(f, "\ntime      {:.2} s, {rate} tasks a second", self.seconds)?;
         writeln!(f, "waiting   {:.1} ms from ready to started, at p99", self.wait_p99_ms)?;
         writeln!(
             f,
-            "output    {} messages, {} of files",
-            HumanCount(self.messages),
+            "output    {}, {} of files",
+            output::counted(self.messages, "message"),
             HumanBytes(self.file_bytes)
         )?;
         let (tasks, messages) = (percent(self.remote_effect_share), percent(self.remote_message_share));

@@ -27,7 +27,7 @@ mod tidy;
 
 pub use error::StoreError;
 pub use instruments::{Instruments, Readings, ReplicaReadings, WorkReadings};
-pub use membership::{join, member_in};
+pub use membership::{join, member_in, was_removed};
 pub use node::{found, serve};
 pub use pressure::machine_memory;
 pub use queries::{Images, QUERY_THREADS, Queries};

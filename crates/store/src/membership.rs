@@ -58,7 +58,12 @@ impl Maps {
 
 /// The number of the store whose folder this is, if the folder has a map to start from.
 pub fn member_in(data: &Path) -> Option<NodeId> {
-    Folder::member_in(data)
+    Folder::peek(data).filter(|(node, map)| map.stores.contains_key(node)).map(|(node, _)| node)
+}
+
+/// Whether the store whose folder this is has heard of its removal, and so will not start again.
+pub fn was_removed(data: &Path) -> bool {
+    Folder::peek(data).is_some_and(|(node, map)| map.is_removed(node))
 }
 
 /// Prepares the data folder of a store that is not in the founding map, with a map that it is in.

@@ -1,7 +1,6 @@
 //! `tablestack credentials`
 
 use crate::founding::{STORE_FILE, StoreFile};
-use crate::global::default_folder;
 use crate::issuer::Issuer;
 use crate::{Exit, Global, OrExit, block_on, output};
 use futures::future::join_all;
@@ -53,8 +52,7 @@ enum Verb {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let beside_access = global.cluster.as_ref().map(|file| Path::new(".").join(file).with_file_name(""));
-    let folder = args.dir.or(beside_access).map_or_else(default_folder, Ok)?;
+    let folder = args.dir.map_or_else(|| global.folder(), Ok)?;
     let global = &global.or_cluster_in(&folder);
     match args.verb {
         Verb::Issue { role, name } => issue(&folder, role, &name, global),

@@ -1,7 +1,6 @@
 //! `tablestack dashboard`
 
 use crate::founding::OBSERVER_FILE;
-use crate::global::default_folder;
 use crate::{Exit, Global, OrExit, block_on, output};
 use tablestack_net::{Access, Role};
 use tablestack_sql::client;
@@ -42,10 +41,7 @@ fn observer(global: &Global) -> anyhow::Result<Access> {
     if own.credential()?.role == Role::Observer {
         return Ok(own);
     }
-    let file = match &global.cluster {
-        Some(file) => file.with_file_name(OBSERVER_FILE),
-        None => default_folder()?.join(OBSERVER_FILE),
-    };
+    let file = global.folder()?.join(OBSERVER_FILE);
     if !file.exists() {
         let advice = "name one with --cluster; `tablestack credentials issue observer NAME` makes one";
         return Err(Exit::Usage.because(format!("the dashboard needs an observer's access file; {advice}")));

@@ -1,7 +1,7 @@
 //! `tablestack demo`
 
 use super::verify::Verification;
-use crate::global::{connect, default_folder};
+use crate::global::connect;
 use crate::local::{self, LocalCluster};
 use crate::{Global, block_on, job_file, output};
 use std::env;
@@ -16,13 +16,13 @@ const TASKS: u64 = 5_000;
 /// Start a local cluster, run and verify a small night on it, and show what to try next
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's folder [default: that of the default local cluster]
+    /// The cluster's folder [default: that of the access file]
     #[arg(long)]
     dir: Option<PathBuf>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let folder = args.dir.clone().map_or_else(default_folder, Ok)?;
+    let folder = global.local_folder(args.dir.as_deref())?;
     let cluster = LocalCluster::up(&folder, &local::Shape::default(), global.timeout)?;
     eprintln!("A cluster is up in {}: {}.", folder.display(), cluster.shape());
     block_on(async {
@@ -31,7 +31,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         let seed = client.random() % 1_000_000;
         let (name, file) = (format!("demo-{seed}"), folder.join("demo.jsonl"));
         job_file::generate(Recipe::new(Shape::Night, TASKS, seed), &file).await?;
-        eprintln!("Running {TASKS} tasks that exchange messages and files, from {}.\n", file.display());
+        let tasks = output::counted(TASKS, "task");
+        eprintln!("Running {tasks} that exchange messages and files, from {}.", file.display());
+        eprintln!("Each holds a slot for 20 to 200 ms, so the number of slots sets the pace.\n");
         let report = job_file::run(client, &name, job_file::open(&file)?, Pace::default()).await?;
         report.print(global)?;
         report.outcome()?;

@@ -1,6 +1,5 @@
 //! `tablestack down`
 
-use crate::global::default_folder;
 use crate::local::LocalCluster;
 use crate::{Global, output};
 use std::path::PathBuf;
@@ -8,13 +7,13 @@ use std::path::PathBuf;
 /// Stop a local cluster, and keep its data
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's folder [default: that of the default local cluster]
+    /// The cluster's folder [default: that of the access file]
     #[arg(long)]
     pub dir: Option<PathBuf>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let folder = args.dir.map_or_else(default_folder, Ok)?;
+    let folder = global.local_folder(args.dir.as_deref())?;
     let stopped = LocalCluster::down(&folder)?;
     if global.json {
         return output::json(&serde_json::json!({ "stopped": stopped }));

@@ -66,7 +66,7 @@ async fn list(client: &Client, global: &Global) -> anyhow::Result<()> {
         [report.job.into(), report.state.to_string(), tasks, done, failed, report.submitted_at, seconds]
     };
     output::table(
-        ["JOB", "STATE", "TASKS", "DONE", "FAILED", "SUBMITTED", "SECONDS"],
+        ["job", "state", "tasks", "done", "failed", "submitted", "seconds"],
         reports.into_iter().map(row),
     )
 }

@@ -62,7 +62,8 @@ pub(super) fn submit(args: &Args, input: job_file::Input, global: &Global) -> an
             output::json(&report)?;
         } else if saved {
             output::line(&job.name)?;
-            eprintln!("saved {} tasks; `tablestack job wait {}` follows them", report.tasks, job.name);
+            let tasks = output::counted(report.tasks, "task");
+            eprintln!("saved {tasks}; `tablestack job wait {}` follows the job", job.name);
         }
         if saved { Ok(()) } else { report.outcome() }
     })

@@ -1,5 +1,6 @@
 //! `tablestack task …`
 
+use crate::output::counted;
 use crate::{Global, block_on, output};
 use anyhow::Context;
 use serde::Serialize;
@@ -147,17 +148,16 @@ impl Report {
 }
 
 fn describe(obstacle: &Obstacle, slots: u32) -> String {
-    let count = |count: u32, noun: &str| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     match *obstacle {
-        Obstacle::Prerequisites { tasks, messages: 0 } => count(tasks, "earlier task"),
-        Obstacle::Prerequisites { tasks: 0, messages } => count(messages, "message"),
+        Obstacle::Prerequisites { tasks, messages: 0 } => counted(tasks, "earlier task"),
+        Obstacle::Prerequisites { tasks: 0, messages } => counted(messages, "message"),
         Obstacle::Prerequisites { tasks, messages } => {
-            format!("{} and {}", count(tasks, "earlier task"), count(messages, "message"))
+            format!("{} and {}", counted(tasks, "earlier task"), counted(messages, "message"))
         }
-        Obstacle::Slots => format!("its turn for {}", count(slots, "free slot")),
+        Obstacle::Slots => format!("its turn for {}", counted(slots, "free slot")),
         // A partition knows only the workers that have come to it, so its widest may not be the cluster's.
         Obstacle::TooWide { .. } => {
-            format!("a worker with {}; none so wide has been found", count(slots, "slot"))
+            format!("a worker with {}; none so wide has been found", counted(slots, "slot"))
         }
         Obstacle::Names => "the names of its files, which another partition holds".into(),
         Obstacle::Congestion => "a partition that it sends to, which is not taking mail".into(),

@@ -1,6 +1,5 @@
 //! `tablestack up`
 
-use crate::global::default_folder;
 use crate::local::{LocalCluster, Shape};
 use crate::{Global, output};
 use std::path::PathBuf;
@@ -8,7 +7,7 @@ use std::path::PathBuf;
 /// Start a local cluster in the background, or those of its nodes that are not running
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's folder [default: that of the default local cluster]
+    /// The cluster's folder [default: that of the access file]
     #[arg(long)]
     pub dir: Option<PathBuf>,
     /// Join this many new stores to the cluster. Replicas then move to them by themselves
@@ -19,7 +18,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let folder = args.dir.clone().map_or_else(default_folder, Ok)?;
+    let folder = global.local_folder(args.dir.as_deref())?;
     let mut cluster = LocalCluster::up(&folder, &args.shape, global.timeout)?;
     if let Some(count) = args.add_stores {
         cluster.add_stores(count, global.timeout)?;
@@ -34,7 +33,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     eprintln!("The cluster in {} is up: {}.", folder.display(), cluster.shape());
     if let Some(count) = args.add_stores {
-        eprintln!("{count} more stores have joined; `tablestack node list` shows replicas moving to them.");
+        eprintln!("{} joined; `tablestack node list` shows the replicas that are moving.", output::counted(count, "store"));
     }
     if let Some(link) = link {
         eprintln!("To watch it: {link}");

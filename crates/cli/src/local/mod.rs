@@ -52,7 +52,7 @@ impl LocalCluster {
     pub fn up(folder: &Path, shape: &Shape, timeout: Duration) -> anyhow::Result<LocalCluster> {
         private::create_folder(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let _lock = lock(folder)?;
-        let is_new = !folder.join(SHAPE_FILE).exists();
+        let is_new = !LocalCluster::is_in(folder);
         if is_new {
             found(folder, shape)?;
         }
@@ -61,7 +61,9 @@ impl LocalCluster {
             tracing::warn!("{} has a cluster already, which keeps its own configuration", folder.display());
         }
         let launched = cluster.launch();
-        private::write(&folder.join(NODES_FILE), &serde_json::to_vec_pretty(&cluster.nodes)?)?;
+        let list = folder.join(NODES_FILE);
+        private::write(&list, &serde_json::to_vec_pretty(&cluster.nodes)?)
+            .with_context(|| format!("cannot write {}", list.display()))?;
         if !is_new {
             return launched.map(|_| cluster);
         }
@@ -74,19 +76,25 @@ impl LocalCluster {
 
     /// Stops the cluster in a folder, and returns how many processes that ended.
     pub fn down(folder: &Path) -> anyhow::Result<usize> {
-        if !folder.join(SHAPE_FILE).exists() {
+        if !LocalCluster::is_in(folder) {
             return Err(Exit::Usage.because(format!("there is no local cluster in {}", folder.display())));
         }
         let _lock = lock(folder)?;
         LocalCluster::open(folder)?.stop()
     }
 
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(SHAPE_FILE).exists()
+    }
+
     pub fn access_file(&self) -> PathBuf {
         self.folder.join(ACCESS_FILE)
     }
 
-    pub fn shape(&self) -> &Shape {
-        &self.shape
+    /// With the stores that it has now, which need not be those of its founding.
+    pub fn shape(&self) -> Shape {
+        let stores = self.nodes.iter().filter(|node| node.role == Role::Store).count() as u32;
+        Shape { stores, ..self.shape.clone() }
     }
 
     pub fn nodes(&self) -> &[Node] {
@@ -114,6 +122,7 @@ impl LocalCluster {
         let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
         let mut nodes: Vec<Node> = stores.chain(workers).collect();
         processes::find(&mut nodes)?;
+        nodes.retain(|node| node.pid.is_some() || !tablestack_store::was_removed(&node.data));
         Ok(LocalCluster { folder, shape, nodes })
     }
 

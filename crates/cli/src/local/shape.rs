@@ -2,6 +2,7 @@
 
 use crate::commands::store::Tuning;
 use crate::founding::Partitioning;
+use crate::output::counted;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -44,8 +45,7 @@ impl Shape {
 
 impl fmt::Display for Shape {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let some = |count: u32, thing: &str| format!("{count} {thing}{}", if count == 1 { "" } else { "s" });
-        let (stores, workers) = (some(self.stores, "store"), some(self.workers, "worker"));
-        write!(f, "{stores}, and {workers} of {}", some(self.slots, "slot"))
+        let (stores, workers) = (counted(self.stores, "store"), counted(self.workers, "worker"));
+        write!(f, "{stores}, and {workers} of {}", counted(self.slots, "slot"))
     }
 }

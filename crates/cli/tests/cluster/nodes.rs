@@ -148,3 +148,30 @@ fn a_full_store_refuses_new_data_and_says_why() {
         cluster.run(&["fs", "ls", "/"]).ok();
     }
 }
+
+#[test]
+fn up_and_down_go_by_the_access_file_and_never_by_another_cluster() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    cluster.run(&["down"]).ok();
+    assert!(!pids(&cluster).into_iter().any(is_running));
+    cluster.run(&["up"]).ok();
+    cluster.await_health();
+
+    let elsewhere = Cluster::unstarted();
+    fs::copy(cluster.path("access.toml"), elsewhere.path("access.toml")).unwrap();
+    for command in ["up", "down", "demo"] {
+        elsewhere.run(&[command]).fails(2, "is not a local cluster's");
+    }
+}
+
+#[test]
+fn up_counts_the_stores_that_there_are_and_leaves_a_removed_one_alone() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    assert!(cluster.up_with(&["--add-stores=1"]).ok().stderr.contains("is up: 2 stores"));
+    cluster.run(&["node", "settle"]).ok();
+    cluster.run(&["node", "remove", "store-2"]).ok();
+    eventually("it has exited", || !is_running(pids(&cluster)[1]));
+    let link = cluster.up_with(&["--json"]).ok().json()["dashboard"].to_string();
+    assert_eq!(cluster.nodes().len(), 1);
+    assert!(link.contains(&cluster.node("store-1").http.unwrap()));
+}

@@ -92,10 +92,10 @@ impl Folder {
         Ok(fresh)
     }
 
-    /// Reads without the lock.
-    pub fn member_in(path: &Path) -> Option<NodeId> {
+    /// Reads whose it is, and its map, without the lock.
+    pub fn peek(path: &Path) -> Option<(NodeId, ClusterMap)> {
         let node = sealed::read::<Identity>(&path.join(IDENTITY)).ok()??.node;
-        sealed::read::<ClusterMap>(&path.join(MAP)).ok()??.stores.contains_key(&node).then_some(node)
+        Some((node, sealed::read(&path.join(MAP)).ok()??))
     }
 
     pub fn read_map(&self) -> Result<Option<ClusterMap>> {

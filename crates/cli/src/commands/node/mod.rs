@@ -91,7 +91,7 @@ async fn set(client: &Client, stores: &[NodeId], state: StoreState) -> anyhow::R
 
 async fn drain(client: &Client, stores: &[NodeId]) -> anyhow::Result<()> {
     set(client, stores, StoreState::Draining).await?;
-    await_none(client, "replicas are left", |map| {
+    await_none(client, "replicas left to move", |map| {
         // A partition is not safe without the store until it has settled among its new voters.
         let held: usize = stores.iter().map(|&store| map.held_by(store).count()).sum();
         if held > 0 { held } else { map.partitions.values().filter(|it| !it.settled).count() }
@@ -107,7 +107,7 @@ async fn remove(client: &Client, mut stores: Vec<NodeId>) -> anyhow::Result<()> 
 }
 
 async fn settle(client: &Client) -> anyhow::Result<()> {
-    await_none(client, "partitions or stores are not at rest", |map| {
+    await_none(client, "partitions and stores not yet at rest", |map| {
         let is_sound = |partition: &Partition| {
             let up = partition.replicas.iter().filter(|&node| map.stores[node].condition() == "up");
             partition.is_at_rest() && up.count() == usize::from(map.copies)
@@ -129,14 +129,14 @@ async fn await_none(client: &Client, what: &str, count: impl Fn(&ClusterMap) -> 
             return Ok(());
         }
         if std::mem::replace(&mut told, left) != left {
-            eprintln!("{left} {what}");
+            eprintln!("{what}: {left}");
         }
         if map.partitions.values().any(|partition| partition.learner().is_some()) {
             moving_at = Instant::now();
         } else if moving_at.elapsed() > client.timeout() {
             let advice =
                 "see `tablestack status`; a replica needs a majority to copy from, and a store to go to";
-            return Err(Exit::Failed.because(format!("{left} {what}, and nothing is moving; {advice}")));
+            return Err(Exit::Failed.because(format!("{what}: {left}, and nothing is moving; {advice}")));
         }
         tokio::time::sleep(POLL).await;
     }
