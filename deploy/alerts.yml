@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have no leader. `tablestack status` names them, and says why."
 
+      - alert: TablestackTooFewCopies
+        expr: max by (job) (tablestack_map_partitions_lacking_copies) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} partitions have too few replicas, so one more lost disk may lose data. Join stores."
+
       - alert: TablestackReplicaLags
         expr: tablestack_replica_lag_seconds > 30
         for: 5m

@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 use tablestack_net::{Access, ConnectError, Connector};
 use tablestack_protocol::cluster::{
-    ClusterMap, Partition, PartitionKind, ReplicaRole, ReplicaStatus, StoreState, StoreStatus,
+    ClusterMap, Partition, PartitionKind, ReplicaRole, ReplicaStatus, Resource, StoreState, StoreStatus,
 };
 use tablestack_protocol::wire::{Ask, Request, Response, Tell};
 use tablestack_protocol::{PartitionId, Stamp, codec};
@@ -48,6 +48,8 @@ pub struct StoreView {
     pub state: &'static str,
     /// Why it is unreachable.
     pub error: Option<String>,
+    /// `memory` or `disk`, if it refuses new work for want of that.
+    pub short_of: Option<&'static str>,
     pub leads: usize,
     pub replicas: usize,
 }
@@ -129,10 +131,8 @@ impl Survey {
         match self.health {
             Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
             Health::Degraded => {
-                format!(
-                    "{} of {all} partitions serve with a replica that does not vote",
-                    count(Health::Degraded)
-                )
+                let (degraded, advice) = (count(Health::Degraded), self.advice_on_degraded());
+                format!("{degraded} of {all} partitions serve with a replica that does not vote; {advice}")
             }
             Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
             Health::Unavailable => {
@@ -147,6 +147,28 @@ impl Survey {
                 let reasons: String = reasons.collect();
                 format!("{} of {all} partitions have no leader{reasons}", count(Health::Unavailable))
             }
+        }
+    }
+
+    /// What needs an operator, though every replica may vote.
+    pub fn warnings(&self) -> Vec<String> {
+        let full = self.nodes.iter().filter_map(|store| {
+            let advice = "remove jobs or files, or add stores";
+            Some(format!("{} is short of {}, so new work is refused; {advice}", store.node, store.short_of?))
+        });
+        let lacking = self.map.partitions.values().filter(|it| self.map.lacks_copies(it)).count();
+        let (all, copies) = (self.partitions.len(), self.map.copies);
+        let few = format!(
+            "{lacking} of {all} partitions have fewer than {copies} replicas; they need stores to copy to"
+        );
+        full.chain((lacking > 0).then_some(few)).collect()
+    }
+
+    fn advice_on_degraded(&self) -> String {
+        let silent = self.nodes.iter().filter(|store| store.error.is_some()).map(|store| store.node.as_str());
+        match silent.collect::<Vec<_>>().join(" and ") {
+            silent if silent.is_empty() => "that passes once it has caught up".into(),
+            silent => format!("start {silent} again, or see `tablestack node remove`"),
         }
     }
 
@@ -166,6 +188,7 @@ impl Survey {
 impl StoreView {
     fn new(name: &str, address: &str, answers: &Answers, leads: usize) -> StoreView {
         let error = answers.get(address).and_then(|answer| answer.as_ref().err()).map(ToString::to_string);
+        let short_of = answers.get(address).and_then(|answer| answer.as_ref().ok()?.short_of);
         let state = if error.is_some() { "unreachable" } else { "up" };
         StoreView {
             node: name.into(),
@@ -173,6 +196,7 @@ impl StoreView {
             zone: String::new(),
             state,
             error,
+            short_of: short_of.map(Resource::as_str),
             leads,
             replicas: 0,
         }

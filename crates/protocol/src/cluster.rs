@@ -230,6 +230,11 @@ impl ClusterMap {
         self.partitions.iter().filter(move |(_, partition)| partition.is_on(node)).map(|(&id, _)| id)
     }
 
+    /// Whether a partition has fewer voters than the cluster keeps, as it has after a forcing.
+    pub fn lacks_copies(&self, partition: &Partition) -> bool {
+        partition.replicas.len() < usize::from(self.copies)
+    }
+
     /// Whether no replica is moving.
     pub fn is_at_rest(&self) -> bool {
         self.partitions.values().all(Partition::is_at_rest)
@@ -258,6 +263,23 @@ pub struct StoreStatus {
     pub node: NodeId,
     pub map: ClusterMap,
     pub replicas: Vec<ReplicaStatus>,
+    /// What it has so little of that its partitions refuse new work.
+    pub short_of: Option<Resource>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    Memory,
+    Disk,
+}
+
+impl Resource {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Resource::Memory => "memory",
+            Resource::Disk => "disk",
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

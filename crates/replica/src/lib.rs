@@ -33,6 +33,6 @@ pub use entry::Entry;
 pub use log::LogState;
 pub use patch::PatchOrder;
 pub use peer::PeerMessage;
-pub use room::{Resource, Shortage};
+pub use room::Shortage;
 pub use shard::Shard;
 pub use tablestack_kernel::Kernel;

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use tablestack_protocol::cluster::Resource;
 use tablestack_protocol::{NodeId, Refusal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,12 +15,6 @@ pub struct Shortage {
     pub severe: bool,
     pub of: Resource,
     pub node: NodeId,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Resource {
-    Memory,
-    Disk,
 }
 
 impl fmt::Display for Shortage {

@@ -18,8 +18,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 use tablestack_protocol::cluster::ReplicaRole;
+use tablestack_protocol::cluster::Resource;
 use tablestack_protocol::{NodeId, PartitionId};
-use tablestack_replica::{Resource, Shortage};
+use tablestack_replica::Shortage;
 use tokio::time::sleep;
 
 /// In the milder climates, a store has this long to come back before the next is harmed.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{io, panic, process, thread};
 use tablestack_net::{Acceptor, Connector, Gate};
 use tablestack_protocol::PartitionId;
-use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind, Resource};
 use tablestack_protocol::content::Address;
 use tablestack_protocol::jobs::Histogram;
 use tablestack_replica::Kernel;
@@ -39,6 +39,7 @@ pub struct Node {
     pub peers: Peers,
     pub runtime: Handle,
     pub queries: Box<dyn Queries>,
+    pub short_of: Mutex<Option<Resource>>,
     shard_of: BTreeMap<PartitionId, usize>,
     stop: mpsc::SyncSender<Result<()>>,
 }
@@ -102,6 +103,7 @@ pub fn serve(
         queries: start_queries(&map, &gate).map_err(StoreError::NoQueries)?,
         life: RandomState::new().hash_one(SystemTime::now()),
         maps: Maps::new(map),
+        short_of: Mutex::default(),
         gate,
         settings,
         folder,

@@ -7,7 +7,8 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_replica::{Resource, Shortage};
+use tablestack_protocol::cluster::Resource;
+use tablestack_replica::Shortage;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A shortage is severe once the memory limit is exceeded by this share of itself, or this share of the
@@ -35,6 +36,7 @@ pub async fn watch(node: Arc<Node>) {
                 None => tracing::info!("taking new work again"),
             }
             node.inboxes().for_each(|inbox| inbox.push(Input::Shortage(now)));
+            *node.short_of.lock() = now.map(|shortage| shortage.of);
             before = now;
         }
         tokio::time::sleep(INTERVAL).await;

@@ -93,7 +93,8 @@ function judge() {
   }
   if (map.isStale || rest.isStale) return ["weak", "stale", error?.message ?? "The cluster is slow to answer."];
   if (!map.answeredAt) return ["waiting", "connecting"];
-  if (trouble.weak.length) return ["weak", "degraded", `${name(trouble.weak)} an election under way, or a replica that is down or catching up.`];
+  if (trouble.shortage) return ["down", "full", `${trouble.shortage}, so new work is refused. Remove jobs or files, or add stores.`];
+  if (trouble.weak.length) return ["weak", "degraded", `${name(trouble.weak)} an election under way, or a replica that is missing, down or catching up.`];
   return ["well", "healthy"];
 }
 

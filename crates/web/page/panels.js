@@ -29,9 +29,10 @@ from events where kind <> 'directory_spread' order by at desc limit 30`;
 export const PARTITIONS = `select p.partition_id, p.kind, p.leader,
   string_agg(r.node || ' ' || r.role, ',' order by r.node) as replicas,
   count(*) filter (where r.voter and r.role in ('leader', 'follower', 'candidate')) as voting,
-  p.voters, p.moving_to, max(r.missing) as lag
+  p.voters, p.lacks_copies, p.moving_to, max(r.missing) as lag,
+  min(r.node || ' is short of ' || r.short_of) as shortage
 from partitions p join replicas r on r.partition_id = p.partition_id
-group by p.partition_id, p.kind, p.leader, p.voters, p.moving_to
+group by p.partition_id, p.kind, p.leader, p.voters, p.lacks_copies, p.moving_to
 order by p.partition_id`;
 
 export const activityQuery = (seconds) => `select at, sum(done) as done, sum(messages) as messages, sum(busy) as busy
@@ -123,19 +124,23 @@ export function drawEvents(events) {
   panels.events.show("", events.length ? make("table", events.map(row)) : empty("Nothing has happened yet."));
 }
 
-/** Returns the numbers of the partitions that are down, and of those that lack a replica or a leader. */
+/** The stores' names, in order. */
+let ranks = [];
+
+/** Returns the numbers of the partitions that are down, those that lack a replica or a leader, and any shortage. */
 export function drawPartitions(partitions) {
   const stores = new Map();
   for (const partition of partitions) {
     partition.replicas = partition.replicas.split(",").map((replica) => replica.split(" "));
     partition.health = 2 * partition.voting <= partition.voters ? "down"
-      : !partition.leader || partition.voting < partition.voters ? "weak" : "well";
+      : !partition.leader || partition.voting < partition.voters || partition.lacks_copies ? "weak" : "well";
     for (const [node, role] of partition.replicas) {
       const store = stores.get(node) ?? stores.set(node, { node, leads: 0, isUp: false }).get(node);
       store.leads += node === partition.leader;
       store.isUp ||= role !== "down";
     }
   }
+  ranks = [...stores.keys()].sort((a, b) => numberOf(a) - numberOf(b));
   const listed = [...stores.values()].sort((a, b) => a.isUp - b.isUp || numberOf(a.node) - numberOf(b.node));
   const chips = listed.slice(0, MAX_STORES_LISTED).map(({ node, leads, isUp }) =>
     make("span.chip", dot(node, isUp ? "leader" : "down"), node, isUp ? make("span.quiet", `leads ${leads}`) : make("span.bad", "down")));
@@ -144,7 +149,7 @@ export function drawPartitions(partitions) {
   const note = `${whole(partitions.length)} on ${count(stores.size, "store")}`;
   panels.partitions.show(note, make("div.chips", chips, more, key), make("div.tiles", partitions.map(tile)));
   const that = (health) => partitions.filter((it) => it.health === health).map((it) => it.partition_id);
-  return { down: that("down"), weak: that("weak") };
+  return { down: that("down"), weak: that("weak"), shortage: partitions.find((it) => it.shortage)?.shortage };
 }
 
 function tile({ partition_id, kind, leader, replicas, lag, health, moving_to }) {
@@ -159,6 +164,6 @@ const numberOf = (node) => Number(node.match(/\d+$/)?.[0] ?? 0);
 
 /** Each store has a hue of its own, and none has red, which means trouble. */
 function dot(node, role) {
-  const hue = 130 + ((125 + (numberOf(node) - 1) * 68) % 205);
+  const hue = 130 + ((125 + (205 * ranks.indexOf(node)) / ranks.length) % 205);
   return make(`i.dot.${role}`, { style: node ? { "--store": `oklch(0.66 0.15 ${hue})` } : {} });
 }

@@ -34,7 +34,7 @@ const BOUNDS_MICROS: [u64; 16] = [
 type Metric<T, V = f64> = (&'static str, &'static str, fn(&T) -> V);
 
 #[rustfmt::skip]
-const OF_STORE: [Metric<Readings, Option<u64>>; 10] = [
+const OF_STORE: [Metric<Readings, Option<u64>>; 11] = [
     ("memory_bytes", "The store's resident memory.", |it| it.memory),
     ("memory_limit_bytes", "Above this, it refuses new work.", |it| Some(it.memory_limit)),
     ("disk_free_bytes", "The room on the disk of its data folder.", |it| it.free_disk),
@@ -44,6 +44,7 @@ const OF_STORE: [Metric<Readings, Option<u64>>; 10] = [
     ("map_version", "The version of the cluster's map that it has.", |it| Some(it.map.version)),
     ("map_partitions", "The partitions in that map.", |it| Some(it.map.partitions.len() as u64)),
     ("map_partitions_moving", "Those with a replica that is moving.", |it| Some(it.map.partitions.values().filter(|it| it.moving.is_some()).count() as u64)),
+    ("map_partitions_lacking_copies", "Those with fewer replicas than the cluster keeps.", |it| Some(it.map.partitions.values().filter(|partition| it.map.lacks_copies(partition)).count() as u64)),
     ("map_stores", "The stores in that map.", |it| Some(it.map.members().count() as u64)),
 ];
 

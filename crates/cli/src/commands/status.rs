@@ -15,6 +15,7 @@ pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
     } else {
         print(&survey)?
     }
+    survey.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
     match survey.health {
         Health::Healthy => Ok(()),
         Health::Degraded => Err(Exit::Failed.because(survey.summary())),

@@ -33,7 +33,10 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     eprintln!("The cluster in {} is up: {}.", folder.display(), cluster.shape());
     if let Some(count) = args.add_stores {
-        eprintln!("{} joined; `tablestack node list` shows the replicas that are moving.", output::counted(count, "store"));
+        eprintln!(
+            "{} joined; `tablestack node list` shows the replicas that are moving.",
+            output::counted(count, "store")
+        );
     }
     if let Some(link) = link {
         eprintln!("To watch it: {link}");

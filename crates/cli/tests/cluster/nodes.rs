@@ -175,3 +175,23 @@ fn up_counts_the_stores_that_there_are_and_leaves_a_removed_one_alone() {
     assert_eq!(cluster.nodes().len(), 1);
     assert!(link.contains(&cluster.node("store-1").http.unwrap()));
 }
+
+#[test]
+fn status_and_the_tables_show_a_full_store() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--disk-reserve=1000000T"]);
+    eventually("status warns", || cluster.run(&["status"]).stderr.contains("store-1 is short of disk"));
+    assert_eq!(cluster.session().query("select distinct short_of from replicas"), "disk");
+}
+
+#[test]
+fn status_and_the_tables_show_that_a_forcing_has_left_too_few_replicas() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let lacking = || cluster.session().query("select distinct lacks_copies from partitions");
+    assert_eq!(lacking(), "f");
+    cluster.kill(&["store-3"]);
+    eventually("status advises", || cluster.run(&["status"]).stderr.contains("start store-3 again"));
+    cluster.kill(&["store-2"]);
+    cluster.run(&["node", "abandon", "store-2", "store-3", "--accept-data-loss"]).ok();
+    assert!(cluster.run(&["status"]).stderr.contains("partitions have fewer than 3 replicas"));
+    assert_eq!(lacking(), "t");
+}

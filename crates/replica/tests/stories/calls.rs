@@ -5,6 +5,7 @@ use crate::{A, B, C, HOME};
 use bytes::Bytes;
 use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::OpenEpoch;
+use tablestack_protocol::cluster::Resource;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::mail::{Body, Receive, RemoveMailbox, SendMail};
 use tablestack_protocol::procedures::{Call, CallId, Class, Invocation};
@@ -12,7 +13,7 @@ use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
 use tablestack_replica::Config;
-use tablestack_replica::{Resource, Shortage};
+use tablestack_replica::Shortage;
 
 #[test]
 fn nothing_is_answered_until_a_majority_has_it_on_disk() {

@@ -233,6 +233,7 @@ impl Store {
                     node: self.node,
                     map: life.shard.map().news_since(*known_map),
                     replicas: life.shard.status(),
+                    short_of: None,
                 };
                 Ok(codec::encode(&status))
             }

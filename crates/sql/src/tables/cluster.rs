@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tablestack_kernel::Kernel;
-use tablestack_protocol::cluster::{self, ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, Store};
+use tablestack_protocol::cluster::{
+    self, ClusterMap, PartitionKind, ReplicaRole, ReplicaStatus, Resource, Store, StoreStatus,
+};
 use tablestack_protocol::{Name, NodeId, PartitionId};
 
 table! {
@@ -51,6 +53,8 @@ table! {
         committed: Integer = row.leader()?.status.as_ref()?.committed,
         /// How many of its replicas vote.
         voters: Integer = row.in_map.replicas.len(),
+        /// Whether those are fewer than the cluster keeps, as they are after a forcing until there are stores for more.
+        lacks_copies: Boolean = row.lacks_copies,
         /// The store that one of its replicas is moving away from.
         moving_from: Text = Store::name_of(row.in_map.moving?.from?),
         /// The store that one is moving to.
@@ -78,6 +82,8 @@ table! {
         lag: Integer = row.committed.saturating_sub(row.status.as_ref()?.applied),
         /// Live: those of them that it has yet to receive, or to hear are committed.
         missing: Integer = row.committed.saturating_sub(row.status.as_ref()?.committed),
+        /// Live: `memory` or `disk`, if its store has so little that the partition refuses new work.
+        short_of: Text = row.short_of?.as_str(),
         /// False while it is being copied to this store.
         voter: Boolean = row.is_voter,
         /// Whether the row is outside the snapshot, because partition 0 has no majority.
@@ -95,6 +101,7 @@ struct Node {
 struct Partition {
     id: PartitionId,
     in_map: cluster::Partition,
+    lacks_copies: bool,
     replicas: Vec<Replica>,
     stale: bool,
 }
@@ -103,6 +110,7 @@ struct Replica {
     partition: PartitionId,
     node: Name,
     status: Option<ReplicaStatus>,
+    short_of: Option<Resource>,
     committed: u64,
     is_voter: bool,
     stale: bool,
@@ -139,7 +147,7 @@ struct Survey {
     map: Arc<ClusterMap>,
     stale: bool,
     /// Of each store that answers.
-    replicas: BTreeMap<NodeId, Vec<ReplicaStatus>>,
+    statuses: BTreeMap<NodeId, StoreStatus>,
 }
 
 async fn survey(wanted: &Wanted) -> Result<Survey> {
@@ -154,8 +162,8 @@ async fn survey(wanted: &Wanted) -> Result<Survey> {
         let asked: Vec<_> = map.members().map(|(_, store)| client.status(&store.address)).collect();
         let statuses = join_all(asked).await.into_iter().flatten();
         if newest().stores.len() == map.stores.len() {
-            let replicas = statuses.map(|status| (status.node, status.replicas)).collect();
-            return Ok(Survey { map: newest(), stale: frozen.is_none(), replicas });
+            let statuses = statuses.map(|status| (status.node, status)).collect();
+            return Ok(Survey { map: newest(), stale: frozen.is_none(), statuses });
         }
     }
 }
@@ -186,10 +194,10 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
             stale: false,
         }));
     }
-    let Survey { map, stale, replicas } = survey(wanted).await?;
+    let Survey { map, stale, statuses } = survey(wanted).await?;
     let stores = map.members().map(|(id, store)| Node {
         name: store.name.clone(),
-        is_up: replicas.contains_key(&id),
+        is_up: statuses.contains_key(&id),
         store: Some(store.clone()),
         stale,
     });
@@ -197,20 +205,23 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
 }
 
 async fn partitions(wanted: &Wanted) -> Result<Vec<Partition>> {
-    let Survey { map, stale, replicas: statuses } = survey(wanted).await?;
+    let Survey { map, stale, statuses } = survey(wanted).await?;
     let partitions = map.partitions.iter().map(|(&id, partition)| {
-        let status_on = |store: &NodeId| statuses.get(store)?.iter().find(|status| status.partition == id);
+        let status_on =
+            |store: &NodeId| statuses.get(store)?.replicas.iter().find(|status| status.partition == id);
         let committed = partition.replicas.iter().filter_map(status_on).map(|status| status.committed).max();
         let learner = partition.learner();
         let replicas = partition.replicas.iter().chain(&learner).map(|store| Replica {
             partition: id,
             node: map.stores.get(store).map(|store| store.name.clone()).unwrap_or_default(),
             status: status_on(store).cloned(),
+            short_of: statuses.get(store).and_then(|status| status.short_of),
             committed: committed.unwrap_or(0),
             is_voter: learner != Some(*store),
             stale,
         });
-        Partition { id, in_map: partition.clone(), replicas: replicas.collect(), stale }
+        let lacks_copies = map.lacks_copies(partition);
+        Partition { id, in_map: partition.clone(), lacks_copies, replicas: replicas.collect(), stale }
     });
     Ok(partitions.collect())
 }

@@ -121,7 +121,7 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         replicas.extend_from_slice(&report.replicas);
     }
     replicas.sort_by_key(|replica| replica.partition);
-    let status =
-        StoreStatus { node: node.settings.node, map: node.maps.kept().news_since(known_map), replicas };
+    let (map, short_of) = (node.maps.kept().news_since(known_map), *node.short_of.lock());
+    let status = StoreStatus { node: node.settings.node, map, replicas, short_of };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }

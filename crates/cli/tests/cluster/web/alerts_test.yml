@@ -12,6 +12,7 @@ tests:
       - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '1x15'}
       - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '0.2x15'}
       - {series: 'tablestack_shards_silent{job="tablestack"}', values: '0x15'}
+      - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '3x7 5x7'}
       - {series: 'tablestack_outbox_oldest_seconds{job="tablestack",partition="0"}', values: '0.1x15'}
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="0.25"}', values: '0+1000x15'}
@@ -38,6 +39,7 @@ tests:
       - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '0x15'}
       - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '60x15'}
       - {series: 'tablestack_shards_silent{job="tablestack"}', values: '1x15'}
+      - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '1x15'}
       - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '0+2x15'}
       - {series: 'tablestack_outbox_oldest_seconds{job="tablestack",partition="0"}', values: '0+60x15'}
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="0.25"}', values: '0+500x15'}
@@ -55,6 +57,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TablestackStoreDown"}', value: 1}
           - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
+          - {labels: '{alertname="TablestackTooFewCopies"}', value: 1}
           - {labels: '{alertname="TablestackReplicaLags"}', value: 1}
           - {labels: '{alertname="TablestackShardSilent"}', value: 1}
           - {labels: '{alertname="TablestackElectionsRepeat"}', value: 1}
