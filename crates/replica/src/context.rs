@@ -2,7 +2,7 @@
 
 use crate::pace::Pace;
 use crate::peer::{Route, Says, StreamNews};
-use crate::{Config, ConnectionId, Effect, PeerMessage, Shortage};
+use crate::{Config, ConnectionId, Effect, Heading, PeerMessage, Shortage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,13 +105,14 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, partition: PartitionId, says: Says) {
-        self.effects.push(Effect::Send { to, message: self.message(partition, says) });
+        self.effects
+            .push(Effect::Send { to, message: PeerMessage { heading: self.heading(partition), says } });
     }
 
-    pub fn message(&self, partition: PartitionId, says: Says) -> PeerMessage {
+    pub fn heading(&self, partition: PartitionId) -> Heading {
         let (from, stamp, life, map_version) =
             (self.node, self.stamp(), self.life(partition), self.map.version);
-        PeerMessage { from, partition, stamp, life, map_version, says }
+        Heading { from, partition, stamp, life, map_version }
     }
 
     pub fn send_along(&mut self, route: Route, partition: PartitionId, news: StreamNews) {

@@ -19,7 +19,7 @@ pub struct ConnectionId(pub u64);
 pub enum Effect {
     /// Send this to a client. If the connection has closed, drop it.
     Respond { to: ConnectionId, response: Response },
-    /// Give this to the shard that runs [`PeerMessage::partition`] on a store, which may be this
+    /// Give this to the shard that runs [its partition](crate::Heading::partition) on a store, which may be this
     /// store and even this shard. It may be lost, repeated or late.
     Send { to: NodeId, message: PeerMessage },
     /// Make this durable, then call [`Shard::written`](crate::Shard::written).

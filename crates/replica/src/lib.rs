@@ -32,7 +32,7 @@ pub use effect::{Checkpoint, ConnectionId, Effect, LogRead, Mark, Start, Write};
 pub use entry::Entry;
 pub use log::LogState;
 pub use patch::PatchOrder;
-pub use peer::PeerMessage;
+pub use peer::{Heading, PeerMessage};
 pub use room::Shortage;
 pub use shard::Shard;
 pub use tablestack_kernel::Kernel;

@@ -8,7 +8,7 @@
 //! the entries instead, and arrives at the same tables.
 
 use crate::peer::Says;
-use crate::{Checkpoint, Mark, PeerMessage};
+use crate::{Checkpoint, Heading, Mark, PeerMessage};
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_tables::{Patch, PatchWriter, Persist};
@@ -25,26 +25,27 @@ pub(crate) struct Leap {
 
 /// A patch that is yet to be made.
 pub struct PatchOrder {
-    pub to: Vec<NodeId>,
+    pub(crate) to: Vec<NodeId>,
     pub(crate) earlier: Checkpoint,
     pub later: Checkpoint,
     pub(crate) logged: u64,
     pub(crate) max_bytes: usize,
-    /// Any message from this leader. The patch takes the place of what it says.
-    pub(crate) envelope: PeerMessage,
+    pub(crate) heading: Heading,
 }
 
 impl PatchOrder {
     pub fn partition(&self) -> PartitionId {
-        self.later.mark.partition
+        self.heading.partition
     }
 
-    /// Reads every page that has changed. There is no message if the entries are cheaper to run.
-    pub fn make(&self) -> Option<PeerMessage> {
+    /// Reads every page that has changed, and returns a message for each follower. There are none if the
+    /// entries are cheaper to run.
+    pub fn make(&self) -> Vec<(NodeId, PeerMessage)> {
         let mut writer = PatchWriter::new(self.max_bytes);
         self.later.kernel.diff(&self.earlier.kernel, &mut writer);
+        let Some(patch) = writer.finish() else { return Vec::new() };
         let (since, mark) = (self.earlier.mark.index, self.later.mark.clone());
-        let leap = Leap { since, mark, logged: self.logged, patch: writer.finish()? };
-        Some(PeerMessage { says: Says::Patch(Box::new(leap)), ..self.envelope.clone() })
+        let says = Says::Patch(Box::new(Leap { since, mark, logged: self.logged, patch }));
+        self.to.iter().map(|&to| (to, PeerMessage { heading: self.heading, says: says.clone() })).collect()
     }
 }

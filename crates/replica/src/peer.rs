@@ -14,6 +14,13 @@ use tablestack_protocol::{NodeId, PartitionId, Stamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
+    pub heading: Heading,
+    pub(crate) says: Says,
+}
+
+/// What every message has, whatever it says.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heading {
     pub from: NodeId,
     /// The partition that it is for.
     pub partition: PartitionId,
@@ -21,7 +28,6 @@ pub struct PeerMessage {
     /// Tells this start of the sender from all its others.
     pub(crate) life: u64,
     pub(crate) map_version: u64,
-    pub(crate) says: Says,
 }
 
 impl PeerMessage {

@@ -3,7 +3,6 @@
 use super::followers::Followers;
 use crate::context::Context;
 use crate::entry::Body;
-use crate::peer::Says;
 use crate::{Checkpoint, Effect, PatchOrder};
 use std::mem;
 use std::time::Duration;
@@ -60,7 +59,7 @@ impl Patches {
         }
         self.interval_ends = cx.now + cx.config.patch_interval;
         if self.calls_bytes <= cx.config.patch_from_bytes {
-            (self.base, self.covered_after, self.calls_bytes) = (None, None, 0);
+            self.rest(cx, 1);
             return false;
         }
         if self.making {
@@ -80,8 +79,8 @@ impl Patches {
         if to.is_empty() {
             return self.stop(cx);
         }
-        let (envelope, logged) = (cx.message(later.mark.partition, Says::Alive), logged - logged_before);
-        let order = PatchOrder { to, earlier, later, logged, max_bytes: max_bytes as usize, envelope };
+        let (heading, logged) = (cx.heading(later.mark.partition), logged - logged_before);
+        let order = PatchOrder { to, earlier, later, logged, max_bytes: max_bytes as usize, heading };
         cx.effects.push(Effect::SendPatch(Box::new(order)));
         self.making = true;
     }
@@ -95,7 +94,11 @@ impl Patches {
 
     /// Has the followers run every entry, for a while.
     pub fn stop(&mut self, cx: &Context) {
+        self.rest(cx, REST_INTERVALS);
+    }
+
+    fn rest(&mut self, cx: &Context, intervals: u32) {
         (self.base, self.covered_after, self.calls_bytes) = (None, None, 0);
-        self.interval_ends = cx.now + cx.config.patch_interval * REST_INTERVALS;
+        self.interval_ends = cx.now + cx.config.patch_interval * intervals;
     }
 }

@@ -15,7 +15,7 @@ use crate::leader::Leader;
 use crate::log::{Log, Position, Raft};
 use crate::peer::{self, Route, Says, StreamNews};
 use crate::rejoin::Rejoin;
-use crate::{Checkpoint, Entry, Kernel, LogRead, LogState, Mark, PeerMessage, Start};
+use crate::{Checkpoint, Entry, Heading, Kernel, LogRead, LogState, Mark, PeerMessage, Start};
 use raft::StateRole;
 use std::sync::Arc;
 use tablestack_protocol::cluster::{ClusterMap, ReplicaRole, ReplicaStatus};
@@ -102,7 +102,7 @@ impl Replica {
     }
 
     pub fn receive(&mut self, cx: &mut Context, message: PeerMessage) {
-        let PeerMessage { from, life, says, .. } = message;
+        let PeerMessage { heading: Heading { from, life, .. }, says } = message;
         match (says, &mut self.leader) {
             (Says::Raft(message), _) => self.receive_raft(cx, from, life, message),
             (Says::Inquiry { round }, _) => self.testify(cx, from, life, round),

@@ -8,7 +8,9 @@ use crate::leader::Leader;
 use crate::peer::Says;
 use crate::repeats::Repeats;
 use crate::replica::Replica;
-use crate::{Checkpoint, Config, ConnectionId, Effect, Entry, Kernel, LogRead, PeerMessage, Shortage};
+use crate::{
+    Checkpoint, Config, ConnectionId, Effect, Entry, Heading, Kernel, LogRead, PeerMessage, Shortage,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,9 +106,10 @@ impl Shard {
 
     /// Takes a message from an authenticated store.
     pub fn receive(&mut self, now: Duration, message: PeerMessage) {
-        self.hear(now, message.stamp);
-        let (cx, from, partition) = (&mut self.cx, message.from, message.partition);
-        self.gossip.compare(cx, from, message.map_version);
+        let Heading { from, partition, stamp, map_version, .. } = message.heading;
+        self.hear(now, stamp);
+        let cx = &mut self.cx;
+        self.gossip.compare(cx, from, map_version);
         match &message.says {
             _ if cx.map.is_removed(from) => {}
             Says::Map(map) => self.gossip.offer(cx, map),

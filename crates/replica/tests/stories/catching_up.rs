@@ -111,7 +111,8 @@ fn late_refusals_do_not_send_the_leader_back_for_ever() {
     cluster.heal();
     cluster.delays.insert((C, A));
     churn(&mut cluster);
-    let refusals: Vec<_> = cluster.network.iter().filter(|(_, it)| it.from == C).rev().cloned().collect();
+    let refusals: Vec<_> =
+        cluster.network.iter().filter(|(_, it)| it.heading.from == C).rev().cloned().collect();
     cluster.heal();
     // Only the first of the appends that repair it gets through.
     cluster.run(2 * STEP);

@@ -164,7 +164,7 @@ impl Cluster {
     pub fn step(&mut self) {
         self.now += STEP;
         for (to, message) in mem::take(&mut self.network) {
-            let (link, store) = ((message.from, to), self.stores.get_mut(&to).unwrap());
+            let (link, store) = ((message.heading.from, to), self.stores.get_mut(&to).unwrap());
             if self.delays.contains(&link) || store.paused {
                 self.network.push((to, message));
             } else if let Some(shard) = store.shard.as_mut().filter(|_| !self.cuts.contains(&link)) {
@@ -200,11 +200,9 @@ impl Cluster {
             }
             Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
             Effect::SendPatch(order) => {
-                let message = order.make();
-                for (&to, message) in order.to.iter().zip(message.iter().cycle()) {
-                    self.carry_out(node, Effect::Send { to, message: message.clone() });
-                }
-                self.shard(node).patch_sent(order.partition(), message.is_some());
+                let messages = order.make();
+                self.shard(node).patch_sent(order.partition(), !messages.is_empty());
+                self.network.extend(messages);
             }
             Effect::KeepMap(map) if self.store(node).late_maps.is_some() => {
                 self.store(node).late_maps.get_or_insert_default().push(map)

@@ -271,12 +271,12 @@ impl Store {
             }
             Chore::Send(partition, to) => life.shard.checkpoint_sent(partition, to),
             Chore::Patch(order) => {
-                let message = order.make();
-                count(if message.is_some() { "store: made a patch" } else { "store: gave up a patch" });
-                for (&to, message) in order.to.iter().zip(message.iter().cycle()) {
-                    network.send(Place::Store(self.node), Place::Store(to), message.clone(), Payload::Peer);
+                let messages = order.make();
+                count(if messages.is_empty() { "store: gave up a patch" } else { "store: made a patch" });
+                life.shard.patch_sent(order.partition(), !messages.is_empty());
+                for (to, message) in messages {
+                    network.send(Place::Store(self.node), Place::Store(to), message, Payload::Peer);
                 }
-                life.shard.patch_sent(order.partition(), message.is_some());
                 self.patched.push(order.later);
             }
             Chore::KeepMap(map) if map.version > life.shard.map().version => {

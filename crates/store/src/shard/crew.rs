@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::content::Address;
-use tablestack_replica::{Checkpoint, Kernel, LogRead, PatchOrder, PeerMessage, Write};
+use tablestack_replica::{Checkpoint, Kernel, LogRead, PatchOrder, Write};
 
 /// A batch takes no more writes once it is this large.
 const BATCH_BYTES: usize = 16 << 20;
@@ -111,17 +111,15 @@ impl Crew {
 fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
     let mut links = Links::new(node.clone(), 0);
     for order in tidy::between(&orders) {
-        let (partition, message) = (order.partition(), order.make());
-        tracing::debug!(%partition, bytes = message.as_ref().map(PeerMessage::size), "packed a patch");
-        if let Some(message) = &message {
-            for &to in &order.to {
-                let link = links.to(to);
-                if link.waiting() < PATCH_BACKLOG_BYTES {
-                    link.send(message);
-                }
+        let (partition, messages) = (order.partition(), order.make());
+        tracing::debug!(%partition, bytes = messages.first().map(|(_, it)| it.size()), "packed a patch");
+        for (to, message) in &messages {
+            let link = links.to(*to);
+            if link.waiting() < PATCH_BACKLOG_BYTES {
+                link.send(message);
             }
         }
-        node.inbox_of(partition).push(Input::PatchSent(partition, message.is_some()));
+        node.inbox_of(partition).push(Input::PatchSent(partition, !messages.is_empty()));
     }
     Ok(())
 }

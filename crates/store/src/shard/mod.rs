@@ -136,7 +136,7 @@ impl Host<'_> {
                 }
             }
             Effect::Send { to, message } if to == self.node.settings.node => {
-                self.node.inbox_of(message.partition).offer(message);
+                self.node.inbox_of(message.heading.partition).offer(message);
             }
             Effect::Send { to, message } => self.links.to(to).put(&message, &mut self.filled),
             Effect::Write(write) => self.disk_work.push(DiskWork::Write(write)),

@@ -61,7 +61,9 @@ pub async fn receive(node: &Node, peer: NodeId, mut connection: Connection) {
     while let Ok(frame) = connection.reader.receive_bytes().await {
         match codec::decode::<PeerMessage>(frame) {
             Ok(message) => {
-                node.inbox_of(message.partition).send(Input::Peer(message), Payer::Peer, frame.len()).await
+                node.inbox_of(message.heading.partition)
+                    .send(Input::Peer(message), Payer::Peer, frame.len())
+                    .await
             }
             Err(error) => {
                 tracing::warn!(%error, "store {peer} sent a message that cannot be decoded");
