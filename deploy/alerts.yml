@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} is behind on {{ $labels.instance }}. Look at its disk and its link."
 
+      - alert: TablestackReplicaDiverged
+        expr: increase(tablestack_divergences_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} differed from its leader, and takes the leader's tables. Either may have been wrong: verify recent jobs, test both stores' memory, and report it."
+
       - alert: TablestackShardSilent
         expr: tablestack_shards_silent > 0
         for: 5m

@@ -300,5 +300,6 @@ pub enum ReplicaRole {
     Follower,
     Candidate,
     /// Started, but not yet shown to have everything that it once acknowledged. It does not vote.
+    /// A replica that waits for its leader's tables, because its own have diverged, is shown so too.
     Rejoining,
 }

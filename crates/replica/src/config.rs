@@ -38,6 +38,8 @@ pub struct Config {
     pub append_bytes: usize,
     /// Entries sent to one follower and not yet acknowledged.
     pub follower_window_bytes: usize,
+    /// Bytes a second at which a replica that is new or far behind is sent a checkpoint, or gains on the log.
+    pub catch_up_rate: u64,
     /// Applied entries that a partition keeps in memory for its followers.
     pub tail_bytes: usize,
     /// How much of its log a partition applies in one poll.
@@ -100,6 +102,7 @@ impl Default for Config {
             queue_bytes: 16 << 20,
             append_bytes: 512 << 10,
             follower_window_bytes: 16 << 20,
+            catch_up_rate: 200 << 20,
             tail_bytes: 16 << 20,
             apply_bytes: 1 << 20,
             patch_interval: Duration::from_secs(1),

@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub released: BTreeSet<Epoch>,
     /// How long the entries that its leaders logged took until they were applied.
     pub commit_times: Histogram,
+    /// How often a replica has found that its tables differ from its leader's.
+    pub divergences: u64,
     pub effects: Vec<Effect>,
 }
 
@@ -71,6 +73,7 @@ impl Context {
             written: 0,
             leaders: BTreeMap::new(),
             released: BTreeSet::new(),
+            divergences: 0,
             effects: Vec::new(),
         }
     }

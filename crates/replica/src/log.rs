@@ -28,6 +28,8 @@ pub struct LogState {
     pub(crate) committed: u64,
     /// It took the place of a log that was lost, and may still lack what that one had.
     pub(crate) incomplete: bool,
+    /// The tables that go with it [differ from the leader's](crate::replica).
+    pub(crate) diverged: bool,
     /// The entry before the first that is held.
     base: Position,
     last: u64,
@@ -54,6 +56,8 @@ pub(crate) struct Log {
     /// Empty, or else it ends with the last entry.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    /// The size of all entries that it has been given.
+    pub appended_bytes: u64,
     /// Older entries, for as long as it takes Raft to put them in a message.
     lent: Vec<Entry>,
     /// What the next write must do besides appending.
@@ -64,7 +68,16 @@ pub(crate) struct Log {
 impl Log {
     pub fn new(state: LogState, members: Partition) -> Log {
         let (tail, lent) = Default::default();
-        Log { state, members, tail, tail_bytes: 0, lent, must_clear: false, must_write: false }
+        Log {
+            state,
+            members,
+            tail,
+            tail_bytes: 0,
+            appended_bytes: 0,
+            lent,
+            must_clear: false,
+            must_write: false,
+        }
     }
 
     pub fn conf_state(&self) -> ConfState {
@@ -87,6 +100,7 @@ impl Log {
         }
         state.last = entry.index;
         self.tail_bytes += entry.size();
+        self.appended_bytes += entry.size() as u64;
         self.tail.push_back(entry);
     }
 

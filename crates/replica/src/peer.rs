@@ -150,6 +150,8 @@ pub(crate) struct Standing {
     pub suspect: bool,
     /// Its disk says that it may [lack what it once had](crate::rejoin).
     pub incomplete: bool,
+    /// Its tables differ from its leader's, so it needs a checkpoint.
+    pub diverged: bool,
     /// It has received a checkpoint, and is writing it.
     pub installing: bool,
     pub applied: u64,

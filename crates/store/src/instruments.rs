@@ -29,6 +29,7 @@ pub struct Readings {
     pub disk_reserve: u64,
     pub log_bytes: u64,
     pub silent_shards: u64,
+    pub divergences: u64,
     pub commits: Histogram,
     pub syncs: Histogram,
     pub replicas: Vec<ReplicaReadings>,
@@ -55,7 +56,7 @@ pub struct WorkReadings {
     pub outbox_age: Duration,
 }
 
-type ShardReadings = (Histogram, Vec<ReplicaReadings>);
+type ShardReadings = (Histogram, u64, Vec<ReplicaReadings>);
 
 impl Instruments {
     pub async fn read(&self) -> Readings {
@@ -72,7 +73,8 @@ impl Instruments {
             readings.syncs.add(&port.syncs.lock());
             readings.log_bytes += port.disk.get().map_or(0, |disk| disk.log.size() as u64);
             match timeout_at(deadline.max(Instant::now() + ANSWERS_WITHIN / 30), ask(port)).await {
-                Ok(Some((commits, replicas))) => {
+                Ok(Some((commits, divergences, replicas))) => {
+                    readings.divergences += divergences;
                     readings.commits.add(&commits);
                     readings.replicas.extend(replicas);
                 }
@@ -101,7 +103,7 @@ fn read_shard(shard: &Shard) -> ShardReadings {
         let work = (status.role == ReplicaRole::Leader).then(|| read_work(kernel, now));
         Some(ReplicaReadings { status, behind: now.since(kernel.stamp().time), work })
     };
-    (shard.commit_times().clone(), shard.status().into_iter().filter_map(read).collect())
+    (shard.commit_times().clone(), shard.divergences(), shard.status().into_iter().filter_map(read).collect())
 }
 
 fn read_work(kernel: &Kernel, now: Time) -> WorkReadings {

@@ -28,7 +28,5 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// The rest between two passes of the scrub.
     pub scrub_rest: Duration,
-    /// How many bytes a second one checkpoint is sent at, to a replica that is new or far behind.
-    pub catch_up_rate: u64,
     pub replica: Config,
 }

@@ -41,6 +41,7 @@ const OF_STORE: [Metric<Readings, Option<u64>>; 11] = [
     ("disk_reserve_bytes", "With less room than this, it refuses new work.", |it| Some(it.disk_reserve)),
     ("log_bytes", "The size of its logs.", |it| Some(it.log_bytes)),
     ("shards_silent", "Threads for replicas that did not answer this scrape, whose figures are missing.", |it| Some(it.silent_shards)),
+    ("divergences_total", "Times that one of its replicas was found to differ from its leader, which only a bug or bad memory does.", |it| Some(it.divergences)),
     ("map_version", "The version of the cluster's map that it has.", |it| Some(it.map.version)),
     ("map_partitions", "The partitions in that map.", |it| Some(it.map.partitions.len() as u64)),
     ("map_partitions_moving", "Those with a replica that is moving.", |it| Some(it.map.partitions.values().filter(|it| it.moving.is_some()).count() as u64)),

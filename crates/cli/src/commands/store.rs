@@ -135,8 +135,8 @@ impl Tuning {
             disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
             cache_bytes: tuning.cache.unwrap_or(1 << 30),
             scrub_rest: tuning.scrub_rest.unwrap_or(Duration::from_secs(3600)),
-            catch_up_rate: tuning.catch_up_rate.unwrap_or(200 << 20),
             replica: Config {
+                catch_up_rate: tuning.catch_up_rate.unwrap_or(defaults.catch_up_rate),
                 dead_after: tuning.dead_after.unwrap_or(defaults.dead_after),
                 checkpoint_bytes: tuning.checkpoint_after.unwrap_or(defaults.checkpoint_bytes),
                 election: tuning

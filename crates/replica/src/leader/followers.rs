@@ -26,6 +26,8 @@ pub(crate) struct Followers {
     checks: ([u64; 2], Duration),
     /// How far followers had to have run it then. They need not run what a patch will cover.
     due: [u64; 2],
+    /// When allowances were last topped up, and how much the log had been given by then.
+    topped_up: (Duration, u64),
 }
 
 #[derive(Default)]
@@ -46,6 +48,8 @@ pub(super) struct Follower {
     moved_at: Duration,
     /// While the host reads old entries for it: when to give up on that.
     reading_until: Duration,
+    /// How many bytes may be read for it. The last read may have overdrawn that.
+    allowance: i64,
     /// It is sent no checkpoint before this.
     installing_until: Duration,
 }
@@ -84,7 +88,8 @@ fn progress(raft: &mut Raft, node: NodeId) -> &mut Progress {
 impl Followers {
     pub fn new(cx: &Context, partition: PartitionId, raft: &Raft) -> Followers {
         let checks = ([raft.raft_log.last_index(); 2], cx.now);
-        let mut followers = Followers { partition, all: BTreeMap::new(), checks, due: checks.0 };
+        let topped_up = (cx.now, raft.store().appended_bytes);
+        let mut followers = Followers { partition, all: BTreeMap::new(), checks, due: checks.0, topped_up };
         followers.adopt(cx, raft);
         followers
     }
@@ -169,12 +174,11 @@ impl Followers {
         alive.filter_map(|follower| follower.standing.shortage).chain(cx.shortage).max()
     }
 
-    /// Whether a follower is trusted and complete, has what was committed a moment ago, and has run what it must.
+    /// Whether a follower is trusted and sound, has what was committed a moment ago, and has run what it must.
     pub(super) fn keeps_up(&self, cx: &Context, node: NodeId) -> bool {
         let is_level = |it: &Follower| it.acknowledged >= self.checks.0[0] && it.applied >= self.due[0];
-        self.all
-            .get(&node)
-            .is_some_and(|it| it.trusted && !it.standing.incomplete && it.is_alive(cx) && is_level(it))
+        let is_sound = |it: &Follower| it.trusted && !it.standing.incomplete && !it.standing.diverged;
+        self.all.get(&node).is_some_and(|it| is_sound(it) && it.is_alive(cx) && is_level(it))
     }
 
     /// Whether followers may have committed entries that they have been told not to run.
@@ -203,12 +207,15 @@ impl Followers {
         alive.map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)
     }
 
-    /// Those that need a checkpoint, because the entries that they lack are gone.
+    /// Those that need a checkpoint, because the entries that they lack are gone, or they have diverged.
     pub fn stranded(&self, cx: &Context, raft: &Raft) -> Vec<NodeId> {
         let first = raft.raft_log.first_index();
         let is_stranded = |node: NodeId| raft.prs().get(node.0.into()).is_some_and(|at| at.next_idx < first);
         let waiting = self.all.iter().filter(|(_, it)| it.is_alive(cx) && cx.now >= it.installing_until);
-        waiting.map(|(&node, _)| node).filter(|&node| is_stranded(node)).collect()
+        waiting
+            .filter(|&(&node, it)| it.standing.diverged || is_stranded(node))
+            .map(|(&node, _)| node)
+            .collect()
     }
 
     pub fn checkpoint_sent(&mut self, cx: &Context, to: NodeId) {
@@ -229,6 +236,7 @@ impl Followers {
     pub fn send_old(&mut self, raft: &mut Raft, to: NodeId, entries: Vec<Entry>) {
         let Some(follower) = self.all.get_mut(&to).filter(|_| !entries.is_empty()) else { return };
         follower.reading_until = Duration::ZERO;
+        follower.allowance -= entries.iter().map(Entry::size).sum::<usize>() as i64;
         raft.mut_store().lend(entries);
         raft.send_append(to.0.into());
         raft.mut_store().lend(Vec::new());
@@ -239,6 +247,9 @@ impl Followers {
             self.checks = ([self.checks.0[1], raft.raft_log.committed], cx.now);
             self.due = [self.due[1], patched_after.unwrap_or(raft.raft_log.committed)];
         }
+        if cx.beat {
+            self.top_up(cx, raft);
+        }
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {
             let progress = progress(raft, node);
@@ -246,7 +257,7 @@ impl Followers {
             // acknowledged. Answers to those appends say nothing new, so it would send them for ever.
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
             follower.throttle(cx, progress);
-            let hungry = !progress.is_paused() && follower.is_alive(cx);
+            let hungry = !progress.is_paused() && follower.is_alive(cx) && follower.allowance >= 0;
             if hungry && on_disk.contains(&progress.next_idx) && cx.now >= follower.reading_until {
                 follower.reading_until = cx.now + cx.config.election;
                 let (range, max_bytes) = (progress.next_idx..on_disk.end, cx.config.append_bytes);
@@ -254,5 +265,20 @@ impl Followers {
                 cx.effects.push(Effect::ReadLog(read));
             }
         }
+    }
+
+    /// What the log has grown by comes on top of the rate, or a follower might never catch up. There is
+    /// no limit while commits wait for one that lags.
+    fn top_up(&mut self, cx: &Context, raft: &Raft) {
+        let log = raft.store();
+        let (at, appended) = std::mem::replace(&mut self.topped_up, (cx.now, log.appended_bytes));
+        let rated = cx.config.catch_up_rate as f64 * cx.since(at).as_secs_f64();
+        let level = self.fit(cx).filter(|(_, it)| it.acknowledged >= raft.raft_log.committed).count();
+        let is_urgent = level < log.members.replicas.len() / 2;
+        let earned =
+            if is_urgent { i64::MAX } else { (rated + (log.appended_bytes - appended) as f64) as i64 };
+        // What is saved up may not come to much more than one window.
+        let most = earned.saturating_add(cx.config.follower_window_bytes as i64);
+        self.all.values_mut().for_each(|it| it.allowance = it.allowance.saturating_add(earned).min(most));
     }
 }

@@ -1,7 +1,7 @@
 //! Giving the leadership away. In order of urgency:
 //!
 //! 1. this store's disk is stuck, and a follower's is not;
-//! 2. this store is stopping, or its replica is about to be dropped;
+//! 2. this store is stopping, or its replica has diverged or is about to be dropped;
 //! 3. this store has been much [slower](crate::pace) than a follower for a while;
 //! 4. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
 //!
@@ -124,6 +124,9 @@ impl Handover {
             self.slow_for = Duration::ZERO;
             return None;
         };
+        if raft.store().state.diverged {
+            return Some((heir, false));
+        }
         if cx.leaving || raft.store().members.leaver() == Some(cx.node) {
             return Some((heir, true));
         }

@@ -30,7 +30,8 @@ impl Replay {
 impl Replica {
     fn appliable(&self) -> u64 {
         let log = &self.raft.raft_log;
-        log.committed.min(log.persisted).min(self.deferred_after().unwrap_or(u64::MAX))
+        let limit = if self.is_diverged() { Some(log.applied) } else { self.deferred_after() };
+        log.committed.min(log.persisted).min(limit.unwrap_or(u64::MAX))
     }
 
     /// Whether another poll would get further without any input.

@@ -126,7 +126,7 @@ impl Replica {
         if let Some(received) = self.checkpoints.received.take() {
             // If it is not installed, it may have put bytes on the tape that were released here already.
             self.checkpoints.hastened = true;
-            if self.holds(&received.mark) {
+            if self.holds(&received.mark) && !self.is_diverged() {
                 // The leader was wrong about this log, and learns so from how far it is applied.
                 self.raft.raft_log.commit_to(received.mark.index);
             } else if received.mark.index > self.applied() {
@@ -135,6 +135,7 @@ impl Replica {
             }
         } else if cx.beat
             && self.applied() > 0
+            && !self.is_diverged()
             && self.checkpoints.is_due(cx, !self.stranded_followers(cx).is_empty())
         {
             let checkpoint = self.freeze();
@@ -180,7 +181,8 @@ impl Replica {
     }
 
     fn stranded_followers(&self, cx: &Context) -> Vec<NodeId> {
-        self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.stranded(cx, &self.raft))
+        let leader = self.leader.as_ref().filter(|_| !self.is_diverged());
+        leader.map_or_else(Vec::new, |leader| leader.followers.stranded(cx, &self.raft))
     }
 
     pub(super) fn holds(&self, mark: &Mark) -> bool {
@@ -219,6 +221,7 @@ impl Replica {
             self.raft.on_persist_snap(mark.index);
         }
         self.leap_to(cx, mark, Kernel::clone(kernel));
+        self.set_diverged(false);
     }
 
     fn compact_log(&mut self, cx: &Context) {

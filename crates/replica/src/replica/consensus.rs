@@ -138,6 +138,7 @@ impl Replica {
         Standing {
             suspect: self.rejoin.is_suspect(),
             incomplete: self.incomplete,
+            diverged: self.is_diverged(),
             installing: self.checkpoints.is_installing(),
             applied: self.applied(),
             everywhere: self.everywhere,

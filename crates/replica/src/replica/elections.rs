@@ -108,7 +108,7 @@ impl Replica {
             && !cx.leaving
             && !self.writes.hold_ballot()
             && self.rejoin.may_elect(self.last_position())
-            && log.applied == log.committed
+            && (log.applied == log.committed || self.is_diverged())
             && log.persisted == log.last_index()
     }
 
@@ -119,7 +119,11 @@ impl Replica {
         self.timer.patience = 2 * cx.config.stagger + self.timer.courtesy;
         self.timer.invited = None;
         let msg_type = if invited { MessageType::MsgTimeoutNow } else { MessageType::MsgHup };
+        // Raft would read all that is not applied, to look for changes of members. No log has any.
+        let log = &mut self.raft.raft_log;
+        let applied = std::mem::replace(&mut log.applied, log.committed);
         let _ = self.raft.step(Message { msg_type, ..Default::default() });
+        self.raft.raft_log.applied = applied;
         self.settle(cx);
     }
 

@@ -6,6 +6,7 @@
 mod apply;
 mod checkpoints;
 mod consensus;
+mod divergence;
 mod elections;
 mod members;
 mod patches;
@@ -88,6 +89,10 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.followers.credit(&mut self.raft);
         }
+        // An operator has said that the tables which are left must do.
+        if self.members().accepts_loss {
+            self.set_diverged(false);
+        }
         self.take_patch(cx);
         self.apply(cx);
         self.keep_time(cx);
@@ -113,6 +118,12 @@ impl Replica {
             }
             (Says::Alive, Some(leader)) => leader.warden.hear_from(from),
             (Says::Moved(report), Some(leader)) => leader.warden.hear_report(report),
+            (Says::Moved(report), None) if report.leader == from => {
+                // The sender may be cut off from the map's leader, and from nobody else.
+                if let Some(leader) = self.known_leader().filter(|&leader| leader != from) {
+                    cx.send(leader, self.partition, Says::Moved(report));
+                }
+            }
             // These are for a leader, or for the shard as a whole.
             (Says::Alive | Says::Moved(_), None)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
@@ -161,6 +172,7 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         let role = match self.raft.state {
+            _ if self.is_diverged() => ReplicaRole::Rejoining,
             StateRole::Leader => ReplicaRole::Leader,
             _ if self.rejoin.is_under_way() || self.incomplete => ReplicaRole::Rejoining,
             StateRole::Follower => ReplicaRole::Follower,

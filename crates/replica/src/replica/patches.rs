@@ -58,7 +58,8 @@ impl Replica {
         };
         let Some(leap) = self.deferral.leap.take_if(is_reached) else { return };
         let Leap { since, mark, logged, mut patch } = *leap;
-        if mark.index <= self.applied() || !self.holds(&mark) || self.rejoin.is_under_way() {
+        let is_wanted = mark.index > self.applied() && !self.rejoin.is_under_way() && !self.is_diverged();
+        if !is_wanted || !self.holds(&mark) {
             return;
         }
         match self.kernel.patched(&mut patch) {
@@ -67,9 +68,7 @@ impl Replica {
                 self.checkpoints.count(cx, skipped, true, false);
                 self.leap_to(cx, &mark, kernel);
             }
-            Err(error) => {
-                tracing::error!(partition = %self.partition, "{error}; running the entries instead")
-            }
+            Err(error) => self.diverge(cx, &error),
         }
     }
 

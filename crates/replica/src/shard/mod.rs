@@ -268,6 +268,11 @@ impl Shard {
         &self.cx.commit_times
     }
 
+    /// How often a patch has shown that a replica's tables differ from its leader's. Only a bug does that.
+    pub fn divergences(&self) -> u64 {
+        self.cx.divergences
+    }
+
     pub fn status(&self) -> Vec<ReplicaStatus> {
         self.replicas.values().map(Replica::status).collect()
     }

@@ -173,3 +173,34 @@ fn a_restart_gives_back_tape_that_the_last_life_had_no_time_to() {
     cluster.run(2 * cluster.config.checkpoint_idle);
     assert_eq!(cluster.disk(B, HOME).tape.len(), b"kept".len());
 }
+
+/// C misses 80 kB. Returns how long it takes to catch up, while 20 kB a second more are written.
+fn catch_up_from_the_log(catch_up_rate: u64, is_needed: bool) -> std::time::Duration {
+    let (checkpoint_bytes, keep_log) = (u64::MAX, seconds(60.0));
+    let mut cluster = Cluster::with(3, Config { catch_up_rate, checkpoint_bytes, keep_log, ..cramped() });
+    cluster.isolate(C);
+    for _ in 0..80 {
+        let call = cluster.write_file(A, "/file", &[1; 1_000]);
+        cluster.answer(call).unwrap();
+    }
+    cluster.heal();
+    if is_needed {
+        cluster.kill(B);
+    }
+    let (start, applied) = (cluster.now, |cluster: &Cluster, node| cluster.kernel(node, HOME).0);
+    while applied(&cluster, C) + 3 < applied(&cluster, A) {
+        assert!(cluster.now < start + seconds(20.0), "it never caught up");
+        cluster.write_file(A, "/file", &[2; 1_000]);
+        cluster.run(seconds(0.05));
+    }
+    assert_eq!(cluster.checkpoints_sent, 0);
+    cluster.now - start
+}
+
+#[test]
+fn a_follower_gains_on_a_growing_log_at_the_catch_up_rate_unless_commits_wait_for_it() {
+    assert!(catch_up_from_the_log(1 << 20, false) < seconds(2.0));
+    // One window, of 4 kB, may go at once.
+    assert!((seconds(7.5)..seconds(9.0)).contains(&catch_up_from_the_log(10_000, false)));
+    assert!(catch_up_from_the_log(10_000, true) < seconds(2.0));
+}

@@ -51,6 +51,8 @@ pub struct Cluster {
     pub orders: Vec<Orders>,
     pub images: BTreeMap<u64, Result<Arc<Kernel>, Refusal>>,
     pub checkpoints_sent: usize,
+    /// None arrives.
+    pub loses_checkpoints: bool,
     /// The latest that the client has heard.
     pub stamp: Stamp,
     /// The last number given to a request or a life.
@@ -227,7 +229,7 @@ impl Cluster {
     pub fn send_checkpoint(&mut self, from: NodeId, to: NodeId, checkpoint: Checkpoint) {
         let partition = checkpoint.mark.partition;
         self.shard(from).checkpoint_sent(partition, to);
-        if self.store(to).shard.is_some() && !self.cuts.contains(&(from, to)) {
+        if self.store(to).shard.is_some() && !self.cuts.contains(&(from, to)) && !self.loses_checkpoints {
             for extent in checkpoint.kernel.extents() {
                 let bytes = self.disk(from, partition).read_tape(extent.address, extent.len);
                 self.disk(to, partition).write_tape(extent.address, &bytes);

@@ -5,6 +5,7 @@ mod catching_up;
 mod client;
 mod cluster;
 mod disk;
+mod divergence;
 mod elections;
 mod loss;
 mod mayhem;

@@ -4,7 +4,7 @@ use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
 use tablestack_protocol::membership::{AddStore, SetStoreState};
 use tablestack_protocol::procedures::Call;
 use tablestack_protocol::{NodeId, PartitionId};
-use tablestack_replica::Effect;
+use tablestack_replica::{Config, Effect};
 
 impl Cluster {
     fn administer(&mut self, call: impl Into<Call> + Clone) {
@@ -166,4 +166,14 @@ fn a_store_is_not_made_a_voter_for_a_replica_that_it_has_yet_to_drop() {
     }
     cluster.await_drained(D);
     assert_eq!(cluster.words(), ["kept"]);
+}
+
+#[test]
+fn a_move_ends_though_its_leader_is_cut_off_from_the_maps() {
+    // Otherwise the map would soon get another leader.
+    let mut cluster = Cluster::with(3, Config { hand_back: seconds(60.0), ..Config::default() });
+    cluster.cut(A, C);
+    cluster.replace(B, D);
+    cluster.await_drained(B);
+    assert_eq!((cluster.leader(), cluster.leader_of(PartitionId::MAP)), (Some(A), Some(C)));
 }

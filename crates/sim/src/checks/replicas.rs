@@ -13,7 +13,7 @@ use std::time::Duration;
 use tablestack_kernel::record::Record;
 use tablestack_kernel::streams::records;
 use tablestack_protocol::{NodeId, PartitionId, Time};
-use tablestack_replica::Kernel;
+use tablestack_replica::{Kernel, Shard};
 
 const FINGERPRINT_EVERY: u64 = 48;
 /// While only a minority is harmed.
@@ -48,6 +48,9 @@ impl Replicas {
         for (partition, time) in store.released.drain(..) {
             self.released.entry(partition).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
         }
+        // The replica would mend itself, and hide the bug.
+        let divergences = store.shard().map_or(0, Shard::divergences);
+        ensure!(Agreement, divergences == 0, "a patch does not fit the tables of store {}", store.node);
         for image in store.patched.drain(..) {
             self.compare(store.node, image.mark.index, &image.kernel);
         }

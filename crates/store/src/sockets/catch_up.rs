@@ -153,7 +153,7 @@ impl<'a> Stream<'a> {
         writer.push(&piece)?;
         if matches!(piece, Piece::End) || writer.pending() >= PIECE_BYTES as usize {
             thread::sleep(self.due.saturating_duration_since(Instant::now()));
-            let rate = self.node.settings.catch_up_rate.max(PIECE_BYTES.into());
+            let rate = self.node.settings.replica.catch_up_rate.max(PIECE_BYTES.into());
             self.due = Instant::now() + Duration::from_secs_f64(writer.pending() as f64 / rate as f64);
             wait(self.node, writer.flush())?;
         }
