@@ -1,47 +1,53 @@
 //! Damage that the log's engine does not survive. Left alone, it would end a store at every start.
 
-use crate::error::{At, Result, StoreError};
+use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
-use tablestack_net::private;
 
 /// Where a file's header has its version, and after that its alignment, which is always 0.
 const VERSION_OFFSET: u64 = 53;
 /// It has no alignment. The engine falls back to it for a file whose header a power cut has dropped.
-const FIRST_VERSION: [u8; 8] = 1u64.to_be_bytes();
-/// Left in a log that has made the engine panic, or of which it has cut off too much.
+const FIRST_VERSION: u64 = 1;
+/// Left in a log that has made the engine panic.
 const HAS_A_HOLE: &str = "has-a-hole";
-const HOLE: &str = "entries are missing from its middle";
 
 /// The engine panics on threads of its own, so logs are opened in turn, to know which is to blame.
 static TURN: Mutex<()> = Mutex::new(());
 static OPENING: Mutex<Option<PathBuf>> = Mutex::new(None);
 
-pub fn check(folder: &Path) -> Result<()> {
-    if folder.join(HAS_A_HOLE).exists() {
-        return Err(StoreError::damaged(folder, HOLE));
-    }
-    // The alignment has no checksum, and the engine would allocate as much as it says.
-    let is_log = |name: &str| (name.ends_with(".raftlog") || name.ends_with(".rewrite")).then_some(());
-    for ((), path) in super::list(folder, is_log)? {
-        let mut fields = [0; 16];
-        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut fields, VERSION_OFFSET));
-        let (version, alignment) = fields.split_at(8);
-        if read.is_ok() && version != FIRST_VERSION && alignment != [0; 8] {
-            return Err(StoreError::damaged(&path, "its header has changed"));
-        }
-    }
-    Ok(())
+/// The files that hold records, the oldest of each kind first.
+pub fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+    let kind = |name: &str| [".rewrite", ".raftlog"].iter().position(|ending| name.ends_with(ending));
+    let mut files = super::list(folder, kind)?;
+    files.sort_unstable();
+    Ok(files.into_iter().map(|(_, path)| path).collect())
 }
 
-/// The engine has already cut the file, so a later start would find nothing wrong. The note holds the
-/// file as it was found, since the rest of it may be the only copy.
-pub fn note_hole(folder: &Path, as_found: &[u8]) -> StoreError {
-    let noted = fs::write(folder.join(HAS_A_HOLE), as_found).and_then(|()| private::sync_tree(folder));
-    noted.at(folder).err().unwrap_or_else(|| StoreError::damaged(folder, HOLE))
+pub fn check(folder: &Path) -> Result<()> {
+    if folder.join(HAS_A_HOLE).exists() {
+        return Err(StoreError::damaged(folder, "entries are missing from its middle"));
+    }
+    // The alignment has no checksum, and the engine would allocate as much as it says.
+    let has_changed = |[version, alignment]: [u64; 2]| version != FIRST_VERSION && alignment != 0;
+    match files(folder)?.iter().find(|path| header(path).is_some_and(has_changed)) {
+        Some(path) => Err(StoreError::damaged(path, "its header has changed")),
+        None => Ok(()),
+    }
+}
+
+/// Whether a file's records would pass for those of any other, since their checksums leave out its number.
+pub fn is_unnumbered(path: &Path) -> bool {
+    header(path).is_none_or(|[version, _]| version == FIRST_VERSION)
+}
+
+/// A file's version and alignment.
+fn header(path: &Path) -> Option<[u64; 2]> {
+    let mut fields = [[0; 8]; 2];
+    File::open(path).ok()?.read_exact_at(fields.as_flattened_mut(), VERSION_OFFSET).ok()?;
+    Some(fields.map(u64::from_be_bytes))
 }
 
 pub fn watch<T>(folder: &Path, open: impl FnOnce() -> T) -> T {

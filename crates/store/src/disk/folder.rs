@@ -15,6 +15,7 @@ const MAP: &str = "map";
 const LOGS: &str = "logs";
 const CHECKPOINTS: &str = "checkpoints";
 const TAPES: &str = "tapes";
+const DAMAGED: &str = "damaged";
 
 /// Which shard runs each partition, whenever the store has a replica of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,14 +124,30 @@ impl Folder {
         if !part.exists() {
             return Ok(());
         }
-        let name = part.strip_prefix(&self.path).unwrap_or(part).to_string_lossy().replace('/', "-");
-        let damaged = self.path.join("damaged");
-        let target = damaged.join(name);
-        private::create_folder(&damaged).at(&damaged)?;
-        if target.exists() {
-            fs::remove_dir_all(&target).at(&target)?;
-        }
-        fs::rename(part, &target).at(part)?;
+        fs::rename(part, self.clear_place_for(part)?).at(part)?;
         private::sync_folder(part.parent().unwrap_or(&self.path)).at(part)
+    }
+
+    /// As [`set_aside`](Self::set_aside), for a folder of files that stay in use.
+    pub fn copy_aside(&self, part: &Path) -> Result<()> {
+        let (place, files) = (self.clear_place_for(part)?, super::list(part, |name| Some(name.to_owned()))?);
+        let copied = private::create_folder(&place)
+            .and_then(|()| {
+                files.iter().try_for_each(|(name, path)| fs::copy(path, place.join(name)).map(drop))
+            })
+            .and_then(|()| private::sync_tree(&place));
+        // Half a copy would only keep a full disk full.
+        copied.inspect_err(|_| drop(fs::remove_dir_all(&place))).at(&place)
+    }
+
+    fn clear_place_for(&self, part: &Path) -> Result<PathBuf> {
+        let name = part.strip_prefix(&self.path).unwrap_or(part).to_string_lossy().replace('/', "-");
+        let damaged = self.path.join(DAMAGED);
+        let place = damaged.join(name);
+        private::create_folder(&damaged).at(&damaged)?;
+        if place.exists() {
+            fs::remove_dir_all(&place).at(&place)?;
+        }
+        Ok(place)
     }
 }

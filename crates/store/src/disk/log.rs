@@ -5,7 +5,8 @@
 //! worth a second sync: they ride in the record, and reach the tape unsynced. Batches grow
 //! when the disk is behind, so bytes are written twice only while it has time to spare.
 
-use super::serial::{self, Serial};
+use super::engine_files::{EngineFiles, REFUSED_CUT};
+use super::serial::{Badge, Serial};
 use super::spares::Spares;
 use super::{Span, Tape, engine_flaws};
 use crate::error::{At, Result, StoreError};
@@ -22,7 +23,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{io, thread};
 use tablestack_net::private;
 use tablestack_protocol::content::Address;
-use tablestack_protocol::{FORMAT_VERSION, PartitionId, codec};
+use tablestack_protocol::{PartitionId, codec};
 use tablestack_replica::{Entry, LogState, Write};
 
 /// What one batch has for one tape is large from this size on.
@@ -34,7 +35,6 @@ const PURGE_BYTES: u64 = FILE_BYTES;
 const READ_ENTRIES: u64 = 4096;
 
 const STATE_KEY: &[u8] = b"state";
-const FORMAT_KEY: &[u8] = b"format";
 const SERIAL_KEY: &[u8] = b"serial";
 /// The group for what belongs to no partition.
 const OWN_GROUP: u64 = 1 << 32;
@@ -70,21 +70,22 @@ pub struct Logged {
 
 pub struct Log {
     folder: PathBuf,
-    engine: Engine<Spares>,
-    spares: Arc<Spares>,
+    engine: Engine<EngineFiles>,
+    files: Arc<EngineFiles>,
     /// How often a partition has dropped its oldest entries since the last purge.
     compactions: AtomicUsize,
     written_bytes: AtomicUsize,
     /// The engine panics if two threads rewrite its files at once.
     rewriting: Mutex<()>,
-    /// That of the last batch. It is held while one is written.
-    writing: Mutex<Serial>,
+    /// The serial number of the last batch. It is held while one is written.
+    writing: Mutex<u64>,
 }
 
 impl Log {
     /// Cuts off a torn tail. Damage elsewhere is an error, now or when it is read.
     pub fn open(folder: PathBuf) -> Result<Log> {
         private::create_folder(&folder).at(&folder)?;
+        let badge = Badge::of_log(&folder)?;
         engine_flaws::check(&folder)?;
         let config = raft_engine::Config {
             dir: folder.to_string_lossy().into(),
@@ -93,32 +94,16 @@ impl Log {
             purge_threshold: ReadableSize(PURGE_BYTES),
             ..Default::default()
         };
-        let newest_file = serial::newest_file(&folder)?;
-        let spares = Arc::<Spares>::default();
-        spares.clear(&folder).at(&folder)?;
-        let open = || Engine::open_with_file_system(config, spares.clone());
-        let engine = engine_flaws::watch(&folder, open).map_err(|error| match error {
-            // It has tried to cut damage off a file that is not the last, and so is open only for reading.
-            raft_engine::Error::Io(cause) if cause.kind() == io::ErrorKind::InvalidInput => {
-                StoreError::damaged(&folder, "one of its older files ends in damage")
-            }
-            error => translate(error, &folder),
-        })?;
+        let files = Arc::new(EngineFiles { badge, spares: Spares::without_leftovers(&folder)? });
+        let open = || Engine::open_with_file_system(config, files.clone());
+        let engine = engine_flaws::watch(&folder, open).map_err(|error| translate(error, &folder))?;
         // The engine has made files whose headers it does not sync.
         private::sync_tree(&folder).at(&folder)?;
-        let (compactions, written_bytes, rewriting) = Default::default();
-        let writing = Mutex::new(Serial::first());
-        let log = Log { folder, engine, spares, compactions, written_bytes, rewriting, writing };
-        if let Some(found) = log.get(OWN_GROUP, FORMAT_KEY)?.filter(|&found| found != FORMAT_VERSION) {
-            return Err(StoreError::OtherFormat { path: log.folder, found });
-        }
-        let last = log.get(OWN_GROUP, SERIAL_KEY)?;
-        if serial::goes_on_after(last, &newest_file) {
-            return Err(engine_flaws::note_hole(&log.folder, &newest_file));
-        }
-        *log.writing.lock() = last.unwrap_or_else(Serial::first);
-        // This also syncs whatever a killed store had written, before anything is made of it.
-        log.commit(|batch| batch.put(OWN_GROUP, FORMAT_KEY.into(), codec::encode(&FORMAT_VERSION).into()))?;
+        let (compactions, written_bytes, rewriting, writing) = Default::default();
+        let log = Log { folder, engine, files, compactions, written_bytes, rewriting, writing };
+        *log.writing.lock() = log.get(OWN_GROUP, SERIAL_KEY)?.map_or(0, |last: Serial| last.number);
+        // With a batch after it, nothing that has been recovered can later pass for a torn tail.
+        log.commit(|_| Ok(()))?;
         Ok(log)
     }
 
@@ -154,10 +139,10 @@ impl Log {
         })
     }
 
-    /// Deletes all that the log has of a partition.
-    pub fn forget(&self, partition: PartitionId) -> Result<()> {
+    /// Deletes all that the log has of some partitions.
+    pub fn forget(&self, partitions: &[PartitionId]) -> Result<()> {
         self.commit(|batch| {
-            batch.add_command(group(partition), Command::Clean);
+            partitions.iter().for_each(|&partition| batch.add_command(group(partition), Command::Clean));
             Ok(())
         })
     }
@@ -209,7 +194,7 @@ impl Log {
 
     /// Gives back the disk under the files that were kept to be written over.
     pub fn drop_spares(&self) -> Result<()> {
-        self.spares.clear(&self.folder).at(&self.folder)
+        self.files.spares.clear().at(&self.folder)
     }
 
     /// Frees old files, and names the partitions whose entries keep it from freeing more.
@@ -244,10 +229,11 @@ impl Log {
     }
 
     fn commit(&self, fill: impl FnOnce(&mut LogBatch) -> raft_engine::Result<()>) -> Result<()> {
-        let (mut batch, mut serial) = (LogBatch::default(), self.writing.lock());
-        *serial = serial.next();
+        let (mut batch, mut number) = (LogBatch::default(), self.writing.lock());
+        *number += 1;
+        let serial = self.files.badge.serial(*number);
         let written = fill(&mut batch)
-            .and_then(|()| batch.put(OWN_GROUP, SERIAL_KEY.into(), codec::encode(&*serial).into()))
+            .and_then(|()| batch.put(OWN_GROUP, SERIAL_KEY.into(), codec::encode(&serial).into()))
             .and_then(|()| self.engine.write(&mut batch, true));
         self.written_bytes.fetch_add(written.map_err(io::Error::other).at(&self.folder)?, Ordering::Relaxed);
         Ok(())
@@ -303,6 +289,7 @@ fn pack(entry: &Entry, tape_is_synced: bool) -> Record {
 
 fn translate(error: raft_engine::Error, folder: &Path) -> StoreError {
     match error {
+        raft_engine::Error::Io(cause) if cause.kind() == REFUSED_CUT => StoreError::damaged(folder, cause),
         raft_engine::Error::Io(cause) => StoreError::Disk { path: folder.into(), cause },
         error @ (raft_engine::Error::TryAgain(_) | raft_engine::Error::Other(_)) => {
             StoreError::Disk { path: folder.into(), cause: io::Error::other(error) }

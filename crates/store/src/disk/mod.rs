@@ -11,6 +11,7 @@
 
 mod checkpoints;
 mod direct;
+mod engine_files;
 mod engine_flaws;
 mod folder;
 mod log;

@@ -14,9 +14,8 @@ use std::fs;
 use std::sync::Arc;
 use tablestack_net::private;
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
-use tablestack_protocol::content::Address;
 use tablestack_protocol::{PartitionId, codec};
-use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, LogState, Start};
+use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, LogState, Mark, Start};
 
 const FOUNDING_TOKEN: &str = "founding";
 /// How much of a log is in memory at once while it is checked.
@@ -65,14 +64,21 @@ impl ShardDisk {
         })?;
         let founding = log.folder().join(FOUNDING_TOKEN).exists();
         let mut disk = ShardDisk { log, partitions: BTreeMap::new() };
-        let mut starts = Vec::new();
+        let (mut starts, mut damaged) = (Vec::new(), Vec::new());
         for &id in partitions {
             let bulk = map.partitions.get(&id).is_some_and(|partition| partition.kind == PartitionKind::Bulk);
-            let start = match disk.recover_partition(folder, id, map, bulk.then_some(cache_bytes))? {
-                Start::Restart { log: None, checkpoint: None } if founding => Start::Founding,
-                start => start,
-            };
-            starts.push((id, start));
+            let checkpoint = disk.open_partition(folder, id, map, bulk.then_some(cache_bytes))?;
+            let log = disk.check_log(id, checkpoint.as_ref().map(|it| &it.mark)).or_else(|error| {
+                damaged.push(id);
+                tolerate(error, &[id], map).map(|()| None)
+            })?;
+            let is_new = founding && log.is_none() && checkpoint.is_none();
+            starts.push((id, if is_new { Start::Founding } else { Start::Restart { log, checkpoint } }));
+        }
+        if !damaged.is_empty() {
+            // The shard's other partitions go on with these files.
+            folder.copy_aside(disk.log.folder())?;
+            disk.log.forget(&damaged)?;
         }
         Ok((disk, starts))
     }
@@ -83,7 +89,7 @@ impl ShardDisk {
         let files = &self.partitions[&id];
         let _alone = files.receiving.lock();
         if self.log.state(id)?.is_some() {
-            self.log.forget(id)?;
+            self.log.forget(&[id])?;
         }
         files.checkpoints.lock().clear()?;
         files.tape.clear()
@@ -112,34 +118,28 @@ impl ShardDisk {
         Ok(entries)
     }
 
-    fn recover_partition(
+    fn open_partition(
         &mut self,
         folder: &Folder,
         id: PartitionId,
         map: &ClusterMap,
         cache_bytes: Option<u64>,
-    ) -> Result<Start> {
+    ) -> Result<Option<Checkpoint>> {
         let (checkpoints, loaded) = Checkpoints::open::<Kernel>(folder.checkpoints(id)).or_else(|error| {
             tolerate(error, &[id], map)?;
             folder.set_aside(&folder.checkpoints(id))?;
             Checkpoints::open(folder.checkpoints(id))
         })?;
-        let checkpoint = loaded.map(|(mark, kernel)| Checkpoint { mark, kernel: Arc::new(kernel) });
-        let mark = checkpoint.as_ref().map(|checkpoint| &checkpoint.mark);
-        let (saved, released) = mark.map(|mark| (mark.index, mark.tape)).unwrap_or_default();
         let tape = Tape::open(folder.tape(id), cache_bytes)?;
         self.partitions
             .insert(id, Partition { tape, checkpoints: checkpoints.into(), receiving: Mutex::default() });
-        let log = self.check_log(id, saved, released).or_else(|error| {
-            tolerate(error, &[id], map)?;
-            self.log.forget(id).map(|()| None)
-        })?;
-        Ok(Start::Restart { log, checkpoint })
+        Ok(loaded.map(|(mark, kernel)| Checkpoint { mark, kernel: Arc::new(kernel) }))
     }
 
-    /// Reads a partition's whole log. The tape is known to be synced only up to entry `saved`, so the
+    /// Reads a partition's whole log. The tape is known to be synced only up to its checkpoint, so the
     /// small attachments of later ones are written again.
-    fn check_log(&self, id: PartitionId, saved: u64, released: Address) -> Result<Option<LogState>> {
+    fn check_log(&self, id: PartitionId, checkpoint: Option<&Mark>) -> Result<Option<LogState>> {
+        let (saved, released) = checkpoint.map(|mark| (mark.index, mark.tape)).unwrap_or_default();
         let Some(state) = self.log.state(id)? else { return Ok(None) };
         let (tape, mut unread) = (&self.partitions[&id].tape, state.range());
         while !unread.is_empty() {

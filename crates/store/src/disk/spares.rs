@@ -6,10 +6,10 @@
 //! A record's checksum covers the number of its file, so what is left in a spare is never taken for a
 //! record. That holds only within one log, so no spare outlives a restart.
 
+use super::engine_flaws;
+use crate::error::{At, Result};
 use parking_lot::Mutex;
-use raft_engine::env::{DefaultFileSystem as Plain, FileSystem, Permission};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fs, io};
 
 const MAX_SPARES: usize = 16;
@@ -19,17 +19,31 @@ const EXTENSION: &str = "spare";
 pub struct Spares(Mutex<Vec<PathBuf>>);
 
 impl Spares {
-    /// Deletes them, and any that an earlier life has left.
-    pub fn clear(&self, folder: &Path) -> io::Result<()> {
+    /// Deletes those that an earlier life has left.
+    pub fn without_leftovers(folder: &Path) -> Result<Spares> {
+        let leftovers = super::list(folder, |name| name.ends_with(EXTENSION).then_some(()))?;
+        leftovers.iter().try_for_each(|((), path)| fs::remove_file(path).at(path))?;
+        Ok(Spares::default())
+    }
+
+    pub fn clear(&self) -> io::Result<()> {
+        self.0.lock().drain(..).try_for_each(fs::remove_file)
+    }
+
+    /// Gives a spare the name of a new file, and returns whether there was one.
+    pub fn reuse_as(&self, path: &Path) -> io::Result<bool> {
+        // A write does not wait while spares are being deleted.
+        let spare = self.0.try_lock().filter(|_| is_appended_to(path)).and_then(|mut spares| spares.pop());
+        spare.map_or(Ok(false), |spare| fs::rename(spare, path).map(|()| true))
+    }
+
+    pub fn keep_or_delete(&self, path: &Path) -> io::Result<()> {
         let mut spares = self.0.lock();
-        spares.clear();
-        for file in fs::read_dir(folder)? {
-            let path = file?.path();
-            if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                fs::remove_file(path)?;
-            }
+        if !is_appended_to(path) || spares.len() >= MAX_SPARES || engine_flaws::is_unnumbered(path) {
+            return fs::remove_file(path);
         }
-        Ok(())
+        let spare = path.with_extension(EXTENSION);
+        fs::rename(path, &spare).map(|()| spares.push(spare))
     }
 }
 
@@ -38,60 +52,34 @@ fn is_appended_to(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "raftlog")
 }
 
-impl FileSystem for Spares {
-    type Handle = <Plain as FileSystem>::Handle;
-    type Reader = <Plain as FileSystem>::Reader;
-    type Writer = <Plain as FileSystem>::Writer;
-
-    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Self::Handle> {
-        // A write does not wait while spares are being deleted. Nor may one be deleted on its way here.
-        let mut spares = self.0.try_lock().filter(|_| is_appended_to(path.as_ref()));
-        match spares.as_mut().and_then(|spares| spares.pop()) {
-            Some(spare) => Plain.reuse_and_open(spare.as_path(), path.as_ref()),
-            None => Plain.create(path),
-        }
-    }
-
-    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        let (path, mut spares) = (path.as_ref(), self.0.lock());
-        if !is_appended_to(path) || spares.len() >= MAX_SPARES {
-            return Plain.delete(path);
-        }
-        let spare = path.with_extension(EXTENSION);
-        fs::rename(path, &spare).map(|()| spares.push(spare))
-    }
-
-    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Self::Handle> {
-        Plain.open(path, permission)
-    }
-
-    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        Plain.rename(from, to)
-    }
-
-    fn new_reader(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Reader> {
-        Plain.new_reader(handle)
-    }
-
-    fn new_writer(&self, handle: Arc<Self::Handle>) -> io::Result<Self::Writer> {
-        Plain.new_writer(handle)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::engine_files::EngineFiles;
+    use crate::disk::serial::Badge;
     use raft_engine::{Config, Engine, LogBatch, ReadableSize};
+    use std::sync::Arc;
+    use tablestack_protocol::codec;
 
-    fn open(folder: &Path) -> Engine<Spares> {
+    fn open(folder: &Path) -> Engine<EngineFiles> {
         let size = ReadableSize::kb(32);
         let dir = folder.to_string_lossy().into();
         let config = Config { dir, target_file_size: size, purge_threshold: size, ..Config::default() };
-        Engine::open_with_file_system(config, Arc::default()).unwrap()
+        let files = EngineFiles { badge: Badge::of_log(folder).unwrap(), spares: Spares::default() };
+        Engine::open_with_file_system(config, Arc::new(files)).unwrap()
     }
 
     fn count_spares(folder: &Path) -> usize {
         super::super::list(folder, |name| name.ends_with(EXTENSION).then_some(())).unwrap().len()
+    }
+
+    fn write(engine: &Engine<EngineFiles>, round: u8) {
+        let (mut batch, badge) = (LogBatch::default(), Badge::of_log(engine.path().as_ref()).unwrap());
+        batch.put(1, b"round".to_vec(), vec![round; 3000]).unwrap();
+        batch
+            .put(1, b"serial".to_vec(), codec::encode(&badge.serial(1000 + u64::from(round))).into())
+            .unwrap();
+        engine.write(&mut batch, true).unwrap();
     }
 
     /// Records are of one size, so old ones lie exactly where a new one would follow.
@@ -100,9 +88,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (engine, mut reused) = (open(folder.path()), 0);
         for round in 0..=255 {
-            let (mut batch, before) = (LogBatch::default(), count_spares(folder.path()));
-            batch.put(1, b"round".to_vec(), vec![round; 3000]).unwrap();
-            engine.write(&mut batch, true).unwrap();
+            let before = count_spares(folder.path());
+            write(&engine, round);
             if count_spares(folder.path()) < before {
                 reused += 1;
                 let crashed = tempfile::tempdir().unwrap();
@@ -116,7 +103,26 @@ mod tests {
             }
         }
         assert!(reused > 3);
-        Spares::default().clear(folder.path()).unwrap();
+        Spares::without_leftovers(folder.path()).unwrap();
         assert_eq!(count_spares(folder.path()), 0);
+    }
+
+    #[test]
+    fn a_crash_before_a_spare_has_its_new_header_brings_back_no_old_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |number: u64| folder.path().join(format!("{number:016}.raftlog"));
+        drop(open(folder.path()));
+        // A power cut has dropped the first file's header.
+        fs::write(path(1), []).unwrap();
+        let engine = open(folder.path());
+        (0..64).for_each(|round| write(&engine, round));
+        engine.purge_expired_files().unwrap();
+        let (_, newest) = engine.file_span(raft_engine::internals::LogQueue::Append);
+        drop(engine);
+
+        let spares = super::super::list(folder.path(), |name| name.ends_with(EXTENSION).then_some(()));
+        let ((), oldest) = spares.unwrap().into_iter().min().unwrap();
+        fs::rename(oldest, path(newest + 1)).unwrap();
+        assert!(open(folder.path()).get(1, b"round") == Some(vec![63; 3000]));
     }
 }

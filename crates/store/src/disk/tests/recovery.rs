@@ -19,12 +19,13 @@ use tempfile::TempDir;
 pub const BULK: PartitionId = PartitionId(2);
 pub const SMALL: usize = 1_000;
 pub const LARGE: usize = LARGE_ATTACHMENTS_BYTES;
+const HEADER_BYTES: usize = 69;
 
 pub struct Disk {
     pub folder: Folder,
     /// All that the replica has written.
     pub entries: Vec<Entry>,
-    _path: TempDir,
+    path: TempDir,
 }
 
 impl Disk {
@@ -32,7 +33,7 @@ impl Disk {
         let path = tempfile::tempdir().unwrap();
         let folder = Folder::lock(path.path()).unwrap();
         ShardDisk::found(&folder, 0).unwrap();
-        Disk { folder, entries: Vec::new(), _path: path }
+        Disk { folder, entries: Vec::new(), path }
     }
 
     /// Logs a block of each size, in an entry of its own.
@@ -96,6 +97,10 @@ impl Disk {
         files(&self.folder.log(0), ".raftlog").remove(0)
     }
 
+    fn kept_log_file(&self) -> Vec<u8> {
+        fs::read(&files(&self.path.path().join("damaged/logs-0"), ".raftlog")[0]).unwrap()
+    }
+
     /// Where in the log's file a small block is.
     fn position_of(&self, block: usize) -> usize {
         let wanted = content(block, SMALL);
@@ -156,7 +161,7 @@ fn a_torn_tail_is_cut_off() {
 /// A record whose header is gone looks to the engine like the end of the file.
 #[test]
 fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
-    let after_header = |_: &Disk| 69;
+    let after_header = |_: &Disk| HEADER_BYTES;
     let after_first_block = |disk: &Disk| disk.position_of(0) + SMALL;
     for start in [after_header, after_first_block] {
         let disk = Disk::with_blocks(&[SMALL; 4]);
@@ -165,10 +170,44 @@ fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
         fs::write(disk.log_file(), &bytes).unwrap();
         for _restart in 0..2 {
             assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+            assert!(fs::read(disk.log_file()).unwrap() == bytes);
         }
-        assert!(fs::read(disk.folder.log(0).join("has-a-hole")).unwrap() == bytes);
         assert_eq!(disk.recovered_entries(), None);
+        assert!(disk.kept_log_file() == bytes);
     }
+}
+
+/// The batch before it is then in another file.
+#[test]
+fn a_files_first_batch_may_be_torn_only_if_it_is_the_last() {
+    for (later_batches, survives) in [(0, true), (1, false)] {
+        let disk = Disk::with_blocks(&[SMALL]);
+        let log = Log::open(disk.folder.log(0)).unwrap();
+        log.begin_new_file();
+        (0..=later_batches).for_each(|_| log.forget(&[]).unwrap());
+        drop(log);
+        flip_byte(files(&disk.folder.log(0), ".raftlog").last().unwrap(), HEADER_BYTES + 15);
+        assert_eq!(disk.recovered_entries(), survives.then(|| disk.entries.clone()));
+    }
+}
+
+#[test]
+fn a_log_whose_damage_shows_only_in_one_partitions_entries_is_kept_too() {
+    let disk = Disk::with_blocks(&[SMALL; 3]);
+    flip_byte(&disk.log_file(), disk.position_of(0));
+    let bytes = fs::read(disk.log_file()).unwrap();
+    for _restart in 0..2 {
+        assert_eq!(disk.recovered_entries(), None);
+        assert!(disk.kept_log_file().starts_with(&bytes));
+    }
+}
+
+#[test]
+fn a_log_without_its_badge_is_set_aside() {
+    let disk = Disk::with_blocks(&[SMALL]);
+    fs::remove_file(disk.folder.log(0).join("badge")).unwrap();
+    assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+    assert_eq!(disk.recovered_entries(), None);
 }
 
 #[test]
