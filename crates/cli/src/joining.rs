@@ -18,7 +18,7 @@ pub fn identify(
     file: &StoreFile,
     global: &Global,
 ) -> anyhow::Result<(NodeId, Option<ClusterMap>)> {
-    let (named, member) = (args.node.map(NodeId), tablestack_store::member_in(&args.data));
+    let (named, member) = (args.node.map(NodeId), tablestack_store::member_in(&args.data)?);
     let is_founder = named.is_some_and(|node| node.0 as usize <= file.access.stores.len());
     match named.or(member) {
         Some(node) if is_founder || member.is_some() || args.found => Ok((node, None)),

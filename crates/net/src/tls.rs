@@ -263,3 +263,41 @@ impl Keys {
 fn damaged(why: impl ToString) -> AccessError {
     AccessError::Damaged(why.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+    use tokio::net::TcpListener;
+
+    fn in_next_format(service: Service) -> Vec<u8> {
+        let ours = String::from_utf8(service.protocol()).unwrap();
+        ours.replace(&FORMAT_VERSION.to_string(), &(FORMAT_VERSION + 1).to_string()).into_bytes()
+    }
+
+    #[tokio::test]
+    async fn another_format_is_refused_whichever_end_speaks_it() {
+        let access = Authority::generate().unwrap().issue(Role::Store, vec!["127.0.0.1:1".into()]).unwrap();
+        let connector = Connector::new(&access).unwrap();
+        let ours = Acceptor::new(&access, Gate::new(&access)).unwrap();
+        let mut config = ServerConfig::clone(ours.tls.config());
+        config.alpn_protocols = Service::ALL.map(in_next_format).into();
+        let theirs = TlsAcceptor::from(Arc::new(config));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let next_socket = async || listener.accept().await.unwrap().0;
+
+        for service in Service::ALL {
+            let their_side = async { theirs.accept(next_socket().await).await };
+            let (dialed, _) = tokio::join!(connector.connect_to(&address, service), their_side);
+            assert!(matches!(dialed, Err(ConnectError::WrongVersion)));
+
+            for offer in [vec![in_next_format(service)], Vec::new()] {
+                let socket = TcpStream::connect(&address).await.unwrap();
+                let their_side = connector.0.with_alpn(offer).connect(server_name(Role::Store), socket);
+                let (accepted, _) = tokio::join!(ours.accept(next_socket().await), their_side);
+                assert!(matches!(accepted, Err(ConnectError::WrongVersion)));
+            }
+        }
+    }
+}

@@ -3,7 +3,7 @@
 //! The map is its replicas' Raft configuration, so a new one is on the disk before any shard sees it.
 
 use crate::Settings;
-use crate::disk::Folder;
+use crate::disk::{Folder, tolerate};
 use crate::error::{Result, StoreError};
 use crate::node::{self, Node};
 use crate::shard::Input;
@@ -57,13 +57,13 @@ impl Maps {
 }
 
 /// The number of the store whose folder this is, if the folder has a map to start from.
-pub fn member_in(data: &Path) -> Option<NodeId> {
-    Folder::peek(data).filter(|(node, map)| map.stores.contains_key(node)).map(|(node, _)| node)
+pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
+    Ok(Folder::peek(data)?.filter(|(node, map)| map.stores.contains_key(node)).map(|(node, _)| node))
 }
 
 /// Whether the store whose folder this is has heard of its removal, and so will not start again.
 pub fn was_removed(data: &Path) -> bool {
-    Folder::peek(data).is_some_and(|(node, map)| map.is_removed(node))
+    matches!(Folder::peek(data), Ok(Some((node, map))) if map.is_removed(node))
 }
 
 /// Prepares the data folder of a store that is not in the founding map, with a map that it is in.
@@ -77,9 +77,13 @@ pub fn join(settings: &Settings, map: &ClusterMap) -> Result<()> {
 }
 
 /// The map that a store starts from. Without its own it is like any old disk, and learns from the others.
+/// But it also drops the replicas that have moved here, so those must not be the only ones.
 pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
-    let kept = folder.read_map().or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })?;
-    admit(kept.unwrap_or_else(|| settings.map.clone()), settings)
+    let founding = &settings.map;
+    let kept = folder.read_map(founding, settings.node).or_else(|error| {
+        tolerate(error, &Vec::from_iter(founding.partitions.keys().copied()), founding).map(|()| None)
+    })?;
+    admit(kept.unwrap_or_else(|| founding.clone()), settings)
 }
 
 /// Runs on a thread of its own.

@@ -79,7 +79,7 @@ pub fn serve(
     end_on_panic();
     let gate = Gate::new(&settings.access);
     let acceptor = Acceptor::new(&settings.access, gate.clone())?;
-    if membership::member_in(&settings.data).is_none() {
+    if membership::member_in(&settings.data)?.is_none() {
         address(&settings, &settings.map)?;
     }
     let folder = patiently(|| Folder::lock(&settings.data))?;

@@ -1,11 +1,13 @@
 //! `init`, `store`, `up`, `down` and `status`.
 
 use crate::harness::*;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use tablestack_protocol::{FORMAT_VERSION, codec};
 
 fn pids(cluster: &Cluster) -> Vec<i32> {
     cluster.nodes().iter().map(|node| node.pid.unwrap()).collect()
@@ -194,4 +196,37 @@ fn status_and_the_tables_show_that_a_forcing_has_left_too_few_replicas() {
     cluster.run(&["node", "abandon", "store-2", "store-3", "--accept-data-loss"]).ok();
     assert!(cluster.run(&["status"]).stderr.contains("partitions have fewer than 3 replicas"));
     assert_eq!(lacking(), "t");
+}
+
+#[test]
+fn a_folder_of_another_format_is_refused_and_left_as_it_is() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.run_with_input(&["fs", "put", "-", "/a"], b"kept").ok();
+    cluster.kill(&["store-3"]);
+    let (config, data) = (cluster.path("store.toml"), cluster.path("store-3"));
+    let start = |flag| cluster.run(&["store", "--config", &config, "--data", &data, flag]);
+    let contents = |folder: &str| {
+        let files = files_under(folder.as_ref()).into_iter();
+        files.map(|file| (file.clone(), fs::read(file).unwrap())).collect::<BTreeMap<_, _>>()
+    };
+    // Such a file has a checksum of the rest, and then its format.
+    let make_older = |name: &str| {
+        for (path, mut bytes) in contents(&data).into_iter().filter(|(path, _)| path.ends_with(name)) {
+            bytes[4..8].copy_from_slice(&(FORMAT_VERSION - 1).to_le_bytes());
+            let checksum = codec::checksum(&bytes[4..]);
+            bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+            fs::write(path, bytes).unwrap();
+        }
+    };
+    let refusal = format!("is in format {}, and this release reads format", FORMAT_VERSION - 1);
+
+    // First only its logs are older, as if they had been copied in, and then the whole of it.
+    for name in ["badge", "identity"] {
+        make_older(name);
+        let before = contents(&data);
+        start("--node=3").fails(1, &refusal);
+        assert!(contents(&data) == before);
+    }
+    start("--join=127.0.0.1:1").fails(1, &refusal);
+    assert_eq!(cluster.status()["nodes"].as_array().unwrap().len(), 3);
 }

@@ -123,6 +123,28 @@ fn the_only_copy_is_not_set_aside() {
     eventually("the store has refused", || cluster.log("store-1").contains("has no other replica"));
 }
 
+/// By the founding map, the store would delete the partitions that have moved to it.
+#[test]
+fn a_store_with_only_copies_does_not_start_without_its_map() {
+    let cluster = Cluster::start(&["--stores=2", "--replicas=1", "--workers=0"]);
+    put_files(&cluster, 0);
+    let has_checkpoint = || files_under(cluster.path("store-1/checkpoints/1").as_ref()).len() > 1;
+    cluster.run(&["node", "drain", "store-2"]).ok();
+    eventually("a partition that has moved has a checkpoint", has_checkpoint);
+    cluster.kill_all();
+    let map = cluster.node("store-1").data.join("map");
+    let whole = fs::read(&map).unwrap();
+    let (config, data) = (cluster.path("store.toml"), cluster.path("store-1"));
+    let start = || cluster.run(&["store", "--config", &config, "--node=1", "--data", &data]);
+    fs::write(&map, &whole[1..]).unwrap();
+    start().fails(1, "has no other replica");
+    fs::remove_file(&map).unwrap();
+    start().fails(1, "has no other replica");
+    fs::write(&map, whole).unwrap();
+    cluster.heal();
+    check_files(&cluster, 1);
+}
+
 #[test]
 fn deleted_files_give_their_disk_back() {
     let cluster = Cluster::start(&[]);

@@ -93,14 +93,28 @@ impl Folder {
         Ok(fresh)
     }
 
-    /// Reads whose it is, and its map, without the lock.
-    pub fn peek(path: &Path) -> Option<(NodeId, ClusterMap)> {
-        let node = sealed::read::<Identity>(&path.join(IDENTITY)).ok()??.node;
-        Some((node, sealed::read(&path.join(MAP)).ok()??))
+    /// Reads whose it is, and its map, without the lock. Damage is left for the store to find.
+    pub fn peek(path: &Path) -> Result<Option<(NodeId, ClusterMap)>> {
+        let read = || {
+            let node = sealed::read::<Identity>(&path.join(IDENTITY))?.map(|identity| identity.node);
+            Ok(node.zip(sealed::read(&path.join(MAP))?))
+        };
+        read().or_else(|error: StoreError| if error.is_damage() { Ok(None) } else { Err(error) })
     }
 
-    pub fn read_map(&self) -> Result<Option<ClusterMap>> {
-        sealed::read(&self.path.join(MAP))
+    /// A folder that has none has heard of no map but the `founding` one, so it has no other's partitions.
+    pub fn read_map(&self, founding: &ClusterMap, node: NodeId) -> Result<Option<ClusterMap>> {
+        let path = self.path.join(MAP);
+        let has_files = |folder: PathBuf| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
+        let has_moved_here = |&id: &PartitionId| {
+            !founding.holds(node, id) && (has_files(self.checkpoints(id)) || has_files(self.tape(id)))
+        };
+        match sealed::read(&path)? {
+            None if founding.partitions.keys().any(has_moved_here) => {
+                Err(StoreError::damaged(&path, "it is missing"))
+            }
+            kept => Ok(kept),
+        }
     }
 
     pub fn write_map(&self, map: &ClusterMap) -> Result<()> {

@@ -3,7 +3,7 @@
 //! ```text
 //! identity                     whose folder it is, and which shard runs each partition
 //! map                          the newest map that the store has heard of, unless that is the first
-//! logs/SHARD/                  the logs of one shard's partitions, interleaved
+//! logs/SHARD/                  the logs of one shard's partitions, interleaved, and their badge
 //! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
 //! tapes/PARTITION/             one file for each segment
 //! damaged/                     what was found damaged, kept for whoever wants to know why
@@ -29,7 +29,7 @@ pub use checkpoints::Checkpoints;
 pub use engine_flaws::explain_panic;
 pub use folder::{Folder, Layout};
 pub use log::Log;
-pub use recovery::{Partition, ShardDisk};
+pub use recovery::{Partition, ShardDisk, tolerate};
 pub use runs::runs;
 pub use tape::{Span, Tape};
 

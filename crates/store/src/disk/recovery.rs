@@ -168,7 +168,7 @@ impl ShardDisk {
 }
 
 /// Lets a store start without what is damaged, if other replicas can make up for it.
-fn tolerate(error: StoreError, partitions: &[PartitionId], map: &ClusterMap) -> Result<()> {
+pub fn tolerate(error: StoreError, partitions: &[PartitionId], map: &ClusterMap) -> Result<()> {
     if !error.is_damage() {
         return Err(error);
     }
