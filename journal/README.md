@@ -22,6 +22,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Streams go round a partial cut](partial-cuts.md)
 - [Forcing a partition back](forcing.md)
 - [Mending damage](damage.md)
+- [A patch that does not fit](divergence.md)
 - [SQL: send the bottom of the physical plan to the images](sql-push-down.md)
 - [SQL: each session is a process](sql-runners.md)
 - [Metrics and the dashboard](watching.md)

@@ -48,3 +48,10 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A sound program failed with "cannot hide the worker's credentials", while credentials were being issued beside the worker's. By the code, a file can vanish between the look at it and its cover; that is now tried again. The cause is inferred, not reproduced. | the fault harness with `--real-work`: once in about 12,000 programs | none of its own |
 | Damage in the middle of a log's newest file was taken for a torn tail. When all three stores had it, they went on without acknowledged writes. Each batch now has a serial number, and one that lies beyond the cut gives the damage away. | a checker, by hand, on real processes | `store`: `damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it` |
 | Damage to a log's first record was taken for an empty log, which a lone store then wrote over; and a log with damage further in was cut before it was set aside. Both are now reported, and the file is kept as it was found. | a checker, by hand | the same |
+| A store that died between the engine's cut of a damaged log and our note of it lost the rest of the file, and then saw only a short log. The cut is now [refused](damage.md). | reading | `store`: `damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it` |
+| A log whose damage showed only when one partition's entries were read was dropped for that partition, and not kept. | reading | `store`: `a_log_whose_damage_shows_only_in_one_partitions_entries_is_kept_too` |
+| A log could go back in time. The engine gives a file that has lost its header one of an older kind, whose checksums leave out the file's number. If that file was reused, and the store died before its new header was written, its old records were recovered as the newest. Such a file is now deleted. | reading | `store`: `a_crash_before_a_spare_has_its_new_header_brings_back_no_old_record` |
+| A store whose map was damaged went by the founding one, and so deleted the replicas that had moved to it, even only copies. It now refuses to start if they are. | reading | `cli`: `a_store_with_only_copies_does_not_start_without_its_map` |
+| A follower that a patch did not fit ran the entries on its own tables, and could lead with those. It now [takes the leader's](divergence.md). | reading | `replica`: the stories in `divergence.rs` |
+| The moves of a leader that was cut off from the map's leader waited for the cut to heal. The map's followers now pass its reports on. | reading | `replica`: `a_move_ends_though_its_leader_is_cut_off_from_the_maps` |
+| A store that was started on a folder of another format, with `--join`, first added itself to the cluster, and only then refused the folder. | reading | `cli`: `a_folder_of_another_format_is_refused_and_left_as_it_is` |

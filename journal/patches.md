@@ -26,7 +26,7 @@ A patch has about 480 bytes for each task, and making it takes 6 µs. Followers 
 
 **What makes it safe.** A page that two images share was not touched between them. So a patch fits any replica whose state lies between
 the two, whether it got there by patches or by running entries, and no page needs a name that replicas agree on. A follower
-leaps only over entries that are committed and on its own disk. If a patch is late, lost, or does not fit, it runs those entries. The
+leaps only over entries that are committed and on its own disk. If a patch is late or lost, it runs those entries; if it does not fit, [it has diverged](divergence.md). The
 simulator compares every patched replica with its leader, row by row.
 
 **What it needed.**
