@@ -34,7 +34,7 @@ const BOUNDS_MICROS: [u64; 16] = [
 type Metric<T, V = f64> = (&'static str, &'static str, fn(&T) -> V);
 
 #[rustfmt::skip]
-const OF_STORE: [Metric<Readings, Option<u64>>; 11] = [
+const OF_STORE: [Metric<Readings, Option<u64>>; 12] = [
     ("memory_bytes", "The store's resident memory.", |it| it.memory),
     ("memory_limit_bytes", "Above this, it refuses new work.", |it| Some(it.memory_limit)),
     ("disk_free_bytes", "The room on the disk of its data folder.", |it| it.free_disk),
