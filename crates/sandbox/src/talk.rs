@@ -34,7 +34,7 @@ pub enum Request {
     Size { name: String },
     /// Answer: `Bytes`.
     Read { name: String, offset: u64, len: usize },
-    /// Removes the folder.
+    /// Clears the folder away.
     Close,
 }
 

@@ -4,8 +4,9 @@ use crate::Worker;
 use crate::interpreters::{Interpreters, Python};
 use crate::memory::{Budget, Cache};
 use crate::sandbox::Sandboxes;
+use crate::turns::Turns;
 use lru::LruCache;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::Client;
@@ -30,6 +31,8 @@ pub struct Settings {
     pub observer: Option<Arc<dyn Observer>>,
     /// Without them, `exec` tasks fail.
     pub sandboxes: Option<Arc<dyn Sandboxes>>,
+    /// The most `exec` tasks that run at a time, if that is not left to the slots.
+    pub programs: Option<NonZeroU32>,
     /// Without it, or without sandboxes, Python tasks fail.
     pub python: Option<Python>,
 }
@@ -45,6 +48,7 @@ impl Settings {
             drain: Duration::from_secs(5),
             observer: None,
             sandboxes: None,
+            programs: None,
             python: None,
         }
     }
@@ -80,6 +84,7 @@ pub struct Host {
     /// Held by the one running task that is suspected of killing its workers.
     pub(crate) quarantine: tokio::sync::Mutex<()>,
     pub(crate) interpreters: Option<Interpreters>,
+    pub(crate) programs: Turns,
     homes: Mutex<LruCache<JobId, Arc<[PartitionId]>>>,
     /// Keeps the first workers of all processes from starting at the same partition.
     offset: usize,
@@ -89,16 +94,15 @@ impl Host {
     pub fn new(client: Client, settings: Settings) -> Arc<Host> {
         let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
         let offset = client.random() as u32 as usize;
-        let (interpreters, homes) =
-            (settings.python.clone().map(Interpreters::new), LruCache::new(KNOWN_JOBS).into());
         Arc::new(Host {
+            interpreters: settings.python.clone().map(Interpreters::new),
+            programs: Turns::new(settings.programs.unwrap_or(NonZeroU32::MAX)),
+            homes: LruCache::new(KNOWN_JOBS).into(),
+            quarantine: Default::default(),
             client,
             settings,
             cache,
             budget,
-            quarantine: Default::default(),
-            interpreters,
-            homes,
             offset,
         })
     }

@@ -1,11 +1,11 @@
 //! A process's Python interpreters. They are started when first needed, and stay warm from task to task.
 //!
 //! A task has an interpreter to itself, so to stop the task is to end the interpreter. There may be fewer
-//! interpreters than slots. The other tasks then wait here, and the next starts the moment that one ends,
-//! without a round trip to its partition.
+//! interpreters than slots, and then tasks take [`Turns`].
 
 use crate::attempt::Setback;
 use crate::sandbox::{Duplex, Ended, Exit, Mishap, Resident, Sandboxes};
+use crate::turns::Turns;
 use bytes::Bytes;
 use std::num::NonZeroU32;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -17,7 +17,6 @@ use tablestack_protocol::interpreter::{
 };
 use tablestack_protocol::programs::Command;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// How long an interpreter that has hung up is given to exit.
@@ -29,13 +28,13 @@ const QUOTED_BYTES: usize = 1000;
 pub struct Python {
     /// It must have the package `tablestack`.
     pub program: String,
-    /// The most that run at a time. A task takes up one for each of its slots, or all.
+    /// The most that run at a time.
     pub interpreters: NonZeroU32,
 }
 
 pub(crate) struct Interpreters {
     python: Python,
-    turns: Semaphore,
+    pub turns: Turns,
     /// The one that was used last is on top.
     idle: Mutex<Vec<Interpreter>>,
 }
@@ -48,15 +47,7 @@ pub(crate) struct Interpreter {
 
 impl Interpreters {
     pub fn new(python: Python) -> Interpreters {
-        Interpreters {
-            turns: Semaphore::new(python.interpreters.get() as usize),
-            idle: Mutex::default(),
-            python,
-        }
-    }
-
-    pub async fn await_turn(&self, slots: u32) -> Option<SemaphorePermit<'_>> {
-        self.turns.acquire_many(slots.min(self.python.interpreters.get())).await.ok()
+        Interpreters { turns: Turns::new(python.interpreters), idle: Mutex::default(), python }
     }
 
     /// Gives a task to an interpreter. One that has died while it was idle is no fault of the task's.

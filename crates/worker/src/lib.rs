@@ -8,6 +8,7 @@
 //! - `attempt` is all that a running task may do: read its inputs and write its effects.
 //! - `kinds` has one file for each kind of task.
 //! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
+//! - `turns` holds the tasks that are next, where fewer run at a time than there are slots.
 //!
 //! The simulator runs this code as it is, under the same rules as the client library.
 
@@ -20,6 +21,7 @@ mod memory;
 mod piece;
 mod running;
 pub mod sandbox;
+mod turns;
 mod worker;
 
 pub use host::{Host, Lease, Observer, Settings};

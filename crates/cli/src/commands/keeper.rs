@@ -31,6 +31,10 @@ pub struct Programs {
     /// Hide nothing from programs, not even the credentials. Setuid programs, such as sudo, then work
     #[arg(long, conflicts_with_all = ["run_as", "hide"])]
     trust_programs: bool,
+    /// How many programs this process runs at a time. Other slots hold those that are next, which suits
+    /// commands of a few milliseconds [default: one for each slot]
+    #[arg(long = "programs", env = "TABLESTACK_PROGRAMS", value_name = "COUNT")]
+    pub at_a_time: Option<NonZeroU32>,
     /// The Python that runs functions. It needs the package `tablestack`
     #[arg(long, env = "TABLESTACK_PYTHON", default_value = "python3", value_name = "PROGRAM")]
     python: String,

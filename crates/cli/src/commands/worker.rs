@@ -92,6 +92,7 @@ impl Args {
             cache_bytes: (self.cache as usize) << 20,
             buffer_bytes: (self.buffer.get() as usize) << 20,
             drain: self.drain,
+            programs: self.programs.at_a_time,
             python: Some(self.programs.python()),
             ..Settings::new(&self.name.clone().unwrap_or_else(machine), self.slots.get())
         }

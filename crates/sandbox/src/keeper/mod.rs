@@ -2,22 +2,23 @@
 
 mod capture;
 mod confine;
+mod folder;
 mod program;
 
-use crate::remains::remove_folder;
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings};
 use bytes::Bytes;
 use confine::Covers;
+use folder::Folder;
 use nix::fcntl::OFlag;
 use nix::sys::prctl;
 use program::Watch;
 use serde::Serialize;
 use std::fmt::Display;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -80,9 +81,7 @@ impl Line {
 }
 
 struct Keeper {
-    /// Holds the folder of each program in turn.
-    home: PathBuf,
-    opened: u64,
+    folder: Folder,
     covers: Option<Covers>,
     watch: Watch,
 }
@@ -90,9 +89,9 @@ struct Keeper {
 impl Keeper {
     fn new(settings: &Settings, home: PathBuf, covers: Option<Covers>) -> Result<Keeper, Mishap> {
         let watch = Watch::new().map_err(cannot("watch for signals"))?;
-        let made = DirBuilder::new().mode(0o700).create(&home);
-        made.map_err(cannot(format_args!("make a folder in {}", settings.scratch.display())))?;
-        Ok(Keeper { home, opened: 0, covers, watch })
+        let folder = Folder::within(home)
+            .map_err(cannot(format_args!("make a folder in {}", settings.scratch.display())))?;
+        Ok(Keeper { folder, covers, watch })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
@@ -101,49 +100,44 @@ impl Keeper {
                 Request::Open => line.answer(self.open())?,
                 Request::Append { name, bytes } => line.answer(self.append(&name, &bytes))?,
                 Request::Run(command) => {
-                    let folder = self.folder();
-                    let ended = self.watch.run(command, Stdio::null(), &folder, line);
+                    let ended = self.watch.run(command, Stdio::null(), &self.folder.path(), line);
                     line.answer(ended)?
                 }
                 Request::RunResident(command) => {
-                    let folder = self.folder();
-                    let ended = self.watch.run(command, take_output()?, &folder, line);
+                    let ended = self.watch.run(command, take_output()?, &self.folder.path(), line);
                     line.answer(ended)?
                 }
                 Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
-                Request::Close => remove_folder(&self.folder()),
+                Request::Close => self.folder.close(),
                 Request::Begin { .. } | Request::Beat => {}
             }
         }
     }
 
-    fn folder(&self) -> PathBuf {
-        self.home.join(self.opened.to_string())
-    }
-
     fn open(&mut self) -> Result<bool, Mishap> {
-        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.home.exists() {
+        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.home.exists() {
             return Ok(false);
         }
-        self.opened += 1;
-        fs::create_dir(self.folder()).map(|()| true).map_err(cannot("make the task's folder"))
+        self.folder.open().map(|()| true).map_err(cannot("make the task's folder"))
     }
 
     fn append(&self, name: &str, bytes: &[u8]) -> Result<(), Mishap> {
-        let path = self.folder().join(name);
+        let path = self.folder.path().join(name);
         let append = || {
             path.parent().filter(|_| name.contains('/')).map_or(Ok(()), fs::create_dir_all)?;
             // An input may be the program itself.
             File::options().create(true).append(true).mode(0o755).open(&path)?.write_all(bytes)
         };
-        append().map_err(cannot(format_args!("write the input {name:?} in {}", self.home.display())))
+        append().map_err(cannot(format_args!("write the input {name:?} in {}", self.folder.home.display())))
     }
 
     fn output(&self, name: &str) -> Result<(File, u64), Mishap> {
         // Opening a named pipe must not wait.
-        let file =
-            File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(self.folder().join(name));
+        let file = File::options()
+            .read(true)
+            .custom_flags(OFlag::O_NONBLOCK.bits())
+            .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
             Ok((found, file)) if found.is_file() => Ok((file, found.len())),
             Ok(_) => Err(Mishap::Failed(format!("the output {name:?} is not a regular file"))),
@@ -158,12 +152,6 @@ impl Keeper {
         let mut bytes = vec![0; len];
         let read = self.output(name)?.0.read_exact_at(&mut bytes, offset);
         read.map(|()| bytes.into()).map_err(cannot(format_args!("read the output {name:?}")))
-    }
-}
-
-impl Drop for Keeper {
-    fn drop(&mut self) {
-        remove_folder(&self.home);
     }
 }
 

@@ -22,6 +22,8 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Set
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(Setback::Failed("it was submitted without a good name for each file".into()));
     }
+    let host = attempt.host();
+    let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;
     copy_in(attempt, &mut *sandbox, &inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;

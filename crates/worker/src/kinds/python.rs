@@ -24,7 +24,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, Setback>
         return Err(Setback::Failed("its worker cannot run Python".into()));
     };
     let Assignment { id, attempt: number, slots, inputs, .. } = &attempt.assignment;
-    let _turn = interpreters.await_turn(*slots).await;
+    let _turn = interpreters.turns.take(*slots).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
     let mut interpreter = interpreters.assign(&**sandboxes, &task).await?;

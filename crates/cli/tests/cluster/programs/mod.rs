@@ -7,6 +7,7 @@ mod trees;
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};
 use std::collections::HashMap;
+use std::fs;
 use tablestack_protocol::limits::LOG_BYTES;
 
 /// A task that runs a shell script, with `more` added to its `exec`.
@@ -128,6 +129,49 @@ fn a_retry_starts_afresh_and_its_log_replaces_the_last() {
     cluster.run(&["job", "wait", "lucky"]).ok();
     assert_eq!(log(&cluster, "lucky", "t")["attempt"], 3);
     assert_eq!(cluster.run(&["fs", "get", "/out", "-"]).ok().text(), "3\n");
+}
+
+#[test]
+fn a_folder_is_fresh_whatever_the_last_program_did_to_its_own() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
+    fs::create_dir_all(cluster.path("precious/kept")).unwrap();
+    let messes = [
+        "true",
+        "mkdir -p a/b; touch .hidden a/b/c; ln -s $PRECIOUS link",
+        "mkdir locked; touch locked/file; chmod 0 locked",
+        "chmod 1500 .",
+        "seq -f long-name-%g 2000 | xargs touch",
+        "python3 -c \"import os; os.setxattr('.', 'user.mark', b'')\" || true",
+        "rmdir $PWD",
+        "rmdir $PWD; ln -s $PRECIOUS $PWD",
+        "true",
+    ];
+    let look = "ls -A; stat -c '%F %a %s' .; python3 -c \"import os; print(os.listxattr('.'))\"";
+    let tasks = messes.iter().enumerate().map(|(number, mess)| {
+        let env = json!({"env": {"PRECIOUS": cluster.path("precious")}});
+        let mut task = script(&number.to_string(), &format!("{look}; {mess}"), env);
+        task["after"] = json!(Vec::from_iter(number.checked_sub(1).map(|last| last.to_string())));
+        task
+    });
+    cluster.with_job("run", "messy", tasks).ok();
+    assert_eq!(query(&cluster, "select count(distinct stdout) as looks from logs"), json!([{"looks": 1}]));
+    assert!(fs::exists(cluster.path("precious/kept")).unwrap());
+}
+
+#[test]
+fn no_more_programs_run_than_the_worker_allows_and_the_others_wait_in_its_slots() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let _worker = cluster.start_worker(&["--slots=6", "--programs=1"]);
+    let env = json!({"env": {"LOCK": cluster.path("lock"), "GO": cluster.path("go")}});
+    let alone = "mkdir $LOCK || exit 1; until [ -e $GO ]; do sleep 0.01; done; rmdir $LOCK";
+    let mut tasks: Vec<_> = (0..40).map(|id| script(&id.to_string(), alone, env.clone())).collect();
+    tasks[39]["slots"] = 3.into();
+    cluster.with_job("submit", "queue", tasks).ok();
+    eventually("several have leases", || {
+        query(&cluster, "select count(*) > 1 as several from leases") == json!([{"several": true}])
+    });
+    fs::write(cluster.path("go"), "").unwrap();
+    assert_eq!(cluster.run(&["job", "wait", "queue", "--json"]).ok().json()["reruns"], 0);
 }
 
 #[test]

@@ -1,0 +1,91 @@
+//! The folder in which a keeper's programs run, one after another.
+//!
+//! To remove a folder frees a block, and on a disk that is mounted with `discard` that can take as long as
+//! a sync. So the folder is emptied and renamed for the next program, unless the last has changed the folder itself.
+
+use crate::remains::remove_folder;
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+pub struct Folder {
+    /// The keeper's own, which holds it.
+    pub home: PathBuf,
+    number: u64,
+    /// How it looked when it was made, if it is there.
+    made: Option<Look>,
+}
+
+/// What would set an empty folder apart from a new one.
+#[derive(PartialEq)]
+struct Look {
+    inode: u64,
+    mode: u32,
+    owners: (u32, u32),
+    size: u64,
+    /// Of the names of its extended attributes, among which are access lists.
+    attribute_bytes: Option<usize>,
+}
+
+impl Look {
+    fn of(path: &Path) -> io::Result<Look> {
+        let found = path.symlink_metadata()?;
+        Ok(Look {
+            inode: found.ino(),
+            mode: found.mode(),
+            owners: (found.uid(), found.gid()),
+            size: found.size(),
+            attribute_bytes: rustix::fs::llistxattr(path, &mut [0_u8; 256]).ok(),
+        })
+    }
+}
+
+impl Folder {
+    pub fn within(home: PathBuf) -> io::Result<Folder> {
+        DirBuilder::new().mode(0o700).create(&home)?;
+        Ok(Folder { home, number: 1, made: None })
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.home.join(self.number.to_string())
+    }
+
+    pub fn open(&mut self) -> io::Result<()> {
+        let path = self.path();
+        if self.made.is_none() || !path.exists() {
+            fs::create_dir(&path)?;
+            self.made = Some(Look::of(&path)?);
+        }
+        Ok(())
+    }
+
+    /// Nothing is left of what it held, nor of its name.
+    pub fn close(&mut self) {
+        let used = self.path();
+        self.number += 1;
+        // A link that has taken its place must not be followed, so the look comes first.
+        let is_unchanged = Look::of(&used).is_ok_and(|look| Some(look) == self.made);
+        if !is_unchanged || empty(&used).and_then(|()| fs::rename(&used, self.path())).is_err() {
+            self.made = None;
+            remove_folder(&used);
+        }
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        remove_folder(&self.home);
+    }
+}
+
+fn empty(folder: &Path) -> io::Result<()> {
+    fs::read_dir(folder)?.try_for_each(|entry| {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())
+        } else {
+            fs::remove_file(entry.path())
+        }
+    })
+}

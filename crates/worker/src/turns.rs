@@ -1,0 +1,22 @@
+//! A process may run fewer functions, or programs, than it has slots. The other tasks then wait here, each
+//! with its lease and its slots, and the next starts the moment that one ends, without a round trip to its
+//! partition.
+
+use std::num::NonZeroU32;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub struct Turns {
+    at_a_time: NonZeroU32,
+    free: Semaphore,
+}
+
+impl Turns {
+    pub fn new(at_a_time: NonZeroU32) -> Turns {
+        Turns { at_a_time, free: Semaphore::new(at_a_time.get() as usize) }
+    }
+
+    /// In the order of asking. A task takes up one place for each of its slots, or all.
+    pub async fn take(&self, slots: u32) -> Option<SemaphorePermit<'_>> {
+        self.free.acquire_many(slots.min(self.at_a_time.get())).await.ok()
+    }
+}
