@@ -37,6 +37,8 @@ use tokio::time::{sleep, timeout};
 pub const SMALL_PAGES: &str = "MIMALLOC_ALLOW_THP";
 /// A keeper that has been idle for this long, or at most twice that, is let go.
 const IDLE: Duration = Duration::from_secs(5);
+/// How many keepers are started for one attempt, if the secrets change under each.
+const STARTS: u32 = 4;
 /// A program may have taken its keeper over, so the worker does not believe any length.
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
 /// When a whole session is told to stop, the worker may hear of it this much later than its programs.
@@ -107,22 +109,17 @@ impl Keepers {
 #[async_trait]
 impl Sandboxes for Keepers {
     async fn open(&self) -> Result<Box<dyn Sandbox>, Mishap> {
-        let hire = |keeper| Box::new(Hired { pool: self.0.clone(), keeper: Some(keeper) });
         while let Some(mut keeper) = self.0.take_idle() {
             if let Ok(Ok(true)) = keeper.ask(&Request::Open).await {
-                return Ok(hire(keeper));
+                return Ok(Box::new(Hired { pool: self.0.clone(), keeper: Some(keeper) }));
             }
         }
-        let mut hired = hire(self.0.start(None).await?);
-        if hired.ask(Request::Open).await? { Ok(hired) } else { Err(Mishap::Interrupted) }
+        Ok(Box::new(self.0.hire_new(None).await?))
     }
 
     async fn start_resident(&self, command: Command) -> Result<Resident, Mishap> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
-        let mut hired = Hired { pool: self.0.clone(), keeper: Some(self.0.start(Some(&theirs)).await?) };
-        if !hired.ask(Request::Open).await? {
-            return Err(Mishap::Interrupted);
-        }
+        let mut hired = self.0.hire_new(Some(&theirs)).await?;
         let ended = Owned::spawn(async move {
             let ended = hired.run_program(Request::RunResident(command)).await;
             drop(hired.keeper.take());
@@ -144,7 +141,18 @@ impl Pool {
         idle.remove(position).map(|(keeper, _)| keeper)
     }
 
-    /// `output` is for a resident program.
+    /// A new keeper, with its folder open. `output` is for a resident program.
+    async fn hire_new(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Hired, Mishap> {
+        for _ in 0..STARTS {
+            let mut hired = Hired { pool: self.clone(), keeper: Some(self.start(output).await?) };
+            if hired.ask(Request::Open).await? {
+                return Ok(hired);
+            }
+            drop(hired.keeper.take());
+        }
+        Err(Mishap::Interrupted)
+    }
+
     async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, Mishap> {
         self.sweeper.call_once(|| drop(tokio::spawn(dismiss_idle(Arc::downgrade(self)))));
         let mut settings = self.settings.clone();

@@ -15,8 +15,6 @@ use std::time::SystemTime;
 use std::{io, mem};
 use tablestack_worker::sandbox::Mishap;
 
-const COVER_TRIES: u32 = 8;
-
 /// What the secrets were when they were covered. A file that is new, or is replaced, has no cover.
 pub struct Covers {
     identities: Vec<(PathBuf, Option<(u64, u64)>)>,
@@ -85,20 +83,17 @@ pub fn hide(settings: &Settings) -> io::Result<Covers> {
 /// Returns the identity of the cover, if there was anything to cover.
 fn cover(secret: &Path) -> io::Result<Option<(u64, u64)>> {
     let nothing = Path::new("/dev/null");
-    let mut tries_left = COVER_TRIES;
-    loop {
-        let (mounted, cover) = match fs::metadata(secret) {
-            Ok(found) if found.is_dir() => {
-                (mount(Some("hidden"), secret, Some("tmpfs"), MsFlags::MS_RDONLY, Some("mode=0")), secret)
-            }
-            Ok(_) => (mount(Some(nothing), secret, None::<&str>, MsFlags::MS_BIND, None::<&str>), nothing),
-            Err(_) => return Ok(None),
-        };
-        match mounted {
-            // It has been deleted or replaced since the look at it.
-            Err(Errno::ENOENT) if tries_left > 0 => tries_left -= 1,
-            mounted => return Ok(mounted.map(|()| identity(cover))?),
+    let (mounted, cover) = match fs::metadata(secret) {
+        Ok(found) if found.is_dir() => {
+            (mount(Some("hidden"), secret, Some("tmpfs"), MsFlags::MS_RDONLY, Some("mode=0")), secret)
         }
+        Ok(_) => (mount(Some(nothing), secret, None::<&str>, MsFlags::MS_BIND, None::<&str>), nothing),
+        Err(_) => return Ok(None),
+    };
+    match mounted {
+        // It has gone since the look at it. If another has taken its name, the covers are not intact.
+        Err(Errno::ENOENT) => Ok(None),
+        mounted => Ok(mounted.map(|()| identity(cover))?),
     }
 }
 

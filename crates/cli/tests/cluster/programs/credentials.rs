@@ -10,6 +10,8 @@ use serde_json::json;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 /// Prints whatever holds a key, by every way that it knows, and the variables that lead to one.
 const THIEF: &str = r#"
@@ -52,6 +54,22 @@ fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
     assert_nothing_is_stolen(&cluster, "renewed");
     fs::copy(cluster.path("access.toml"), cluster.path("another.toml")).unwrap();
     assert_nothing_is_stolen(&cluster, "another");
+}
+
+#[test]
+fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=16"]);
+    let [access, guest] = ["access.toml", "guest.toml"].map(|name| cluster.path(name));
+    thread::scope(|scope| {
+        let job = scope.spawn(|| cluster.run(&["exec", "--array=1-2000", "--", "true"]));
+        while !job.is_finished() {
+            for _ in 0..200 {
+                fs::hard_link(&access, &guest).and_then(|()| fs::remove_file(&guest)).unwrap();
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        job.join().unwrap().ok();
+    });
 }
 
 #[test]
