@@ -55,3 +55,6 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A follower that a patch did not fit ran the entries on its own tables, and could lead with those. It now [takes the leader's](divergence.md). | reading | `replica`: the stories in `divergence.rs` |
 | The moves of a leader that was cut off from the map's leader waited for the cut to heal. The map's followers now pass its reports on. | reading | `replica`: `a_move_ends_though_its_leader_is_cut_off_from_the_maps` |
 | A store that was started on a folder of another format, with `--join`, first added itself to the cluster, and only then refused the folder. | reading | `cli`: `a_folder_of_another_format_is_refused_and_left_as_it_is` |
+| With `TABLESTACK_CLUSTER` set, `down` stopped the default cluster instead, and `up` founded one. Both now go by the access file. | following the runbook as a new user | `cli`: `up_and_down_go_by_the_access_file_and_never_by_another_cluster` |
+| `up` started removed stores again, and could link to the dashboard of one. | the same | `cli`: `up_counts_the_stores_that_there_are_and_leaves_a_removed_one_alone` |
+| `status` and the dashboard were content while all new work was refused, and while a forcing had left one copy of everything. | the same | `cli`: `status_and_the_tables_show_a_full_store`, and the one after it |

@@ -27,10 +27,16 @@ pub use global::Global;
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::process::ExitCode;
+use std::sync::LazyLock;
+use tablestack_protocol::FORMAT_VERSION;
+
+/// Releases of one format work together.
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (format {FORMAT_VERSION})", env!("CARGO_PKG_VERSION")));
 
 /// Runs tasks, mail and files on a cluster whose whole state is rows in one replicated database.
 #[derive(Parser)]
-#[command(name = "tablestack", version)]
+#[command(name = "tablestack", version = VERSION.as_str())]
 struct CommandLine {
     #[command(flatten)]
     global: Global,

@@ -14,7 +14,7 @@ pub enum Error {
     Refused(#[from] Refusal),
     #[error("no store has answered for {waited:.0?} ({cause}); is the cluster up?")]
     Unreachable { waited: Duration, cause: String },
-    #[error("the stores turned this client away ({0}); is this the cluster's own access file?")]
+    #[error("the stores turned this client away at {0}")]
     Rejected(String),
     /// Nothing has changed.
     #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]

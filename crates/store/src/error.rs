@@ -27,7 +27,9 @@ pub enum StoreError {
     ForeignFolder { path: PathBuf, owner: String },
     #[error("the data folder {0} has been used; only an empty one can found a cluster")]
     AlreadyFounded(PathBuf),
-    #[error("{path} is in format {found}, and this release reads format {FORMAT_VERSION}")]
+    #[error(
+        "{path} is in format {found}, and this release reads format {FORMAT_VERSION}; run the release that wrote it"
+    )]
     OtherFormat { path: PathBuf, found: u32 },
     #[error("{path} is damaged: {why}")]
     Damaged { path: PathBuf, why: String },

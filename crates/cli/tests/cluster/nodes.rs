@@ -230,3 +230,11 @@ fn a_folder_of_another_format_is_refused_and_left_as_it_is() {
     start("--join=127.0.0.1:1").fails(1, &refusal);
     assert_eq!(cluster.status()["nodes"].as_array().unwrap().len(), 3);
 }
+
+#[test]
+fn status_suspects_that_stores_with_nothing_at_all_were_never_founded() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    STORES.iter().for_each(|store| cluster.wipe(store));
+    cluster.up_with(&[]).ok();
+    eventually("it says so", || cluster.run(&["status"]).stderr.contains("If this cluster has never served"));
+}

@@ -3,11 +3,12 @@
 //! No partition is asked, so this works without a majority. A leader counts only if a majority of its
 //! replicas stand behind it; what is said of any other partition is marked as stale.
 
+mod advice;
+
 use crate::{Exit, OrExit};
 use futures::future::join_all;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::time::Duration;
 use tablestack_net::{Access, ConnectError, Connector};
 use tablestack_protocol::cluster::{
@@ -125,53 +126,6 @@ impl Survey {
         Ok(Survey { health, nodes: nodes.collect(), partitions, map })
     }
 
-    pub fn summary(&self) -> String {
-        let count = |health| self.partitions.iter().filter(|partition| partition.health == health).count();
-        let all = self.partitions.len();
-        match self.health {
-            Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
-            Health::Degraded => {
-                let (degraded, advice) = (count(Health::Degraded), self.advice_on_degraded());
-                format!("{degraded} of {all} partitions serve with a replica that does not vote; {advice}")
-            }
-            Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
-            Health::Unavailable => {
-                let mut reasons = BTreeMap::<_, Vec<_>>::new();
-                for partition in &self.partitions {
-                    if let Some(stuck) = &partition.stuck {
-                        reasons.entry(stuck).or_default().push(partition.partition_id.to_string());
-                    }
-                }
-                let reasons =
-                    reasons.iter().map(|(why, ids)| format!("\n  partition {}: {why}", ids.join(", ")));
-                let reasons: String = reasons.collect();
-                format!("{} of {all} partitions have no leader{reasons}", count(Health::Unavailable))
-            }
-        }
-    }
-
-    /// What needs an operator, though every replica may vote.
-    pub fn warnings(&self) -> Vec<String> {
-        let full = self.nodes.iter().filter_map(|store| {
-            let advice = "remove jobs or files, or add stores";
-            Some(format!("{} is short of {}, so new work is refused; {advice}", store.node, store.short_of?))
-        });
-        let lacking = self.map.partitions.values().filter(|it| self.map.lacks_copies(it)).count();
-        let (all, copies) = (self.partitions.len(), self.map.copies);
-        let few = format!(
-            "{lacking} of {all} partitions have fewer than {copies} replicas; they need stores to copy to"
-        );
-        full.chain((lacking > 0).then_some(few)).collect()
-    }
-
-    fn advice_on_degraded(&self) -> String {
-        let silent = self.nodes.iter().filter(|store| store.error.is_some()).map(|store| store.node.as_str());
-        match silent.collect::<Vec<_>>().join(" and ") {
-            silent if silent.is_empty() => "that passes once it has caught up".into(),
-            silent => format!("start {silent} again, or see `tablestack node remove`"),
-        }
-    }
-
     fn of_silence(answers: Answers) -> anyhow::Result<Survey> {
         for (address, answer) in &answers {
             if let Err(error) = answer
@@ -272,27 +226,6 @@ impl Stuck {
         let voting = voters.len() - silent.len() - rejoining.len();
         (!silent.is_empty() && voting <= voters.len() / 2)
             .then_some(Stuck::AwaitsStores { stores: silent, rejoining })
-    }
-}
-
-impl fmt::Display for Stuck {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Stuck::LogsLost { stores } => write!(
-                out,
-                "the logs of {} are missing or damaged, so saved writes may be lost. Bring their folders \
-                 back, or see `tablestack node abandon`",
-                stores.join(" and ")
-            ),
-            Stuck::AwaitsStores { stores, rejoining } => {
-                write!(out, "it waits for {}", stores.join(" and "))?;
-                if !rejoining.is_empty() {
-                    let rejoining = rejoining.join(" and ");
-                    write!(out, ", without which {rejoining} cannot vote after a restart")?;
-                }
-                write!(out, ". Start what is down, or see `tablestack node abandon {}`", stores.join(" "))
-            }
-        }
     }
 }
 
