@@ -2,6 +2,8 @@
 
 use super::submit;
 use crate::{Global, block_on, job_file};
+use anyhow::bail;
+use std::io::{self, IsTerminal};
 
 /// Submit a job, wait for it, and report on it
 #[derive(clap::Args)]
@@ -23,7 +25,15 @@ pub(super) fn submit_and_wait(
 ) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
-        let report = job_file::run(client, &args.name(client), input, args.pace()).await?;
+        let name = args.name(client);
+        let report = tokio::select! {
+            report = job_file::run(client, &name, input, args.pace()) => report?,
+            // A script's signals are left alone.
+            _ = async { tokio::signal::ctrl_c().await }, if io::stderr().is_terminal() => bail!(
+                "interrupted, but what was saved of job {name} goes on. `tablestack job cancel {name}` stops \
+                 it, and the same command with --name {name} resumes it"
+            ),
+        };
         report.print(global)?;
         report.outcome()
     })
