@@ -37,7 +37,7 @@ use tokio::time::{sleep, timeout};
 pub const SMALL_PAGES: &str = "MIMALLOC_ALLOW_THP";
 /// A keeper that has been idle for this long, or at most twice that, is let go.
 const IDLE: Duration = Duration::from_secs(5);
-/// How many keepers are started for one attempt, if the secrets change under each.
+/// How many keepers are started for one attempt, if the secrets or the mounts change under each.
 const STARTS: u32 = 4;
 /// A program may have taken its keeper over, so the worker does not believe any length.
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;

@@ -20,7 +20,7 @@ pub const SILENCE: Duration = SELF_FENCE.saturating_sub(HEARTBEAT);
 pub enum Request {
     /// Comes first. Answer: why the secrets could not be hidden, if so, and then the keeper ends.
     Begin { settings: Settings, folder: PathBuf },
-    /// Makes a fresh folder. Answer: `false` if the secrets have changed, so that another keeper must.
+    /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
     Open,
     /// Answer: `()`.
     Append { name: String, bytes: Bytes },

@@ -4,11 +4,13 @@ use super::cannot;
 use crate::Settings;
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{self, User};
 use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::fs::{self, File};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -21,14 +23,18 @@ pub struct Covers {
     access_file: PathBuf,
     /// When the access file's folder had last changed, as of the last look into it.
     searched: Option<SystemTime>,
+    /// The table of the worker's mounts. The keeper has a copy, which later mounts may never reach.
+    mounts: File,
 }
 
 impl Covers {
+    /// Whether a new keeper would see the same. A change may be told only once.
     pub fn are_intact(&mut self) -> bool {
         let changed_at = self.access_file.parent().and_then(|folder| folder.metadata().ok()?.modified().ok());
         let is_searched = mem::replace(&mut self.searched, changed_at) == changed_at;
         (is_searched || credentials_beside(&self.access_file).is_empty())
             && self.identities.iter().all(|(path, cover)| identity(path) == *cover)
+            && poll(&mut [PollFd::new(self.mounts.as_fd(), PollFlags::POLLPRI)], PollTimeout::ZERO) == Ok(0)
     }
 }
 
@@ -72,12 +78,13 @@ fn become_user(name: &str) -> io::Result<()> {
 /// No process may look into another that is outside its user namespace, so this also closes the ways
 /// round the covers through `/proc`, and the worker's memory.
 pub fn hide(settings: &Settings) -> io::Result<Covers> {
+    let mounts = File::open("/proc/self/mountinfo")?;
     enter_namespaces()?;
     let covered = secrets(settings).into_iter().map(|secret| cover(&secret).map(|cover| (secret, cover)));
     let identities = covered.collect::<io::Result<_>>()?;
     // Mounts that a namespace inherits are locked, even against its root.
     enter_namespaces()?;
-    Ok(Covers { identities, access_file: settings.access_file.clone(), searched: None })
+    Ok(Covers { identities, access_file: settings.access_file.clone(), searched: None, mounts })
 }
 
 /// Returns the identity of the cover, if there was anything to cover.

@@ -121,6 +121,14 @@ fn samtools_answers_an_indexed_region_query() {
 }
 
 #[test]
+fn a_program_sees_a_mount_that_is_newer_than_its_keeper() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
+    cluster.run(&["exec", "--output=out=/made", "--", "sh", "-c", "touch out"]).ok();
+    let Some(mount) = Mount::new(&cluster, "here", &[]) else { return };
+    cluster.run(&["exec", "--", "sh", "-c", &format!("cat {}/made", mount.folder)]).ok();
+}
+
+#[test]
 fn common_tools_work_unchanged() {
     let cluster = Cluster::start(&["--workers=0"]);
     let Some([mut here, there]) = Mount::pair(&cluster) else { return };
