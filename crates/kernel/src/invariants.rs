@@ -1,8 +1,9 @@
 //! What must hold on one partition between any two entries. The simulator checks it as it goes.
 
 use crate::Kernel;
-use crate::scheduler::Pending;
+use crate::scheduler::{Pending, Visitor};
 use std::collections::BTreeMap;
+use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::tasks::TaskState;
 
 macro_rules! ensure {
@@ -17,6 +18,7 @@ impl Kernel {
     /// Reads every row, and describes the first broken invariant.
     pub fn check(&self) -> Result<(), String> {
         self.check_scheduler()
+            .and_then(|()| self.check_lookups())
             .and_then(|()| self.check_files())
             .map_err(|what| format!("partition {}: {what}", self.partition))
     }
@@ -60,6 +62,29 @@ impl Kernel {
                 let is_ready =
                     part.tasks.get(place.number).is_some_and(|task| task.state == TaskState::Ready);
                 ensure!(is_ready, "task {} of job {job} is queued, but not ready", place.number);
+            }
+        }
+        Ok(())
+    }
+
+    /// A lookup by a worker's name finds what a pass over all rows does.
+    fn check_lookups(&self) -> Result<(), String> {
+        for (id, Visitor { worker, .. }) in self.scheduler.visitors.iter() {
+            let is_found = self.scheduler.visitors_named(&worker.name).any(|(found, _)| found == *id);
+            ensure!(is_found, "visitor {} is not found by its name", worker.name);
+        }
+        for (job, part) in self.scheduler.parts.iter().filter(|(_, part)| !part.removed) {
+            let mut scanned = BTreeMap::<_, Vec<_>>::new();
+            for (number, task) in part.tasks.iter_from(0).filter(|(_, task)| task.started_at.0 > 0) {
+                scanned.entry(task.worker).or_default().push(number);
+            }
+            for (id, tasks) in scanned {
+                let is_named = |worker: &Worker| part.workers.named(&worker.name).any(|found| found == id);
+                ensure!(part.workers.get(&id).is_some_and(is_named), "job {job} has no name for worker {id}");
+                let own = part.given_to(id).filter(|(_, task)| task.worker == id);
+                let mut found: Vec<_> = own.map(|(number, _)| number).collect();
+                found.sort_unstable();
+                ensure!(found == tasks, "job {job} has lost track of the tasks of worker {id}");
             }
         }
         Ok(())

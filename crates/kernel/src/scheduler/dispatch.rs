@@ -147,13 +147,12 @@ impl Kernel {
         let messages = part.set_aside_mail(number)?;
         let pending = part.tasks.get(number)?.pending()?;
         let is_last_step = pending.consumed + messages == pending.spec.messages;
-        if !part.workers.contains(&id.worker) {
-            part.workers.insert(id.worker, visitors.get(&id.worker)?.worker.clone());
-        }
 
         part.count_attempt(number);
         let task = part.tasks.edit(number);
-        (task.state, task.worker, task.started_at) = (TaskState::Running, id.worker, now);
+        task.state = TaskState::Running;
+        let describe = || Some(visitors.get(&id.worker)?.worker.clone());
+        part.workers.assign((number, task), id.worker, now, describe);
         if task.attempts == 1 && is_last_step {
             part.progress.waits.record(now.since(task.ready_at));
         }

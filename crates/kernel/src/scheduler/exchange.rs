@@ -57,7 +57,7 @@ impl Kernel {
         scheduler.grants.insert(id, grant);
         let visitor =
             Visitor { worker, stay: id.stay, since: at.min(now), presence: Presence::Active, seen_at: now };
-        scheduler.visitors.insert(id.worker, visitor);
+        scheduler.welcome(id.worker, visitor);
         Ok(())
     }
 

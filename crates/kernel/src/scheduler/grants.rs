@@ -3,7 +3,7 @@
 //! Silence is counted in logged ticks, so time without a leader does not count, and a failover
 //! reruns nothing.
 
-use super::Scheduler;
+use super::{Scheduler, roster};
 use crate::Kernel;
 use crate::events::EventKind;
 use crate::files::{Age, Witness};
@@ -17,7 +17,7 @@ use tablestack_protocol::exchange::{Effects, Outcome, Worker};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, QUIET_TICKS};
 use tablestack_protocol::planted::Bug;
-use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket, Time};
+use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket, Time, WorkerId};
 
 const REMEMBER_VISITORS: Duration = Duration::from_secs(600);
 const FORGET_EVERY_TICKS: u64 = 100;
@@ -205,19 +205,33 @@ impl Scheduler {
         }
     }
 
+    pub fn grants_of(&self, worker: WorkerId) -> impl Iterator<Item = &Grant> {
+        let grants = self.grants.iter_from(&GrantId { worker, stay: 0 });
+        grants.map_while(move |(id, grant)| (id.worker == worker).then_some(grant))
+    }
+
+    pub fn visitors_named<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (WorkerId, &'a Visitor)> {
+        roster::named(&self.visitor_names, name).filter_map(|id| Some((id, self.visitors.get(&id)?)))
+    }
+
+    pub(super) fn welcome(&mut self, id: WorkerId, visitor: Visitor) {
+        let name = visitor.worker.name.clone();
+        let earlier = self.visitors.insert(id, visitor).map(|earlier| earlier.worker.name);
+        if earlier.as_ref() != Some(&name) {
+            earlier.into_iter().for_each(|earlier| _ = self.visitor_names.remove(&(earlier, id)));
+            self.visitor_names.insert((name, id), ());
+        }
+    }
+
     fn forget_visitors(&mut self, now: Time) {
-        let has_grant = |worker| {
-            self.grants
-                .iter_from(&GrantId { worker, stay: 0 })
-                .next()
-                .is_some_and(|row| row.0.worker == worker)
-        };
+        let has_grant = |worker| self.grants_of(worker).next().is_some();
         let gone = self
             .visitors
             .iter()
             .filter(|(id, visitor)| now.since(visitor.seen_at) > REMEMBER_VISITORS && !has_grant(*id));
-        for (id, since) in gone.map(|(id, visitor)| (*id, visitor.since)).collect::<Vec<_>>() {
+        for (id, Visitor { worker, since, .. }) in gone.cloned().collect::<Vec<_>>() {
             self.visitors.remove(&id);
+            self.visitor_names.remove(&(worker.name, id));
             self.visitor_horizon = self.visitor_horizon.max(since);
         }
     }

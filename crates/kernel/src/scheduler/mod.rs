@@ -10,7 +10,7 @@
 //!
 //! [`grants`] keeps the capacity rows and expires the silent ones, and [`market`] moves workers to the
 //! partitions that have a backlog. In a growing job, [`growth`] takes the place of [`submit`], and [`values`]
-//! reads what the tasks have returned.
+//! reads what the tasks have returned. A [`Roster`] finds a worker's tasks.
 
 mod activity;
 mod commit;
@@ -26,6 +26,7 @@ mod mailbags;
 mod market;
 mod orders;
 mod parts;
+mod roster;
 mod submit;
 mod task;
 mod turns;
@@ -36,6 +37,7 @@ pub use grants::{Finished, Grant, Lease, Presence, Visitor};
 pub use growth::{Share, Tally};
 pub use market::Want;
 pub use parts::Part;
+pub use roster::Roster;
 pub use task::{Fate, Pending, Task};
 
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,7 @@ pub struct Scheduler {
     pub grants: Tree<GrantId, Grant>,
     /// The workers that are here, or were lately.
     pub visitors: Tree<WorkerId, Visitor>,
+    visitor_names: roster::WorkerNames,
     /// Ready tasks that are kept out of their queue for a while.
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
     pub activity: activity::Activity,
@@ -69,7 +72,7 @@ pub struct Scheduler {
 
 tablestack_tables::persist!(Scheduler {
     values: market, newest_job, active, visitor_horizon, staging, leases_granted;
-    tables: parts, grants, visitors, deferred, activity;
+    tables: parts, grants, visitors, visitor_names, deferred, activity;
     scratch: notices
 });
 

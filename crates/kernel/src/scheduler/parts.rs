@@ -3,17 +3,17 @@
 use super::Scheduler;
 use super::growth::Growth;
 use super::mailbags::Bag;
+use super::roster::Roster;
 use super::task::Task;
 use super::turns::Place;
 use crate::Kernel;
 use crate::jobs::PartReport;
 use crate::record::Record;
 use serde::Serialize;
-use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::jobs::{JobState, Progress};
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{JobId, PartitionId, TaskNumber, WorkerId};
+use tablestack_protocol::{JobId, PartitionId, TaskNumber};
 use tablestack_tables::{Array, Tree};
 
 const ROWS_A_STEP: usize = 4096;
@@ -28,8 +28,7 @@ pub struct Part {
     /// How many messages there are.
     pub unconsumed: u64,
     pub logs: Tree<TaskNumber, Log>,
-    /// The workers that its tasks name.
-    pub workers: Tree<WorkerId, Worker>,
+    pub workers: Roster,
     /// Finds a task by its id: see [`Part::find`].
     pub(super) ids: Tree<u64, ()>,
     pub(crate) ready: Tree<Place, ()>,

@@ -4,7 +4,7 @@ use super::mailbags::Bag;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
-use tablestack_protocol::{Name, PartitionId, Time, WorkerId};
+use tablestack_protocol::{Name, PartitionId, TaskNumber, Time, WorkerId};
 use triomphe::Arc;
 
 const SEVERAL: usize = 3;
@@ -19,6 +19,8 @@ pub struct Task {
     pub attempts: u32,
     /// The worker of its last lease, if `started_at` is set.
     pub worker: WorkerId,
+    /// The task that the worker of its first lease had started before: see [`Roster`](super::Roster).
+    pub(super) previous: TaskNumber,
     /// When its last prerequisite so far was recorded. A time of 0 is unset.
     pub ready_at: Time,
     pub started_at: Time,
@@ -74,6 +76,7 @@ impl Default for Task {
             slots: 0,
             attempts: 0,
             worker: WorkerId::default(),
+            previous: 0,
             ready_at: Time::default(),
             started_at: Time::default(),
             finished_at: Time::default(),

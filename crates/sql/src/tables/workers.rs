@@ -14,14 +14,14 @@ use tablestack_kernel::Kernel;
 use tablestack_kernel::scheduler::{Lease, Presence, Task, Visitor};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::limits::{LEASE_TICKS, TICK};
-use tablestack_protocol::{GrantId, Name, PartitionId, WorkerId};
+use tablestack_protocol::{Name, PartitionId, WorkerId};
 
 /// A worker that was sent on, and has not arrived after this long, has died on the way.
 const ARRIVES_WITHIN: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 
 table! {
     /// One row for each worker, until ten minutes after it has gone. One that restarts, or loses its
-    /// leases, goes on under a new name.
+    /// leases, goes on under a new name. A filter on `worker` reads only its rows.
     WORKERS = "workers", gathered(gather) |row: Worker| {
         /// Its name.
         worker: Text = &row.visitor.worker.name,
@@ -112,11 +112,8 @@ impl Question for Visitors {
     type Answer = Vec<Worker>;
 
     fn answer(self, image: &Kernel) -> Vec<Worker> {
-        let visitors = image.scheduler.visitors.iter();
-        let wanted =
-            visitors.filter(|(_, visitor)| self.0.as_ref().is_none_or(|name| *name == visitor.worker.name));
-        let see = |&(id, ref visitor): &(WorkerId, Visitor)| {
-            let grants = || grants_of(image, id);
+        let see = |(id, visitor): (WorkerId, &Visitor)| {
+            let grants = || image.scheduler.grants_of(id);
             Worker {
                 id,
                 partition: image.partition(),
@@ -126,16 +123,15 @@ impl Question for Visitors {
                     && image.stamp().time.since(visitor.seen_at) > ARRIVES_WITHIN,
             }
         };
-        wanted.map(see).collect()
+        visitors(image, self.0.as_deref()).map(see).collect()
     }
 }
 
-pub fn grants_of(
-    image: &Kernel,
-    worker: WorkerId,
-) -> impl Iterator<Item = &tablestack_kernel::scheduler::Grant> {
-    let grants = image.scheduler.grants.iter_from(&GrantId { worker, stay: 0 });
-    grants.map_while(move |(id, grant)| (id.worker == worker).then_some(grant))
+/// Those of this name, or all.
+fn visitors<'a>(image: &'a Kernel, only: Option<&'a str>) -> impl Iterator<Item = (WorkerId, &'a Visitor)> {
+    let named = only.into_iter().flat_map(|name| image.scheduler.visitors_named(name));
+    let all = only.is_none().then(|| image.scheduler.visitors.iter().map(|(id, visitor)| (*id, visitor)));
+    named.chain(all.into_iter().flatten())
 }
 
 struct LeaseRow<'a> {
@@ -156,11 +152,8 @@ async fn plan(wanted: &Wanted) -> Result<Vec<Piece>> {
 }
 
 fn leases(source: &Source) -> impl Iterator<Item = LeaseRow<'_>> {
-    let scheduler = &source.image.scheduler;
-    let grants = scheduler.grants.iter();
-    let named =
-        grants.filter_map(|(id, grant)| Some((&scheduler.visitors.get(&id.worker)?.worker.name, grant)));
-    named.filter(|(worker, _)| source.given.keys.allow("worker", worker)).flat_map(move |(worker, grant)| {
-        grant.leases.iter().map(move |lease| LeaseRow { source, worker, lease })
+    visitors(&source.image, source.given.keys.text("worker")).flat_map(move |(id, visitor)| {
+        let leases = source.image.scheduler.grants_of(id).flat_map(|grant| &grant.leases);
+        leases.map(move |lease| LeaseRow { source, worker: &visitor.worker.name, lease })
     })
 }

@@ -114,7 +114,7 @@ fn invariants_hold_while_stores_are_added_and_every_replica_moves() {
     });
 }
 
-/// Running tasks are found through their leases, and the rest of a worker's by a pass over some rows.
+/// Running tasks are found through their leases, and the rest of a worker's through its chain.
 #[test]
 fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
     under_load(|cluster| {

@@ -1,7 +1,8 @@
 //! What the tables hold, how little a lookup reads, and what the procedures do.
 
+use super::{Error, Session};
 use crate::driving::FOR_EVER;
-use crate::harness::{Cluster, noise};
+use crate::harness::{Cluster, eventually, noise};
 use serde_json::json;
 use tablestack_protocol::codec::checksum;
 
@@ -136,6 +137,62 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         session.query(&format!("explain select id from tasks where job = 'one' and worker = '{worker}'"));
     assert!(plan.contains(&format!("partitions=[{partition}]")), "{plan}");
     assert!(!session.query("explain select id from tasks where worker = 'nobody'").contains("RemoteExec"));
+}
+
+/// Half of the tasks fail, and are retried once their workers have been drained. So they change workers.
+#[test]
+fn lookups_by_worker_agree_with_scans_after_a_retry_a_failover_a_restart_and_a_removal() {
+    const TASKS: usize = 200;
+    let cluster = Cluster::start(&["--slots=8"]);
+    let agree = |rows: usize| {
+        let mut found = 0;
+        // A transaction cannot start again by itself when a leader moves.
+        eventually("the lookups are answered", || {
+            count_by_lookups(&mut cluster.session()).map(|count| found = count).is_ok()
+        });
+        assert_eq!(found, rows);
+    };
+    let task = |n: usize| match n % 2 {
+        0 => json!({"id": format!("t{n}"), "sim": {"sleep_ms": 5}}),
+        _ => json!({"id": format!("t{n}"), "exec": {"argv": ["false"]}}),
+    };
+    cluster.with_job("run", "first", (0..TASKS).map(task)).fails(1, "");
+    agree(TASKS);
+
+    let _successor = cluster.start_worker(&[]);
+    let mut session = cluster.session();
+    for worker in session.query("select distinct worker from tasks").lines() {
+        session.query(&format!("call drain_worker('{worker}')"));
+    }
+    session.query("call retry_job('first')");
+    session.await_rows("select count(*) from tasks where attempts = 2 and state = 'failed'", "100");
+    agree(TASKS);
+
+    cluster.kill(&[&cluster.leader(1)]);
+    cluster.with_job("run", "second", (0..TASKS).step_by(2).map(task)).ok();
+    agree(TASKS + TASKS / 2);
+
+    cluster.down().ok();
+    cluster.heal();
+    agree(TASKS + TASKS / 2);
+
+    cluster.run(&["job", "rm", "first"]).ok();
+    agree(TASKS / 2);
+}
+
+/// Looks up each worker's tasks, and demands the same rows of a scan.
+fn count_by_lookups(session: &mut Session) -> Result<usize, Error> {
+    let mut found = 0;
+    for worker in session.try_query("begin; select distinct worker from tasks")?.lines() {
+        let mut ask = |from| {
+            session.try_query(&format!("select job, id from {from} where worker = '{worker}' order by 1, 2"))
+        };
+        let lookup = ask("tasks")?;
+        // A limit keeps the condition away from the scan.
+        assert_eq!(lookup, ask("(select * from tasks limit 1000000)")?, "{worker}");
+        found += lookup.lines().count();
+    }
+    Ok(found)
 }
 
 #[test]

@@ -1,23 +1,24 @@
 //! Tasks, and how one is found by its id.
 
-use super::{Given, Piece, Size, Source, Wanted, jobs, pieces, workers};
+use super::{Given, Piece, Size, Source, Wanted, jobs, pieces};
 use crate::error::Result;
+use crate::plan::Keys;
 use crate::snapshot::Question;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::iter::empty;
 use tablestack_kernel::Kernel;
 use tablestack_kernel::scheduler::{Fate, Grant, Part, Task};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::tasks::{Obstacle, TaskState};
-use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, TaskRef, Time, WorkerId};
+use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, TaskRef, Time};
 
 table! {
     /// One row for each task that has been saved. A filter on `job` and `id` reads only that row, and one
-    /// on `job` or `partition_id` only theirs. With `state = 'running'` only the rows that have a lease are
-    /// read, and with a `worker` too only that worker's. For its tasks in other states there is no index: it
-    /// passes over the rows of the jobs that the worker has served, on the partitions where it did.
+    /// on `job` or `partition_id` only theirs. One on `worker` reads only the tasks that it has been given, and
+    /// `state = 'running'` only those that have a lease.
     TASKS = "tasks", scanned(plan, rows) |row: Row| {
         /// Its job's name.
         job: Text = row.of.name,
@@ -114,64 +115,60 @@ pub(super) async fn plan(wanted: &Wanted) -> Result<Vec<Piece>> {
         }
         (None, Some(_)) => pieces(wanted.partitions(&[PartitionKind::Work]).await?, given, Size::Few),
         (_, None) => {
-            let mut partitions = wanted.partitions(&[PartitionKind::Work]).await?;
+            let partitions = wanted.partitions(&[PartitionKind::Work]).await?;
             let Some(worker) = wanted.keys.text("worker") else {
                 return Ok(pieces(partitions, given, Size::Many));
             };
             let question = HasRun(worker.into(), given.jobs.keys().copied().collect());
             let questions: Vec<_> =
-                partitions.drain(..).map(|partition| (partition, question.clone())).collect();
+                partitions.into_iter().map(|partition| (partition, question.clone())).collect();
             let answers = wanted.snapshot.ask_each(questions).await?;
-            partitions.extend(answers.into_iter().filter_map(|(partition, has)| has.then_some(partition)));
-            pieces(partitions, given, Size::Some)
+            let served = answers.into_iter().filter_map(|(partition, has)| has.then_some(partition));
+            pieces(served, given, Size::Some)
         }
     })
 }
 
 fn rows(Source { image, given }: &Source) -> impl Iterator<Item = Row<'_>> {
-    let (id, state, worker) = (given.keys.text("id"), given.keys.text("state"), given.keys.text("worker"));
+    let state = given.keys.text("state");
     given.parts(image).flat_map(move |(job, name, part)| {
-        let (of, worker) = (Owner { image, job, name, part }, worker.map(|name| worker_named(part, name)));
+        let of = Owner { image, job, name, part };
         let is_wanted = move |task: &Task| {
-            task.is_defined()
-                && state.is_none_or(|state| part.state_of(task).as_str() == state)
-                && worker.is_none_or(|worker| worker == Some(task.worker))
+            task.is_defined() && state.is_none_or(|state| part.state_of(task).as_str() == state)
         };
-        let tasks = candidates(of, id, state, worker);
+        let tasks = candidates(of, &given.keys);
         tasks.filter(move |(_, task)| is_wanted(task)).map(move |(number, task)| Row { of, number, task })
     })
 }
 
-/// As few rows as can be found cheaply, among which are all with this id, state and worker.
+/// All the rows that are read: as few as can be found cheaply, among which are those with these keys.
 fn candidates<'a>(
     Owner { image, job, part, .. }: Owner<'a>,
-    id: Option<&str>,
-    state: Option<&str>,
-    worker: Option<Option<WorkerId>>,
-) -> impl Iterator<Item = (TaskNumber, &'a Task)> + use<'a> {
-    let leased = |grant: &'a Grant| grant.leases.iter().filter(move |it| it.job == job).map(|it| it.task);
-    let few: Option<BTreeSet<_>> = match (id, state, worker) {
-        (Some(id), ..) => Some(part.find(id).map(|(number, _)| number).into_iter().collect()),
-        (_, _, Some(None)) => Some(BTreeSet::new()),
+    keys: &'a Keys,
+) -> Box<dyn Iterator<Item = (TaskNumber, &'a Task)> + Send + 'a> {
+    let leased = move |grant: &'a Grant| {
+        let leases = grant.leases.iter().filter(move |lease| lease.job == job);
+        leases.filter_map(|lease| Some((lease.task, part.tasks.get(lease.task)?)))
+    };
+    let workers = keys.text("worker").map(|name| part.workers.named(name));
+    match (keys.text("id"), keys.text("state"), workers) {
+        (Some(id), ..) => Box::new(part.find(id).into_iter()),
         (_, Some(state), _) if state != "done" && part.progress.done == part.progress.tasks => {
-            Some(BTreeSet::new())
+            Box::new(empty())
         }
-        (_, Some("failed"), _) if !part.may_have_failures() => Some(BTreeSet::new()),
-        (_, Some("running"), Some(Some(worker))) => {
-            Some(workers::grants_of(image, worker).flat_map(leased).collect())
+        (_, Some("failed"), _) if !part.may_have_failures() => Box::new(empty()),
+        (_, Some("running"), Some(workers)) => {
+            Box::new(workers.flat_map(|worker| image.scheduler.grants_of(worker)).flat_map(leased))
         }
         (_, Some("running"), None) => {
-            Some(image.scheduler.grants.iter().flat_map(|(_, grant)| leased(grant)).collect())
+            Box::new(image.scheduler.grants.iter().flat_map(move |(_, grant)| leased(grant)))
         }
-        _ => None,
-    };
-    let all = few.is_none().then(|| part.tasks.iter_from(0));
-    let few = few.into_iter().flatten().filter_map(|number| Some((number, part.tasks.get(number)?)));
-    few.chain(all.into_iter().flatten())
-}
-
-fn worker_named(part: &Part, name: &str) -> Option<WorkerId> {
-    part.workers.iter().find(|(_, worker)| worker.name == name).map(|row| row.0)
+        (.., Some(workers)) => Box::new(workers.flat_map(|worker| {
+            // Or a task that passed between two workers of one name would be found under both.
+            part.given_to(worker).filter(move |(_, task)| task.worker == worker)
+        })),
+        (.., None) => Box::new(part.tasks.iter_from(0)),
+    }
 }
 
 /// Where the one wanted job has a task of this id. Only its submitter knew, so all partitions are
@@ -251,8 +248,10 @@ impl Question for HasRun {
     type Answer = bool;
 
     fn answer(self, image: &Kernel) -> bool {
-        self.1
-            .iter()
-            .any(|job| image.scheduler.parts.get(job).and_then(|part| worker_named(part, &self.0)).is_some())
+        let mut parts = self.1.iter().filter_map(|job| image.scheduler.parts.get(job));
+        parts.any(|part| part.workers.named(&self.0).next().is_some())
     }
 }
+
+#[cfg(test)]
+mod tests;
