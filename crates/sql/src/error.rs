@@ -27,6 +27,11 @@ pub enum Error {
     OutOfMemory,
     #[error("SQL can only read; to change something, CALL cancel_job, retry_job or drain_worker")]
     ReadOnly,
+    #[error(
+        "there are only queries, EXPLAIN, BEGIN, COMMIT, ROLLBACK, SET name = value, SHOW name, CALL, \
+         and cursors that go forward inside a transaction"
+    )]
+    Unsupported,
     #[error("the transaction has failed, so statements are ignored until ROLLBACK")]
     TransactionFailed,
     #[error("{0}")]
@@ -57,6 +62,7 @@ impl Error {
             Error::TimedOut(_) | Error::Cancelled => "57014",
             Error::OutOfMemory => "53200",
             Error::ReadOnly => "25006",
+            Error::Unsupported => "0A000",
             Error::TransactionFailed => "25P02",
             Error::Syntax(_) => "42601",
             Error::Invalid(_) => "42000",

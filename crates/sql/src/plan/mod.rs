@@ -1,11 +1,13 @@
 //! DataFusion, set up to read the cluster and nothing else.
 //!
 //! [`scan`] gives it the tables, and [`remote`] moves the bottom of each plan to where the rows are,
-//! as far as it is [`tame`].
+//! as far as it is [`tame`], and once its [`subqueries`] have their values.
 
 mod keys;
+mod mend;
 mod remote;
 mod scan;
+mod subqueries;
 mod tame;
 
 pub use keys::Keys;
@@ -17,8 +19,11 @@ use crate::tables::TABLES;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
+use datafusion::execution::{
+    FunctionRegistry, SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
+};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::Analyzer;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
@@ -34,11 +39,15 @@ impl Engine {
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(memory_bytes)))
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
+        let mut analysis = Analyzer::new().rules;
+        analysis.insert(0, Arc::new(subqueries::Prepare));
         let state = SessionStateBuilder::new_with_default_features()
             .with_config(configuration())
             .with_runtime_env(runtime.build_arc()?)
+            .with_analyzer_rules(analysis)
             .with_physical_optimizer_rule(Arc::new(remote::PushDown));
-        let context = SessionContext::new_with_state(state.build());
+        let mut context = SessionContext::new_with_state(state.build());
+        context.register_function_rewrite(Arc::new(mend::Mend))?;
         for table in TABLES {
             context.register_table(table.name, Arc::new(scan::Provider(table)))?;
         }
@@ -83,6 +92,5 @@ fn configuration() -> SessionConfig {
     optimizer.enable_topk_dynamic_filter_pushdown = false;
     optimizer.enable_join_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    optimizer.enable_physical_uncorrelated_scalar_subquery = false;
     config
 }

@@ -6,6 +6,7 @@
 //! that holds one of its images, so only what is left of the rows travels.
 
 use super::scan::{Reach, ScanExec};
+use super::subqueries::AsConstants;
 use super::tame;
 use crate::error::Error;
 use crate::tables::{Source, TABLES};
@@ -29,12 +30,12 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion_proto::bytes::{
-    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_proto_converter,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tablestack_protocol::codec;
 
 /// About how many of a fragment's batches a store has at once, when their reader is slow.
@@ -48,11 +49,7 @@ pub struct PushDown;
 
 impl PhysicalOptimizerRule for PushDown {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let send = |plan: Plan| match scan_under(&plan, tame::BUDGET) {
-            Some(_) => Ok(Transformed::new(RemoteExec::above(plan)?, true, TreeNodeRecursion::Jump)),
-            None => Ok(Transformed::no(plan)),
-        };
-        plan.transform_down(send).data()
+        push_down(plan)
     }
 
     fn name(&self) -> &str {
@@ -62,6 +59,14 @@ impl PhysicalOptimizerRule for PushDown {
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+fn push_down(plan: Plan) -> Result<Plan> {
+    let send = |plan: Plan| match scan_under(&plan, tame::BUDGET) {
+        Some(_) => Ok(Transformed::new(RemoteExec::above(plan), true, TreeNodeRecursion::Jump)),
+        None => Ok(Transformed::no(plan)),
+    };
+    plan.transform_down(send).data()
 }
 
 /// The scan at the bottom of `plan`, if that is a fragment within this budget.
@@ -82,14 +87,26 @@ fn scan_under(plan: &Plan, budget: usize) -> Option<&ScanExec> {
 #[derive(Debug)]
 struct RemoteExec {
     fragment: Plan,
-    encoded: Bytes,
+    /// Set when it first runs, since only then have its subqueries been run.
+    encoded: OnceLock<Bytes>,
     metrics: ExecutionPlanMetricsSet,
 }
 
 impl RemoteExec {
-    fn above(fragment: Plan) -> Result<Plan> {
-        let encoded = physical_plan_to_bytes_with_extension_codec(fragment.clone(), &ScanCodec(None))?;
-        Ok(Arc::new(RemoteExec { fragment, encoded, metrics: ExecutionPlanMetricsSet::new() }))
+    fn above(fragment: Plan) -> Plan {
+        Arc::new(RemoteExec { fragment, encoded: OnceLock::new(), metrics: ExecutionPlanMetricsSet::new() })
+    }
+
+    fn encoded(&self) -> Result<Bytes> {
+        if let Some(encoded) = self.encoded.get() {
+            return Ok(encoded.clone());
+        }
+        let encoded = physical_plan_to_bytes_with_proto_converter(
+            self.fragment.clone(),
+            &ScanCodec(None),
+            &AsConstants,
+        )?;
+        Ok(self.encoded.get_or_init(|| encoded).clone())
     }
 
     fn reach(&self) -> Option<&Reach> {
@@ -118,19 +135,20 @@ impl ExecutionPlan for RemoteExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        children.pop().map_or(Ok(self), RemoteExec::above)
+        Ok(children.pop().map_or(self, RemoteExec::above))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
         Some(self.metrics.clone_inner())
     }
 
-    fn execute(&self, output: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(&self, output: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let Some(Reach::Planned(wanted, pieces)) = self.reach() else {
-            return internal_err!("a fragment has lost its scan");
+            // A subquery's value has turned out too large for a store, so less can be sent there.
+            return push_down(self.fragment.clone())?.execute(output, context);
         };
         let (piece, rows) = (&pieces[output], MetricBuilder::new(&self.metrics).output_rows(output));
-        let encoded = wanted.snapshot.clone().run(piece.partition, self.encoded.clone(), piece.given.clone());
+        let encoded = wanted.snapshot.clone().run(piece.partition, self.encoded()?, piece.given.clone());
         let batches = encoded.try_flatten_stream().map(|encoded| decode_batch(&encoded?));
         let batches = batches.inspect_ok(move |batch| rows.add(batch.num_rows()));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

@@ -5,13 +5,16 @@
 //! they keep between batches counts against the limit on memory. Any other operator stays in the
 //! session's runner and is sent its rows, which is slower and gives the same answer.
 
+use super::subqueries;
 use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{
     BinaryExpr, CaseExpr, CastExpr, Column, DynamicFilterPhysicalExpr, InListExpr, IsNotNullExpr, IsNullExpr,
     LikeExpr, Literal, NegativeExpr, NotExpr, TryCastExpr,
 };
+use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -47,7 +50,11 @@ pub fn cost(operator: &Arc<dyn ExecutionPlan>) -> Option<usize> {
 fn expression_cost(expression: &Arc<dyn PhysicalExpr>, input: &Schema) -> Option<usize> {
     let own = cost_of(&expression.data_type(input).ok()?)?;
     if let Some(literal) = expression.downcast_ref::<Literal>() {
-        return (literal.value().size() <= MAX_LITERAL_BYTES).then_some(0);
+        return is_small(literal.value()).then_some(0);
+    }
+    if expression.is::<ScalarSubqueryExpr>() {
+        // Until it has been run, its value is taken to be small.
+        return subqueries::value_of(expression).is_none_or(|value| is_small(&value)).then_some(0);
     }
     if expression.is::<Column>() {
         return Some(0);
@@ -60,6 +67,10 @@ fn expression_cost(expression: &Arc<dyn PhysicalExpr>, input: &Schema) -> Option
         total += kinds.sum::<Option<usize>>()?;
     }
     Some(total)
+}
+
+fn is_small(constant: &ScalarValue) -> bool {
+    constant.size() <= MAX_LITERAL_BYTES
 }
 
 fn is_tame(expression: &Arc<dyn PhysicalExpr>) -> bool {

@@ -2,8 +2,11 @@
 //!
 //! DataFusion also refuses two columns of one name. So a repeat gets a suffix, which its client never sees.
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, SelectItem, SetExpr};
-use std::collections::HashSet;
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Query, SelectItem, SetExpr, Statement, visit_expressions_mut,
+};
+use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
 
 /// No statement can have this in a name, since the protocol ends its text there.
 const SUFFIX_MARK: char = '\0';
@@ -34,6 +37,33 @@ pub fn name_columns(body: &mut SetExpr) {
         let alias = if is_bare { name } else { format!("{name}{SUFFIX_MARK}{position}") };
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', alias) };
     }
+}
+
+/// DataFusion calls a scalar subquery by its column, and so could not tell the sum of one `count(*)` from
+/// that of another. Repeats of one subquery keep one name, by which `GROUP BY` knows them.
+pub fn name_subqueries(statement: &mut Statement) {
+    let mut namesakes: HashMap<String, Vec<String>> = HashMap::new();
+    let mut rename = |query: &mut Query| {
+        let text = query.to_string().to_lowercase();
+        let SetExpr::Select(select) = &mut *query.body else { return };
+        let [item] = &mut select.projection[..] else { return };
+        let SelectItem::UnnamedExpr(expr) = item else { return };
+        let seen = namesakes.entry(name_of(expr)).or_default();
+        let number = seen.iter().position(|other| *other == text).unwrap_or_else(|| {
+            seen.push(text);
+            seen.len() - 1
+        });
+        if number > 0 {
+            let alias = Ident::with_quote('"', format!("{} {number}", name_of(expr)));
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
+    };
+    let _ = visit_expressions_mut(statement, |expression| {
+        if let Expr::Subquery(query) = expression {
+            rename(query);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// What a client is told that a column is called.

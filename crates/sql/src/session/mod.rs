@@ -145,6 +145,12 @@ impl Session {
             Statement::Set { name, value } => self.settings.set(name, value).map(|()| "SET"),
             Statement::Call(call) => procedures::call(&self.cluster, self.role, call).await.map(|()| "CALL"),
             Statement::Deallocate(_) => Ok("DEALLOCATE"),
+            Statement::Declare { .. } if matches!(self.transaction, Transaction::None) => {
+                Err(Error::Unsupported)
+            }
+            Statement::Declare { .. } => Ok("DECLARE CURSOR"),
+            Statement::Fetch { .. } => Ok("FETCH"),
+            Statement::Close(_) => Ok("CLOSE CURSOR"),
             Statement::Query(_) | Statement::Show(_) => unreachable!("these are planned as queries"),
         }
     }

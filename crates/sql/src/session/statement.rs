@@ -2,7 +2,9 @@
 
 use super::{headings, psql, size};
 use crate::error::{Error, Result};
-use datafusion::sql::sqlparser::ast::{self, Expr, Set, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{
+    self, CloseCursor, Expr, FetchDirection, Ident, Set, Value, visit_expressions_mut,
+};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use std::ops::ControlFlow;
@@ -22,6 +24,17 @@ pub enum Statement {
     Call(Box<ast::Function>),
     /// Of one prepared statement, or of all.
     Deallocate(Option<String>),
+    /// Opens a cursor, which is a portal by another name.
+    Declare {
+        cursor: String,
+        query: Box<ast::Statement>,
+    },
+    /// Of so many rows, or of all.
+    Fetch {
+        cursor: String,
+        rows: Option<usize>,
+    },
+    Close(String),
 }
 
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
@@ -32,17 +45,25 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     statements.into_iter().map(classify).collect()
 }
 
-fn classify(statement: ast::Statement) -> Result<Statement> {
+fn classify(mut statement: ast::Statement) -> Result<Statement> {
     use ast::Statement as Parsed;
     size::check_statement(&statement)?;
+    headings::name_subqueries(&mut statement);
     Ok(match statement {
-        Parsed::Query(mut query) => {
-            headings::name_columns(&mut query.body);
-            Statement::Query(Box::new(Parsed::Query(query)))
-        }
-        Parsed::Explain { statement: ref explained, .. } if matches!(**explained, Parsed::Query(_)) => {
+        Parsed::Query(query) => Statement::Query(with_headings(query)),
+        Parsed::Explain { statement: ref explained, ref options, .. }
+            if matches!(**explained, Parsed::Query(_)) =>
+        {
+            if options.is_some() {
+                return Err(Error::Invalid("write EXPLAIN [ANALYZE] [VERBOSE], without parentheses".into()));
+            }
             Statement::Query(Box::new(statement))
         }
+        Parsed::Declare { stmts } => declare(stmts).ok_or(Error::Unsupported)?,
+        Parsed::Fetch { name, direction, into: None, .. } => {
+            fetch(&name, direction).ok_or(Error::Unsupported)?
+        }
+        Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(cursor_name(&name)),
         Parsed::StartTransaction { .. } => Statement::Begin,
         Parsed::Commit { chain: false, .. } => Statement::Commit,
         Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
@@ -62,8 +83,47 @@ fn classify(statement: ast::Statement) -> Result<Statement> {
         Parsed::Deallocate { name, .. } => {
             Statement::Deallocate(Some(name.value).filter(|name| !name.eq_ignore_ascii_case("all")))
         }
+        Parsed::Set(_)
+        | Parsed::Reset(_)
+        | Parsed::Discard { .. }
+        | Parsed::Commit { .. }
+        | Parsed::Rollback { .. }
+        | Parsed::Savepoint { .. }
+        | Parsed::Prepare { .. }
+        | Parsed::Execute { .. }
+        | Parsed::Close { .. }
+        | Parsed::ShowTables { .. } => return Err(Error::Unsupported),
         _ => return Err(Error::ReadOnly),
     })
+}
+
+fn with_headings(mut query: Box<ast::Query>) -> Box<ast::Statement> {
+    headings::name_columns(&mut query.body);
+    Box::new(ast::Statement::Query(query))
+}
+
+/// Only a cursor that gives text, goes forward and ends with its transaction.
+fn declare(mut declarations: Vec<ast::Declare>) -> Option<Statement> {
+    let ast::Declare { names, binary, scroll, hold, for_query, .. } = declarations.pop()?;
+    let statement =
+        Statement::Declare { cursor: cursor_name(names.first()?), query: with_headings(for_query?) };
+    (![binary, scroll, hold].contains(&Some(true))).then_some(statement)
+}
+
+fn fetch(cursor: &Ident, direction: FetchDirection) -> Option<Statement> {
+    let rows = match direction {
+        FetchDirection::Next | FetchDirection::Forward { limit: None } => Some(1),
+        FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => {
+            Some(limit.to_string().parse().ok().filter(|&rows| rows > 0)?)
+        }
+        FetchDirection::All | FetchDirection::ForwardAll => None,
+        _ => return None,
+    };
+    Some(Statement::Fetch { cursor: cursor_name(cursor), rows })
+}
+
+fn cursor_name(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
 }
 
 impl Statement {
@@ -99,7 +159,7 @@ impl Statement {
             ControlFlow::<()>::Continue(())
         };
         let _ = match self {
-            Statement::Query(query) => visit_expressions_mut(query, visit),
+            Statement::Query(query) | Statement::Declare { query, .. } => visit_expressions_mut(query, visit),
             Statement::Call(call) => visit_expressions_mut(call, visit),
             _ => return,
         };

@@ -1,7 +1,7 @@
 //! One connection's messages, from its login to its end.
 
 use super::messages::{Incoming, Outgoing};
-use super::portals::{Portal, Portals};
+use super::portals::{End, Portal, Portals};
 use crate::error::{Error, Result};
 use crate::runner::Alarm;
 use crate::session::{Session, Statement, Transaction, parse};
@@ -11,7 +11,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     BindComplete, CloseComplete, Describe, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
 };
-use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::response::{CommandComplete, ReadyForQuery, TransactionStatus};
 use pgwire::messages::{
     DecodeContext, PgWireBackendMessage as Told, PgWireFrontendMessage as Asked, ProtocolVersion,
 };
@@ -129,11 +129,11 @@ impl Conversation {
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         let statements = parse(text)?;
         if statements.is_empty() {
-            return self.outgoing.send(Told::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+            return self.outgoing.send(End::Empty.message()).await;
         }
         for statement in statements {
             let mut portal = Portal::new(Some(self.session.plan(statement).await?), &[])?;
-            if let Some(description) = portal.description() {
+            if let Some(description) = self.portals.description(&portal) {
                 self.outgoing.send(description).await?;
             }
             self.execute(&mut portal, None).await?;
@@ -146,9 +146,25 @@ impl Conversation {
         match portal.command() {
             Some(Statement::Deallocate(name)) => self.portals.deallocate(name.as_deref()),
             Some(Statement::Commit | Statement::Rollback) => self.portals.close_all(),
+            Some(Statement::Declare { cursor, query }) => {
+                self.portals.declare(cursor, self.session.plan(Statement::Query(query.clone())).await?)?
+            }
+            Some(Statement::Fetch { cursor, rows }) => return self.fetch(cursor, *rows).await,
+            Some(Statement::Close(cursor)) => drop(self.portals.take(cursor)?),
             _ => {}
         }
-        self.outgoing.send(end).await
+        self.outgoing.send(end.message()).await
+    }
+
+    async fn fetch(&mut self, cursor: &str, limit: Option<usize>) -> Result<()> {
+        let mut portal = self.portals.take(cursor)?;
+        if portal.command().is_some() {
+            return Err(Error::Invalid(format!("{cursor} is not a query")));
+        }
+        let end = portal.execute(&mut self.session, limit, &mut self.outgoing).await?;
+        self.portals.put_back(cursor.into(), portal);
+        let sent = if let End::Rows { sent, .. } = end { sent } else { 0 };
+        self.outgoing.send(Told::CommandComplete(CommandComplete::new(format!("FETCH {sent}")))).await
     }
 
     async fn describe(&mut self, describe: Describe) -> Result<Told> {
@@ -156,9 +172,9 @@ impl Conversation {
         let description = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let (types, portal) = self.portals.rehearse(&name, &self.session).await?;
             self.outgoing.send(Told::ParameterDescription(ParameterDescription::new(types))).await?;
-            portal.description()
+            self.portals.description(&portal)
         } else {
-            self.portals.get(&name)?.description()
+            self.portals.description(self.portals.get(&name)?)
         };
         Ok(description.unwrap_or(Told::NoData(NoData::new())))
     }

@@ -1,4 +1,5 @@
 //! Prepared statements, and portals: statements with their parameters, whose rows are sent as asked for.
+//! A cursor is a portal too.
 
 use super::messages::Outgoing;
 use super::values::{self, Encoder};
@@ -42,6 +43,25 @@ enum Progress {
     Suspended(BoxStream<'static, Result<DataRow>>, Instant),
     Expired,
     Finished,
+}
+
+/// How one execution of a portal has ended.
+pub enum End {
+    Empty,
+    Command(&'static str),
+    Rows { sent: usize, is_suspended: bool },
+}
+
+impl End {
+    pub fn message(self) -> Told {
+        let complete = |tag| Told::CommandComplete(CommandComplete::new(tag));
+        match self {
+            End::Empty => Told::EmptyQueryResponse(EmptyQueryResponse::new()),
+            End::Command(tag) => complete(tag.into()),
+            End::Rows { is_suspended: true, .. } => Told::PortalSuspended(PortalSuspended::new()),
+            End::Rows { sent, .. } => complete(format!("SELECT {sent}")),
+        }
+    }
 }
 
 impl Portals {
@@ -94,6 +114,22 @@ impl Portals {
         )
     }
 
+    pub fn declare(&mut self, cursor: &str, planned: Planned) -> Result<()> {
+        if self.portals.contains_key(cursor) {
+            return Err(Error::Invalid(format!("the cursor {cursor} is open already")));
+        }
+        insert(&mut self.portals, Some(cursor.into()), Portal::new(Some(planned), &[])?, MAX_PORTALS)
+    }
+
+    /// The columns of a portal's rows, if it has any.
+    pub fn description(&self, portal: &Portal) -> Option<Told> {
+        let source = match portal.command() {
+            Some(Statement::Fetch { cursor, .. }) => self.portals.get(cursor)?,
+            _ => portal,
+        };
+        Some(Told::RowDescription(source.encoder.as_ref()?.description()))
+    }
+
     /// A prepared statement's types of parameter, and a portal for it in which they are all null.
     pub async fn rehearse(&mut self, name: &str, session: &Session) -> Result<(Vec<u32>, Portal)> {
         let prepared = self.prepared(name)?;
@@ -144,7 +180,7 @@ impl Portals {
 }
 
 fn no_portal(name: &str) -> Error {
-    Error::Protocol(format!("there is no portal {name:?}"))
+    Error::Protocol(format!("there is no portal or cursor {name:?}"))
 }
 
 fn insert<T>(named: &mut HashMap<String, T>, name: Option<String>, value: T, limit: usize) -> Result<()> {
@@ -171,30 +207,22 @@ impl Portal {
         Ok(Portal { planned, encoder, progress: Progress::Unstarted })
     }
 
-    /// Its columns, if it is a query.
-    pub fn description(&self) -> Option<Told> {
-        Some(Told::RowDescription(self.encoder.as_ref()?.description()))
-    }
-
     pub fn command(&self) -> Option<&Statement> {
         if let Some(Planned::Command(command)) = &self.planned { Some(command) } else { None }
     }
 
-    /// Sends up to `limit` rows, and returns the message that must follow them.
+    /// Sends up to `limit` rows.
     pub async fn execute(
         &mut self,
         session: &mut Session,
         limit: Option<usize>,
         outgoing: &mut Outgoing,
-    ) -> Result<Told> {
-        let complete = |tag: String| Ok(Told::CommandComplete(CommandComplete::new(tag)));
-        let Some(planned) = &self.planned else {
-            return Ok(Told::EmptyQueryResponse(EmptyQueryResponse::new()));
-        };
+    ) -> Result<End> {
+        let Some(planned) = &self.planned else { return Ok(End::Empty) };
         let (deadline, too_late) = session.deadline();
         let (mut rows, deadline) = match std::mem::replace(&mut self.progress, Progress::Finished) {
             Progress::Unstarted => match (session.run(planned).await?, self.encoder.clone()) {
-                (Outcome::Done(tag), _) => return complete(tag.into()),
+                (Outcome::Done(tag), _) => return Ok(End::Command(tag)),
                 (Outcome::Rows(batches), Some(encoder)) => {
                     let rows = batches.map(move |batch| encoder.rows(&batch?).map(stream::iter));
                     (rows.try_flatten().boxed(), deadline)
@@ -203,16 +231,17 @@ impl Portal {
             },
             Progress::Suspended(rows, deadline) => (rows, deadline),
             Progress::Expired => return Err(too_late),
-            Progress::Finished => return complete("SELECT 0".into()),
+            Progress::Finished => return Ok(End::Rows { sent: 0, is_suspended: false }),
         };
-        for sent in 0..limit.unwrap_or(usize::MAX) {
+        let limit = limit.unwrap_or(usize::MAX);
+        for sent in 0..limit {
             match rows.try_next().await? {
                 Some(row) => outgoing.send(Told::DataRow(row)).await?,
-                None => return complete(format!("SELECT {sent}")),
+                None => return Ok(End::Rows { sent, is_suspended: false }),
             }
         }
         self.progress = Progress::Suspended(rows, deadline);
-        Ok(Told::PortalSuspended(PortalSuspended::new()))
+        Ok(End::Rows { sent: limit, is_suspended: true })
     }
 
     fn expiry(&self) -> Option<Instant> {

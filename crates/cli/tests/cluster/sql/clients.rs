@@ -38,6 +38,37 @@ fn psql_lists_and_describes_tables_and_needs_tls_and_the_password() {
 }
 
 #[test]
+fn psql_fetches_rows_through_a_cursor() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let mut psql = Command::new("psql");
+    psql.args([&url(&cluster), "--no-psqlrc", "--no-align", "--tuples-only", "--set=FETCH_COUNT=2"]);
+    let script = b"select * from generate_series(1, 5); select * from generate_series(6, 7);";
+    assert_eq!(Outcome::of(&mut psql, script).ok().text(), "1\n2\n3\n4\n5\n6\n7\n");
+
+    let mut session = cluster.session();
+    let endless = "declare c cursor for select * from generate_series(1, 1000000000000)";
+    assert_eq!(session.query(&format!("begin; {endless}; fetch 2 from c; fetch next from C")), "1\n2\n3");
+    session.fails("commit; fetch next from c", "08P01");
+    session.fails(endless, "0A000");
+    session.fails("declare c cursor with hold for select 1", "0A000");
+    session.fails("begin; declare c cursor for select * into copied from tasks", "25006");
+}
+
+#[test]
+fn what_would_differ_from_postgresql_is_mended_or_refused() {
+    let cluster = Cluster::with_stuck_night();
+    let mut session = cluster.session();
+    let off = "abs(1000 * extract(epoch from finished_at - started_at) - run_ms)";
+    assert_eq!(
+        session.query(&format!("select count(*) from tasks where {off} < 0.0001 and run_ms > 0")),
+        "2"
+    );
+    session.fails("select 'abc' similar to 'b'", "42000");
+    session.fails("explain (analyze) select 1", "42000");
+    session.fails("savepoint here", "0A000");
+}
+
+#[test]
 fn psycopg_passes_parameters_keeps_a_snapshot_and_cancels() {
     let cluster = Cluster::with_stuck_night();
     let script = include_bytes!("psycopg_client.py");

@@ -4,6 +4,7 @@ mod clients;
 mod cookbook;
 mod limits;
 mod snapshots;
+mod subqueries;
 mod tables;
 
 use crate::driving::FOR_EVER;

@@ -51,6 +51,13 @@ def transactions(url, fresh):
         assert kept.execute("select 1").fetchone() == (1,)
 
 
+def cursors(url):
+    with psycopg.connect(url) as connection, connection.cursor("rows") as cursor:
+        cursor.execute("select id from tasks where job = %s order by id", ["night"])
+        assert cursor.fetchmany(2) == [("align",), ("broken",)]
+        assert len(list(cursor)) == 6
+
+
 def cancelling(connection):
     ended = threading.Event()
 
@@ -72,4 +79,5 @@ def cancelling(connection):
 with psycopg.connect(os.environ["URL"], autocommit=True) as connection:
     parameters_and_types(connection)
     transactions(os.environ["URL"], connection)
+    cursors(os.environ["URL"])
     cancelling(connection)

@@ -1,0 +1,141 @@
+//! Scalar subqueries, which a store cannot run for itself.
+//!
+//! One that stands alone is run first, and a fragment is sent its value as a constant. One that depends on
+//! the row becomes a join, which DataFusion does only in a filter or a projection: so [`Prepare`] moves
+//! those of an aggregate into a projection below it.
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::Schema;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::config::ConfigOptions;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{
+    Aggregate, ColumnarValue, Expr, JoinType, Literal, LogicalPlan, LogicalPlanBuilder, Projection, Subquery,
+    ident, try_cast,
+};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
+use datafusion_proto::physical_plan::{
+    PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt, PhysicalProtoConverterExtension,
+};
+use datafusion_proto::protobuf::{PhysicalExprNode, PhysicalPlanNode};
+use std::sync::Arc;
+
+/// The value of a subquery that has been run.
+pub fn value_of(expression: &Arc<dyn PhysicalExpr>) -> Option<ScalarValue> {
+    let subquery = expression.downcast_ref::<ScalarSubqueryExpr>()?;
+    match subquery.evaluate(&RecordBatch::new_empty(Schema::empty().into())).ok()? {
+        ColumnarValue::Scalar(value) => Some(value),
+        ColumnarValue::Array(_) => None,
+    }
+}
+
+/// Encodes a plan as usual, but each subquery as its value.
+pub struct AsConstants;
+
+impl PhysicalProtoConverterExtension for AsConstants {
+    fn physical_expr_to_proto(
+        &self,
+        expression: &Arc<dyn PhysicalExpr>,
+        codec: &dyn PhysicalExtensionCodec,
+    ) -> Result<PhysicalExprNode> {
+        let constant = value_of(expression).map(lit);
+        serialize_physical_expr_with_converter(constant.as_ref().unwrap_or(expression), codec, self)
+    }
+
+    fn execution_plan_to_proto(
+        &self,
+        plan: &Arc<dyn ExecutionPlan>,
+        codec: &dyn PhysicalExtensionCodec,
+    ) -> Result<PhysicalPlanNode> {
+        PhysicalPlanNode::try_from_physical_plan_with_converter(plan.clone(), codec, self)
+    }
+
+    fn proto_to_physical_expr(
+        &self,
+        encoded: &PhysicalExprNode,
+        input: &Schema,
+        context: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Arc<dyn PhysicalExpr>> {
+        self.default_proto_to_physical_expr(encoded, input, context)
+    }
+
+    fn proto_to_execution_plan(
+        &self,
+        encoded: &PhysicalPlanNode,
+        context: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        self.default_proto_to_execution_plan(encoded, context)
+    }
+}
+
+/// The first rule of the analyzer. The rules after it bring the schemas above each change up to date.
+#[derive(Debug)]
+pub struct Prepare;
+
+impl AnalyzerRule for Prepare {
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        plan.transform_up_with_subqueries(|plan| rewrite(plan, admit_null)?.transform_data(hoist)).data()
+    }
+
+    fn name(&self) -> &str {
+        "prepare_scalar_subqueries"
+    }
+}
+
+/// Replaces each scalar subquery in one operator's expressions, which keep their names.
+fn rewrite(
+    plan: LogicalPlan,
+    mut replace: impl FnMut(&Subquery) -> Result<Option<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let names = NamePreserver::new(&plan);
+    let mut visit = |expression: Expr| {
+        let new = if let Expr::ScalarSubquery(subquery) = &expression { replace(subquery)? } else { None };
+        Ok(new.map_or(Transformed::no(expression), Transformed::yes))
+    };
+    plan.map_expressions(|expression| {
+        let name = names.save(&expression);
+        Ok(expression.transform_up(&mut visit)?.update_data(|rewritten| name.restore(rewritten)))
+    })
+}
+
+/// DataFusion takes a subquery for never null if its column is, though it may have no row at all.
+fn admit_null(subquery: &Subquery) -> Result<Option<Expr>> {
+    let [column] = &subquery.subquery.schema().fields()[..] else { return Ok(None) };
+    Ok(if column.is_nullable() {
+        None
+    } else if subquery.outer_ref_columns.is_empty() {
+        let rows = LogicalPlan::clone(&subquery.subquery);
+        let at_least_one = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?;
+        Some(Expr::ScalarSubquery(subquery.with_plan(at_least_one.build()?.into())))
+    } else {
+        Some(try_cast(Expr::ScalarSubquery(subquery.clone()), column.data_type().clone()))
+    })
+}
+
+fn hoist(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(plan, LogicalPlan::Aggregate(_)) {
+        return Ok(Transformed::no(plan));
+    }
+    let mut hoisted = Vec::new();
+    let rewritten = rewrite(plan, |subquery| {
+        Ok((!subquery.outer_ref_columns.is_empty()).then(|| {
+            let name = format!("__subquery_{}", hoisted.len());
+            hoisted.push(Expr::ScalarSubquery(subquery.clone()).alias(&name));
+            ident(name)
+        }))
+    })?;
+    rewritten.map_data(|plan| match plan {
+        LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) if !hoisted.is_empty() => {
+            let columns = input.schema().columns().into_iter().map(Expr::from).chain(hoisted).collect();
+            let input = LogicalPlan::Projection(Projection::try_new(columns, input)?);
+            Aggregate::try_new(input.into(), group_expr, aggr_expr).map(LogicalPlan::Aggregate)
+        }
+        unchanged => Ok(unchanged),
+    })
+}
