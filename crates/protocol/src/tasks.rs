@@ -27,6 +27,7 @@ pub struct Backlog {
     /// Tasks of the job on this partition that could start, but have not.
     pub ready: u32,
     pub running: u32,
+    pub ended: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! Tasks that are saved long before they can run only cost the stores memory and checkpoints. So a
 //! submitter that is going to wait for its job anyway stays just ahead of the workers. It holds back
-//! only while plenty of tasks are ready and they are seen to be starting, so it can starve no slot, and
+//! only while plenty of tasks are ready and others are seen to be ending, so it can starve no slot, and
 //! cannot end up waiting for tasks that it has not sent.
 
 use std::num::NonZeroU32;
@@ -18,10 +18,9 @@ const CATCH_UP: Duration = Duration::from_millis(500);
 /// A backlog is ample with this many ready tasks, and a quarter as many as are running.
 const AMPLE_TASKS: u32 = 1024;
 const LOOK_EVERY: Duration = Duration::from_millis(15);
-/// A backlog that has not shrunk for this long is not being worked off.
+/// A backlog is not being worked off if no task has ended for this long. Its size does not tell: it grows by
+/// itself, as the tasks that end release others.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
-/// How long the submitter then goes on regardless.
-const HEEDLESS_FOR: Duration = Duration::from_secs(3);
 
 /// The default is as fast as the stores will take it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,14 +45,13 @@ pub(super) struct Pacer {
     /// Tasks that an earlier submission has saved. There is no point in pacing their repeats.
     saved_before: u64,
     next_turn: Option<Instant>,
-    /// While holding back: how many tasks were ready at the last look, and when that last fell.
-    holding: Option<(u64, Instant)>,
-    heed_from: Instant,
+    /// How many tasks had ended at the last look, and when that last changed.
+    ended: (u64, Instant),
 }
 
 impl Pacer {
     pub fn new(pace: Pace, saved_before: u64) -> Pacer {
-        Pacer { pace, saved_before, next_turn: None, holding: None, heed_from: Instant::now() }
+        Pacer { pace, saved_before, next_turn: None, ended: (0, Instant::now()) }
     }
 
     /// When the rate lets a block of so many tasks go, unless that is now.
@@ -70,23 +68,17 @@ impl Pacer {
     /// When to look again, if the submitter should hold back. Workers move to where the backlog is, so
     /// it is enough that most partitions have one.
     pub fn hold(&mut self, backlogs: impl Iterator<Item = Backlog>) -> Option<Instant> {
-        let (mut partitions, mut ample, mut ready) = (0, 0, 0);
+        let (now, mut partitions, mut ample, mut ended) = (Instant::now(), 0, 0, 0);
         for backlog in backlogs {
             partitions += 1;
             ample += u32::from(backlog.ready >= AMPLE_TASKS.max(backlog.running / 4));
-            ready += u64::from(backlog.ready);
+            ended += backlog.ended;
         }
-        let (now, before) = (Instant::now(), self.holding.take());
-        if !self.pace.follow_workers || now < self.heed_from || 2 * ample <= partitions {
-            return None;
+        if ended != self.ended.0 {
+            self.ended = (ended, now);
         }
-        let fell_at = before.filter(|&(was_ready, _)| ready >= was_ready).map_or(now, |(_, at)| at);
-        if now >= fell_at + STALLED_AFTER {
-            self.heed_from = now + HEEDLESS_FOR;
-            return None;
-        }
-        self.holding = Some((ready, fell_at));
-        Some(now + LOOK_EVERY)
+        let is_worked_off = now < self.ended.1 + STALLED_AFTER;
+        (self.pace.follow_workers && 2 * ample > partitions && is_worked_off).then_some(now + LOOK_EVERY)
     }
 }
 
@@ -95,8 +87,8 @@ mod tests {
     use super::*;
     use tokio::time::sleep_until;
 
-    fn backlogs(ready: [u32; 3]) -> impl Iterator<Item = Backlog> {
-        ready.into_iter().map(|ready| Backlog { ready, running: 64 })
+    fn backlogs(ready: [u32; 3], ended: u64) -> impl Iterator<Item = Backlog> {
+        ready.into_iter().map(move |ready| Backlog { ready, running: 64, ended })
     }
 
     #[tokio::test(start_paused = true)]
@@ -109,17 +101,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn it_holds_back_only_while_an_ample_backlog_shrinks() {
+    async fn it_holds_back_only_while_an_ample_backlog_is_worked_off() {
         let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
-        assert_eq!(pacer.hold(backlogs([9000, 0, 0])), None);
-        for started in 0..100 {
-            sleep_until(pacer.hold(backlogs([9000 - started, 9000, 0])).unwrap()).await;
+        assert_eq!(pacer.hold(backlogs([9000, 0, 0], 0)), None);
+        for ended in 0..100 {
+            sleep_until(pacer.hold(backlogs([9000 + ended, 9000, 0], ended.into())).unwrap()).await;
         }
         let stalled_at = Instant::now();
-        while let Some(next_look) = pacer.hold(backlogs([8000, 9000, 0])) {
+        while let Some(next_look) = pacer.hold(backlogs([8000, 9000, 0], 100)) {
             sleep_until(next_look).await;
         }
         assert!(stalled_at.elapsed() <= STALLED_AFTER + LOOK_EVERY);
-        assert_eq!(pacer.hold(backlogs([9000; 3])), None);
+        assert_eq!(pacer.hold(backlogs([9000; 3], 100)), None);
+        assert!(pacer.hold(backlogs([9000; 3], 101)).is_some());
     }
 }
