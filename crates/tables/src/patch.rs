@@ -35,7 +35,7 @@ impl PatchWriter {
     }
 
     pub(crate) fn put_page<T: Serialize + DeserializeOwned>(&mut self, page: &Page<T>) {
-        self.put(|| page.packed());
+        self.put(|| page.send());
     }
 
     pub fn finish(self) -> Option<Patch> {

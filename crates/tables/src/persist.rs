@@ -88,7 +88,7 @@ macro_rules! persist {
 }
 
 pub(crate) fn pack<T: Serialize>(value: &T) -> Bytes {
-    let encoded = postcard::to_io(value, Vec::with_capacity(8 << 10)).expect("rows have known lengths");
+    let encoded = postcard::to_io(value, Vec::with_capacity(48 << 10)).expect("rows have known lengths");
     lz4_flex::compress_prepend_size(&encoded).into()
 }
 
