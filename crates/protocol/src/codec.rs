@@ -64,6 +64,16 @@ impl<T: Serialize + DeserializeOwned> Encoded<T> {
     }
 }
 
+impl<T> Encoded<Vec<T>> {
+    /// The list of `count` values that were encoded one after another into `run`.
+    pub fn from_run(count: usize, run: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(1 + run.len());
+        encode_into(&count, &mut bytes);
+        bytes.extend_from_slice(run);
+        Self::from_bytes(bytes.into())
+    }
+}
+
 impl<T> Clone for Encoded<T> {
     fn clone(&self) -> Self {
         Self::from_bytes(self.bytes.clone())

@@ -165,7 +165,7 @@ pub struct Assignment {
     /// One for each of the task's reads.
     pub inputs: Vec<Input>,
     /// The first page of the messages that this lease consumes. A step has no more than that.
-    pub mail: Vec<Message>,
+    pub mail: Encoded<Vec<Message>>,
     /// How many messages this lease consumes.
     pub messages: u32,
     /// Present for a task that works in steps.

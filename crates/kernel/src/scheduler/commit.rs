@@ -63,13 +63,12 @@ impl Kernel {
         match (verdict, outcome) {
             (Verdict::Applied { remote, shared, readers }, Some(Outcome::Done { result })) => {
                 shared.into_iter().for_each(|key| self.pass_around(key, &readers));
-                // A task that is done keeps no mail, even if its worker ended it at an early step.
-                let remote = self.publish(&lease, u32::MAX, effects) | remote;
+                let remote = self.publish(&lease, effects) | remote;
                 self.record_result(&lease, result, remote, parked.is_some());
                 return value.into_iter().for_each(|value| self.keep_value(lease.job, lease.task, value));
             }
             (Verdict::Applied { .. }, Some(Outcome::Stepped { state })) => {
-                self.publish(&lease, lease.messages, effects);
+                self.publish(&lease, effects);
                 self.record_step(&lease, state);
                 return value.into_iter().for_each(|value| self.free_body(value));
             }
@@ -216,12 +215,11 @@ impl Kernel {
         Some(lease)
     }
 
-    /// Consumes the task's oldest mail and posts what it sends. Returns whether any leaves this partition.
-    fn publish(&mut self, lease: &Lease, consumed: u32, effects: Effects<Content>) -> bool {
+    /// Posts what the task sends. Returns whether any leaves this partition.
+    fn publish(&mut self, lease: &Lease, effects: Effects<Content>) -> bool {
         let (here, job, number) = (self.partition, lease.job, lease.task);
         let Some(part) = self.scheduler.part(job) else { return false };
         let sender = part.tasks.edit(number).id.clone();
-        let stored = part.consume_mail(number, consumed);
         let is_remote = |to: &Receiver| match to {
             Receiver::Task(task) => task.partition != here,
             Receiver::Mailbox(name) => self.map.mailbox_home(name) != here,
@@ -235,7 +233,6 @@ impl Kernel {
         part.progress.messages += effects.sends.len() as u64;
         part.progress.remote_messages += remote;
 
-        stored.into_iter().for_each(|content| self.free(content));
         for (seq, send) in (0..).zip(effects.sends) {
             let message = Message { sender: sender.clone(), seq, body: send.body };
             match send.to {
@@ -260,19 +257,23 @@ impl Kernel {
         part.progress.remote_commits += u64::from(was_parked);
         part.progress.remote_effects +=
             u64::from(remote || pending.followers.iter().any(|later| later.partition != here));
+        // A task that is done keeps no mail, even if its worker ended it at an early step.
+        let stored = part.consume_all_mail(lease.task, &pending);
         part.growth.announce(lease.task).into_iter().for_each(|stale| self.free_body(stale));
+        stored.into_iter().for_each(|content| self.free(content));
         for later in &pending.followers {
             self.post(later.partition, Record::Satisfied { job, task: later.number });
         }
     }
 
     fn record_step(&mut self, lease: &Lease, state: Bytes) {
-        let Some(task) = self.scheduler.part(lease.job).map(|part| part.tasks.edit(lease.task)) else {
-            return;
-        };
+        let Some(part) = self.scheduler.part(lease.job) else { return };
+        let stored = part.consume_mail(lease.task, lease.messages);
+        let task = part.tasks.edit(lease.task);
         let Some(history) = task.history_mut() else { return };
         (history.state, history.stepped, history.losses, history.outages) = (state, true, 0, 0);
         task.state = TaskState::Waiting;
+        stored.into_iter().for_each(|content| self.free(content));
         self.reconsider(lease.job, lease.task);
     }
 

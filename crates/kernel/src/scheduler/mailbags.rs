@@ -11,6 +11,8 @@ use crate::mail::{self, PAGE_BYTES};
 use crate::procedure::Query;
 use serde::{Deserialize, Serialize};
 use std::mem;
+use std::ops::Range;
+use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::{Body, Message, ReadMail};
@@ -95,6 +97,20 @@ impl Part {
         full.chain([&pending.bag]).flat_map(Bag::messages).skip(skipped as usize)
     }
 
+    /// The first page of a task's oldest `count` messages. Mostly that is the open bag, just as it is.
+    pub(super) fn first_page_of_mail(
+        &self,
+        number: TaskNumber,
+        pending: &Pending,
+        count: u32,
+    ) -> Encoded<Vec<Message>> {
+        if count == pending.bag.count && pending.consumed + count == pending.arrived {
+            return Encoded::from_run(count as usize, &pending.bag.encoded);
+        }
+        let messages = self.mail_of(number, pending, pending.consumed).take(count as usize);
+        Encoded::new(&mail::page(messages).collect())
+    }
+
     fn full_bags(&self, number: TaskNumber, first: u32) -> impl Iterator<Item = &Bag> {
         self.bags.iter_from(&(number, first)).map_while(move |((to, _), bag)| (*to == number).then_some(bag))
     }
@@ -125,19 +141,29 @@ impl Part {
     /// Drops a task's oldest `count` messages, and returns their bodies on disk. The last message that
     /// it expects takes along any that an invalid job has sent beyond it.
     pub(super) fn consume_mail(&mut self, number: TaskNumber, count: u32) -> Vec<Content> {
-        let mut contents = Vec::new();
-        let Some(pending) = self.tasks.edit(number).pending_mut() else { return contents };
+        let Some(pending) = self.tasks.edit(number).pending_mut() else { return Vec::new() };
         let (from, open_from) = (pending.consumed, pending.arrived - pending.bag.count);
-        pending.consumed =
+        let end =
             if from.saturating_add(count) >= pending.spec.messages { pending.arrived } else { from + count };
-        if from < open_from {
-            let end = (number, pending.consumed);
-            self.bags.drain_from(&(number, from), |&key| key < end, |_, bag| contents.extend(bag.contents()));
+        let open = if end > open_from { mem::take(&mut pending.bag) } else { Bag::default() };
+        pending.consumed = end;
+        self.drop_mail(number, from..end, &open)
+    }
+
+    /// Likewise all the mail of a task that is done, whose `pending` has left its row and may be frozen.
+    pub(super) fn consume_all_mail(&mut self, number: TaskNumber, pending: &Pending) -> Vec<Content> {
+        self.drop_mail(number, pending.consumed..pending.arrived, &pending.bag)
+    }
+
+    /// The `messages` are whole bags, of which `open` is the last.
+    fn drop_mail(&mut self, number: TaskNumber, messages: Range<u32>, open: &Bag) -> Vec<Content> {
+        let mut contents = Vec::new();
+        if messages.len() > open.count as usize {
+            let (from, end) = ((number, messages.start), (number, messages.end));
+            self.bags.drain_from(&from, |&key| key < end, |_, bag| contents.extend(bag.contents()));
         }
-        if pending.consumed > open_from {
-            contents.extend(mem::take(&mut pending.bag).contents());
-        }
-        self.unconsumed -= u64::from(pending.consumed - from);
+        contents.extend(open.contents());
+        self.unconsumed -= messages.len() as u64;
         contents
     }
 }

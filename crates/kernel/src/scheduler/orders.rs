@@ -2,12 +2,12 @@
 //! them again.
 
 use super::grants::Lease;
-use crate::{Kernel, mail};
+use crate::Kernel;
 use tablestack_protocol::exchange::{Assignment, Input, Orders, StepInput};
 use tablestack_protocol::limits::{CALL_BYTES, SUSPECT_LOSSES};
 use tablestack_protocol::{GrantId, Ticket};
 
-/// About what a message or an input adds to a frame, apart from its bytes.
+/// About what a receiver or an input adds to a frame, apart from its bytes.
 const ROW_BYTES: usize = 64;
 
 impl Kernel {
@@ -47,7 +47,6 @@ impl Kernel {
         let part = self.scheduler.parts.get(&lease.job)?;
         let task = part.tasks.get(lease.task)?;
         let pending = task.pending()?;
-        let mail = part.mail_of(lease.task, pending, pending.consumed).take(lease.messages as usize);
         Some(Assignment {
             ticket: lease.ticket,
             job: lease.job,
@@ -63,7 +62,7 @@ impl Kernel {
                 .iter()
                 .map(|(_, content)| Input { content: content.clone(), bytes: None })
                 .collect(),
-            mail: mail::page(mail).collect(),
+            mail: part.first_page_of_mail(lease.task, pending, lease.messages),
             messages: lease.messages,
             step: pending.spec.in_steps.then(|| StepInput {
                 state: task.history().map(|history| history.state.clone()).unwrap_or_default(),
@@ -74,8 +73,7 @@ impl Kernel {
 }
 
 fn size_of_assignment(assignment: &Assignment) -> usize {
-    let rows = assignment.inputs.len() + assignment.receivers.len() + assignment.mail.len();
-    let bodies: u64 = assignment.mail.iter().map(|message| message.body.size()).sum();
+    let rows = assignment.inputs.len() + assignment.receivers.len();
     let state = assignment.step.as_ref().map_or(0, |step| step.state.len());
-    assignment.work.bytes().len() + rows * ROW_BYTES + bodies as usize + state
+    assignment.work.bytes().len() + rows * ROW_BYTES + assignment.mail.bytes().len() + state
 }

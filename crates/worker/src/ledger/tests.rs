@@ -5,6 +5,7 @@ use grant::HOLD;
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::exchange::{Exchange, Outcome};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::procedures::Class;
@@ -110,7 +111,7 @@ fn orders(grant: GrantId, tickets: Range<Ticket>) -> Orders {
         work: Default::default(),
         receivers: Default::default(),
         inputs: Vec::new(),
-        mail: Vec::new(),
+        mail: Encoded::new(&Vec::new()),
         messages: 0,
         step: None,
     };
