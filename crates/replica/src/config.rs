@@ -105,7 +105,7 @@ impl Default for Config {
             catch_up_rate: 200 << 20,
             tail_bytes: 16 << 20,
             apply_bytes: 1 << 20,
-            patch_interval: Duration::from_secs(1),
+            patch_interval: Duration::from_secs(2),
             patch_from_bytes: 512 << 10,
             waiting_reads: 16_384,
             longest_wait: Duration::from_secs(30),

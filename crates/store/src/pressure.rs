@@ -19,7 +19,7 @@ const SEVERE_DISK: f64 = 0.5;
 const MARGIN: f64 = 1.0 / 32.0;
 /// The least that the allocator gives back. Its own choice is a huge page, few of which ever fall empty.
 const PURGE_KIB: i64 = 64;
-/// How long it keeps what is free. Buffers and frozen pages come and go every second, and taking their
+/// How long it keeps what is free. Buffers and frozen pages come and go all the time, and taking their
 /// memory from the system each time costs some percent of a store's time.
 const PURGE_DELAY_MS: i64 = 4_000;
 

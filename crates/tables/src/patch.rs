@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::mem;
 
 /// Packed pages, which are taken in the order that they were put.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,15 +20,20 @@ pub struct Patch {
     bytes: usize,
 }
 
-/// Makes a [`Patch`], unless that would be too large to be worth it.
-pub struct PatchWriter {
-    patch: Patch,
-    max_bytes: usize,
+/// Makes a [`Patch`] in parts, so that each can be on its way while it is still in the processor's cache.
+/// It stops once the whole is too large to be worth it.
+pub struct PatchWriter<'a> {
+    part: Patch,
+    part_bytes: usize,
+    /// How much more it may have, if it has not had too much.
+    room: Option<usize>,
+    send: &'a mut dyn FnMut(Patch),
 }
 
-impl PatchWriter {
-    pub fn new(max_bytes: usize) -> PatchWriter {
-        PatchWriter { patch: Patch::default(), max_bytes }
+impl<'a> PatchWriter<'a> {
+    /// Every part but the last goes to `send`.
+    pub fn new(max_bytes: usize, part_bytes: usize, send: &'a mut dyn FnMut(Patch)) -> Self {
+        PatchWriter { part: Patch::default(), part_bytes, room: Some(max_bytes), send }
     }
 
     pub fn put_value<T: Serialize>(&mut self, value: &T) {
@@ -38,22 +44,31 @@ impl PatchWriter {
         self.put(|| page.send());
     }
 
+    /// The last part, unless it has stopped.
     pub fn finish(self) -> Option<Patch> {
-        (self.patch.bytes <= self.max_bytes).then_some(self.patch)
+        self.room.map(|_| self.part)
     }
 
     fn put(&mut self, packed: impl FnOnce() -> Bytes) {
-        if self.patch.bytes <= self.max_bytes {
-            let page = packed();
-            self.patch.bytes += page.len();
-            self.patch.pages.push_back(page);
+        let Some(room) = self.room else { return };
+        if self.part.bytes >= self.part_bytes {
+            (self.send)(mem::take(&mut self.part));
         }
+        let page = packed();
+        self.room = room.checked_sub(page.len());
+        self.part.bytes += page.len();
+        self.part.pages.push_back(page);
     }
 }
 
 impl Patch {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn append(&mut self, mut part: Patch) {
+        self.bytes += part.bytes;
+        self.pages.append(&mut part.pages);
     }
 
     pub fn take_value<T: DeserializeOwned>(&mut self) -> Result<T, LoadError> {

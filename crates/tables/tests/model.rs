@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use std::collections::BTreeMap;
-use tablestack_tables::{Array, MemoryPages, PatchWriter, Persist, Tree};
+use tablestack_tables::{Array, MemoryPages, Patch, PatchWriter, Persist, Tree};
 
 /// Wide, so that leaves are short and split often.
 type Value = [u64; 32];
@@ -103,9 +103,13 @@ fn change(tree: &mut Tree<u16, Value>, model: &mut BTreeMap<u16, Value>, (from, 
 }
 
 fn patch<T: Persist>(follower: &T, earlier: &T, later: &T) -> T {
-    let mut writer = PatchWriter::new(usize::MAX);
+    let mut whole = Patch::default();
+    let mut gather = |part| whole.append(part);
+    let mut writer = PatchWriter::new(usize::MAX, 500, &mut gather);
     later.diff(earlier, &mut writer);
-    follower.patched(&mut writer.finish().unwrap()).unwrap()
+    let last = writer.finish().unwrap();
+    whole.append(last);
+    follower.patched(&mut whole).unwrap()
 }
 
 proptest! {
@@ -143,7 +147,8 @@ fn a_patch_holds_only_what_changed_and_is_given_up_beyond_its_bound() {
     let earlier = array.clone();
     *array.edit(7) = 0;
     let fits = |earlier: &Array<u64>| {
-        let mut writer = PatchWriter::new(1000);
+        let mut ignore = drop;
+        let mut writer = PatchWriter::new(1000, 500, &mut ignore);
         array.diff(earlier, &mut writer);
         writer.finish().is_some()
     };

@@ -27,7 +27,8 @@ impl Run for Submit {
         }
         let part = kernel.scheduler.part(self.job).filter(|part| !part.removed).ok_or(Refusal::NoSuchJob)?;
         require(!part.growth.is_in_use(), "a growing job takes no file")?;
-        let backlog = Backlog { ready: part.ready.len() as u32, running: part.leases, ended: part.progress.ended() };
+        let backlog =
+            Backlog { ready: part.ready.len() as u32, running: part.leases, ended: part.progress.ended() };
         if part.chunks.contains(&self.chunk) {
             return Ok(backlog);
         }

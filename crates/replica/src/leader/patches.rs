@@ -10,11 +10,12 @@ use std::time::Duration;
 /// Calls that are scattered over large tables change many pages. A patch is given up when it is this
 /// many times their size, which is about where it would cost as much as running them twice.
 const MAX_GROWTH: u64 = 4;
-const MAX_PATCH_BYTES: u64 = 32 << 20;
+const MAX_PATCH_BYTES: u64 = 64 << 20;
+const PART_BYTES: usize = 32 << 10;
 /// What a patch may have, however few the calls were.
 const FREE_BYTES: u64 = 16 << 10;
 /// For how many intervals there are no patches, after a reason to stop.
-const REST_INTERVALS: u32 = 8;
+const REST_INTERVALS: u32 = 4;
 
 pub(crate) struct Patches {
     /// The image from which the next patch leads, and how much the replica had logged by then.
@@ -80,7 +81,9 @@ impl Patches {
             return self.stop(cx);
         }
         let (heading, logged) = (cx.heading(later.mark.partition), logged - logged_before);
-        let order = PatchOrder { to, earlier, later, logged, max_bytes: max_bytes as usize, heading };
+        let part_bytes = PART_BYTES.min(cx.config.append_bytes);
+        let order =
+            PatchOrder { to, earlier, later, logged, max_bytes: max_bytes as usize, part_bytes, heading };
         cx.effects.push(Effect::SendPatch(Box::new(order)));
         self.making = true;
     }

@@ -17,7 +17,9 @@ pub(super) struct Deferral {
     patched_after: Option<u64>,
     term: u64,
     heard_at: Duration,
-    /// The latest patch, until the log has got as far.
+    /// The parts that have come of the next patch.
+    arriving: Option<Box<Leap>>,
+    /// The latest whole one, until the log has got as far.
     leap: Option<Box<Leap>>,
 }
 
@@ -40,8 +42,17 @@ impl Replica {
     }
 
     pub(super) fn receive_patch(&mut self, from: NodeId, leap: Box<Leap>) {
-        if self.known_leader() == Some(from) && leap.mark.term == self.raft.term {
-            self.deferral.leap = Some(leap);
+        if self.known_leader() != Some(from) || leap.mark.term != self.raft.term {
+            return;
+        }
+        let deferral = &mut self.deferral;
+        match &mut deferral.arriving {
+            _ if leap.part == 0 => deferral.arriving = Some(leap),
+            Some(so_far) => so_far.append(*leap),
+            None => {}
+        }
+        if let Some(whole) = deferral.arriving.take_if(|leap| leap.is_last) {
+            deferral.leap = Some(whole);
         }
     }
 
@@ -51,13 +62,14 @@ impl Replica {
             self.deferral.end();
         }
         let log = &self.raft.raft_log;
+        self.deferral.arriving.take_if(|leap| leap.mark.index <= log.applied);
         let is_reached = |leap: &mut Box<Leap>| {
             // Older tables have pages that the patch keeps, though they have changed since.
             let fits = leap.since <= log.applied || Bug::PatchOlderTables.is_planted();
             fits && leap.mark.index <= log.committed.min(log.persisted)
         };
         let Some(leap) = self.deferral.leap.take_if(is_reached) else { return };
-        let Leap { since, mark, logged, mut patch } = *leap;
+        let Leap { since, mark, logged, mut patch, .. } = *leap;
         let is_wanted = mark.index > self.applied() && !self.rejoin.is_under_way() && !self.is_diverged();
         if !is_wanted || !self.holds(&mark) {
             return;

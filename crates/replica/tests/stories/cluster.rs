@@ -202,9 +202,8 @@ impl Cluster {
             }
             Effect::SendCheckpoint { to, checkpoint } => self.send_checkpoint(node, to, checkpoint),
             Effect::SendPatch(order) => {
-                let messages = order.make();
-                self.shard(node).patch_sent(order.partition(), !messages.is_empty());
-                self.network.extend(messages);
+                let made = order.make(|to, part| self.network.push((to, part.clone())));
+                self.shard(node).patch_sent(order.partition(), made);
             }
             Effect::KeepMap(map) if self.store(node).late_maps.is_some() => {
                 self.store(node).late_maps.get_or_insert_default().push(map)

@@ -11,7 +11,8 @@ use tablestack_replica::{Config, Effect};
 /// The partition has one file, which the `spoiled` replicas have lost. A is busy, and they have just
 /// been sent a patch. No checkpoint arrives until the story says so.
 fn diverged(spoiled: &[NodeId]) -> Cluster {
-    let mut cluster = Cluster::with(3, Config { patch_from_bytes: 0, ..Config::default() });
+    let mut cluster =
+        Cluster::with(3, Config { patch_from_bytes: 0, patch_interval: seconds(1.0), ..Config::default() });
     let id = cluster.write_file(A, "/file", b"bytes");
     cluster.answer(id).unwrap();
     cluster.run(2 * cluster.config.checkpoint_idle);

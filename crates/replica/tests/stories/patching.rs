@@ -5,7 +5,7 @@ use tablestack_replica::Config;
 
 /// Any call makes a partition of this cluster busy.
 fn cluster() -> Cluster {
-    Cluster::with(3, Config { patch_from_bytes: 0, ..Config::default() })
+    Cluster::with(3, Config { patch_from_bytes: 0, patch_interval: seconds(1.0), ..Config::default() })
 }
 
 /// Saves numbered words for a while, and returns how many states of its tables `follower` went through.
@@ -66,4 +66,14 @@ fn a_busy_leader_hands_over_without_waiting_for_a_patch() {
     cluster.shard(A).leave();
     assert!(cluster.run_until(|cluster| cluster.leader() == Some(B)) < seconds(0.3));
     assert_eq!(cluster.words(), words);
+}
+
+#[test]
+fn a_patch_in_many_parts_is_taken_whole() {
+    let config = Config { patch_from_bytes: 0, append_bytes: 64, ..Config::default() };
+    let (mut cluster, mut words) = (Cluster::with(3, config), Vec::new());
+    keep_busy(&mut cluster, &mut words, 4.0, B);
+    assert!((4..=6).contains(&keep_busy(&mut cluster, &mut words, 8.0, B)));
+    cluster.run(seconds(4.5));
+    assert!(agree(&mut cluster));
 }

@@ -271,12 +271,11 @@ impl Store {
             }
             Chore::Send(partition, to) => life.shard.checkpoint_sent(partition, to),
             Chore::Patch(order) => {
-                let messages = order.make();
-                count(if messages.is_empty() { "store: gave up a patch" } else { "store: made a patch" });
-                life.shard.patch_sent(order.partition(), !messages.is_empty());
-                for (to, message) in messages {
-                    network.send(Place::Store(self.node), Place::Store(to), message, Payload::Peer);
-                }
+                let from = Place::Store(self.node);
+                let made =
+                    order.make(|to, part| network.send(from, Place::Store(to), part.clone(), Payload::Peer));
+                count(if made { "store: made a patch" } else { "store: gave up a patch" });
+                life.shard.patch_sent(order.partition(), made);
                 self.patched.push(order.later);
             }
             Chore::KeepMap(map) if map.version > life.shard.map().version => {

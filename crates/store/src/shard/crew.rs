@@ -30,6 +30,7 @@ const BATCH_BYTES: usize = 16 << 20;
 const UNSYNCED_TAPE_BYTES: u64 = 2 << 20;
 /// A follower for which this much waits would get its next patch too late to use it.
 const PATCH_BACKLOG_BYTES: usize = 16 << 20;
+const PATCH_IDLE_BYTES: usize = 256 << 10;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The engine copies the entries that outlast ten purges, so ten must take longer than a checkpoint, and
 /// than a log is kept for a replica that is down.
@@ -109,17 +110,12 @@ impl Crew {
 
 /// Patches are large, so they have links of their own.
 fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
-    let mut links = Links::new(node.clone(), 0);
-    for order in tidy::between(&orders) {
-        let (partition, messages) = (order.partition(), order.make());
-        tracing::debug!(%partition, bytes = messages.first().map(|(_, it)| it.size()), "packed a patch");
-        for (to, message) in &messages {
-            let link = links.to(*to);
-            if link.waiting() < PATCH_BACKLOG_BYTES {
-                link.send(message);
-            }
-        }
-        node.inbox_of(partition).push(Input::PatchSent(partition, !messages.is_empty()));
+    let mut links = Links::new(node.clone(), PATCH_IDLE_BYTES);
+    for mut order in tidy::between(&orders) {
+        order.to.retain(|&to| links.to(to).waiting() < PATCH_BACKLOG_BYTES);
+        let made = order.make(|to, part| links.to(to).send(part));
+        tracing::debug!(partition = %order.partition(), made, "packed a patch");
+        node.inbox_of(order.partition()).push(Input::PatchSent(order.partition(), made));
     }
     Ok(())
 }

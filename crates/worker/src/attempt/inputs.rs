@@ -25,7 +25,8 @@ impl Attempt {
     /// All the messages that this lease consumes, in order of arrival.
     pub async fn take_mail(&mut self) -> Result<Vec<Message>, Setback> {
         let first_page = mem::take(&mut self.assignment.mail).decode();
-        let mut mail = first_page.map_err(|error| Setback::Hindered(format!("its mail is damaged: {error}")))?;
+        let mut mail =
+            first_page.map_err(|error| Setback::Hindered(format!("its mail is damaged: {error}")))?;
         let count = self.assignment.messages as usize;
         if mail.len() < count {
             Box::pin(self.read_rest_of_mail(&mut mail, count)).await?;
