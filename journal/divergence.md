@@ -15,5 +15,12 @@ Meanwhile the follower saves entries and votes, and runs nothing. Its log record
 **Wrong guess.** We first meant to keep it from standing for election. But it may have the only log that can win, and after a power cut all wait
 for the longest. So it may lead, though only to pass its log on and hand over.
 
+**Tried in the simulator**, with a temporary change that declared about one patch in 23 a misfit: over 7,000 times in 650 seeds, of which 150 had moves. No answer
+was wrong, but five seeds missed their limits on progress.
+
+- In one, a diverged leader's voters changed. Settling takes an entry, which it never logs, so it could not hand over. It now steps down, and that seed passes.
+- In one, the only sound replica had lost its disk. The wait is right, but `status` could not have said why, nor `node abandon` have ended it. Now they do.
+- In three, a store was killed just after two followers had diverged, and the partition stalled for 3 to 7 s, until it was back. That is the price of serving nothing.
+
 **Limits.** This is no audit: a patch looks only at the keys and sizes of the pages that it keeps. Comparing fingerprints would see
 everything, but reads every row, and unpacks the pages that followers keep packed. The simulator does that, and also fails on any misfit.

@@ -288,6 +288,8 @@ pub struct ReplicaStatus {
     pub role: ReplicaRole,
     /// It started with its log or checkpoint missing or damaged, and has not caught up since.
     pub incomplete: bool,
+    /// Its tables were found to differ from its leader's, and have not been replaced yet.
+    pub diverged: bool,
     pub leader: Option<NodeId>,
     pub term: u64,
     pub committed: u64,
@@ -300,6 +302,6 @@ pub enum ReplicaRole {
     Follower,
     Candidate,
     /// Started, but not yet shown to have everything that it once acknowledged. It does not vote.
-    /// A replica that waits for its leader's tables, because its own have diverged, is shown so too.
+    /// One that has diverged is shown so too.
     Rejoining,
 }

@@ -70,6 +70,12 @@ impl fmt::Display for Stuck {
                  back, or see `tablestack node abandon`",
                 stores.join(" and ")
             ),
+            Stuck::Diverged { stores } => write!(
+                out,
+                "the tables of {} differ from those of their last leader, which has lost its own. Bring \
+                 its folder back, or see `tablestack node abandon`",
+                stores.join(" and ")
+            ),
             Stuck::AwaitsStores { stores, rejoining } => {
                 write!(out, "it waits for {}", stores.join(" and "))?;
                 if !rejoining.is_empty() {

@@ -86,6 +86,8 @@ pub struct ReplicaView {
 pub enum Stuck {
     /// They are a majority, so a saved write may have been on no other.
     LogsLost { stores: Vec<String> },
+    /// Their tables differed from a leader's, and no other replica has any.
+    Diverged { stores: Vec<String> },
     /// Too few vote, and those that have restarted need an answer from all.
     AwaitsStores { stores: Vec<String>, rejoining: Vec<String> },
 }
@@ -223,6 +225,11 @@ impl Stuck {
         if partition.could_have_saved_on(incomplete.len()) && !partition.accepts_loss {
             return Some(Stuck::LogsLost { stores: incomplete });
         }
+        let diverged = those(|_, replica| replica.is_some_and(|it| it.diverged));
+        let may_have_tables = those(|_, replica| replica.is_none_or(|it| !it.diverged && !it.incomplete));
+        if !diverged.is_empty() && may_have_tables.is_empty() {
+            return Some(Stuck::Diverged { stores: diverged });
+        }
         let voting = voters.len() - silent.len() - rejoining.len();
         (!silent.is_empty() && voting <= voters.len() / 2)
             .then_some(Stuck::AwaitsStores { stores: silent, rejoining })
@@ -255,5 +262,35 @@ async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus
     match connection.reader.receive::<Response>().await?.tell {
         Tell::Answer { answer, .. } => Ok(codec::decode(&answer?)?),
         Tell::Orders(_) => anyhow::bail!("it answered with something else"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tablestack_protocol::NodeId;
+    use tablestack_protocol::cluster::Store;
+
+    #[test]
+    fn diverged_replicas_are_stuck_only_if_no_other_has_its_tables() {
+        let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", ""); 3], 3, 1, 1);
+        let (partition, role) = (PartitionId::MAP, ReplicaRole::Rejoining);
+        let (leader, term, committed, applied) = Default::default();
+        let status = |incomplete, diverged| ReplicaStatus {
+            partition,
+            role,
+            incomplete,
+            diverged,
+            leader,
+            term,
+            committed,
+            applied,
+        };
+        for has_lost_its_log in [false, true] {
+            let replicas = [status(has_lost_its_log, false), status(false, true), status(false, true)];
+            let voters = [0, 1, 2].map(|place| (place.to_string(), true, Some(&replicas[place])));
+            let stuck = has_lost_its_log.then(|| Stuck::Diverged { stores: vec!["1".into(), "2".into()] });
+            assert!(Stuck::of(&map.partitions[&partition], &voters) == stuck);
+        }
     }
 }

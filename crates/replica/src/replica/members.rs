@@ -32,7 +32,8 @@ impl Replica {
             // that have been overwritten since.
             let leads_on = new.generation == old.generation + 1
                 && self.leader.as_ref().is_some_and(|leader| leader.has_settled());
-            if self.raft.state != StateRole::Follower && !leads_on {
+            // A diverged leader logs only the entry that opens its term, and settling takes one.
+            if self.raft.state != StateRole::Follower && (!leads_on || self.is_diverged()) {
                 self.step_down(cx);
             }
         }

@@ -182,6 +182,7 @@ impl Replica {
             partition: self.partition,
             role,
             incomplete: self.incomplete,
+            diverged: self.is_diverged(),
             leader: self.known_leader(),
             term: self.raft.term,
             committed: self.raft.raft_log.committed,

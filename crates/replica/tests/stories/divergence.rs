@@ -93,3 +93,17 @@ fn diverged_replicas_go_on_by_themselves_only_when_they_are_forced() {
     [B, C].into_iter().for_each(|node| cluster.carry_out(node, Effect::KeepMap(map.clone())));
     assert_eq!(cluster.words(), words);
 }
+
+/// It logs nothing, so a generation that begins within its term would never settle.
+#[test]
+fn a_diverged_leader_still_hands_over_when_its_voters_have_changed() {
+    let mut cluster = diverged(&[B, C]);
+    cluster.isolate(A);
+    watch(&mut cluster, 5.0);
+    let mut map = cluster.newest_map().clone();
+    map.version += 100;
+    map.partitions.get_mut(&HOME).unwrap().generation += 1;
+    [A, B, C].into_iter().for_each(|node| cluster.carry_out(node, Effect::KeepMap(map.clone().into())));
+    cluster.heal();
+    assert_eq!(cluster.await_leader(), A);
+}

@@ -70,7 +70,7 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
     }
     let loses_replica = |partition: &PartitionView| partition.replicas.iter().any(|it| is_named(&it.node));
     let stuck = survey.partitions.iter().filter(|partition| match partition.stuck {
-        Some(Stuck::LogsLost { .. }) => true,
+        Some(Stuck::LogsLost { .. } | Stuck::Diverged { .. }) => true,
         Some(Stuck::AwaitsStores { .. }) => loses_replica(partition),
         None => false,
     });
