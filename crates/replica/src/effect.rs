@@ -79,7 +79,8 @@ pub struct LogRead {
     pub range: Range<u64>,
     pub max_bytes: usize,
     /// The follower that needs them. Attachments must then be put back, with zeros for any tape
-    /// that has been released, and mended if they are damaged. `None` is for replaying them here, which needs no attachments.
+    /// that has been released, and mended if they are damaged. `None` is for replaying them here,
+    /// which needs no attachments.
     pub follower: Option<NodeId>,
 }
 

@@ -28,7 +28,7 @@ pub struct LogState {
     pub(crate) committed: u64,
     /// It took the place of a log that was lost, and may still lack what that one had.
     pub(crate) incomplete: bool,
-    /// The tables that go with it [differ from the leader's](crate::replica).
+    /// The tables that go with it differ from the leader's.
     pub(crate) diverged: bool,
     /// The entry before the first that is held.
     base: Position,

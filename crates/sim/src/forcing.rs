@@ -49,7 +49,7 @@ pub async fn story(sim: &Arc<Sim>) {
     }
     sleep(LOANS_END).await;
     let world = sim.world();
-    for kernel in world.map.partitions.keys().filter_map(|&partition| world.newest(partition)) {
+    for kernel in world.kernels() {
         let (files, partition) = (&kernel.files, kernel.partition());
         let left = [files.lent.len(), files.loans.len(), files.parked.len()];
         ensure!(Progress, left == [0; 3], "partition {partition} has {left:?} lent, loans and parked");

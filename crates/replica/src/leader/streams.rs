@@ -47,13 +47,13 @@ struct Sender {
     /// The stores that have let parcels go unanswered since the last receipt, and how often that was.
     silent: BTreeSet<NodeId>,
     misses: u32,
-    pace: Pace,
+    flow: Flow,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Pace {
+enum Flow {
     #[default]
-    Flowing,
+    Open,
     /// It is not sure who leads, so it sends one parcel and waits.
     Probing,
     /// It sends nothing until the next beat, and then probes.
@@ -82,7 +82,7 @@ impl Senders {
             while sender.next() < outbox.end() && sender.has_room(cx) {
                 let Some(node) = cx.likely_leader(to) else { break };
                 if node != sender.route.node {
-                    sender.go_back(if sender.in_flight.is_empty() { sender.pace } else { Pace::Probing });
+                    sender.go_back(if sender.in_flight.is_empty() { sender.flow } else { Flow::Probing });
                     sender.route = Route { node, via: sender.route.via.filter(|&via| via != node) };
                 }
                 let parcels = sender.pack(cx, self.source, outbox);
@@ -99,14 +99,14 @@ impl Senders {
         self.awake = true;
         if receipt.next > sender.received {
             cx.leaders.insert(receipt.of, from);
-            (sender.received, sender.since, sender.pace) = (receipt.next, cx.now, Pace::Flowing);
+            (sender.received, sender.since, sender.flow) = (receipt.next, cx.now, Flow::Open);
             (sender.silent, sender.misses) = Default::default();
             while let Some((_, bytes)) = sender.in_flight.pop_front_if(|(end, _)| *end <= receipt.next) {
                 sender.bytes -= bytes;
             }
         }
         if receipt.gap == Some(sender.attempt) {
-            sender.go_back(Pace::Flowing);
+            sender.go_back(Flow::Open);
         }
     }
 
@@ -123,7 +123,7 @@ impl Senders {
             sender.route.via.get_or_insert(sender.route.node);
         }
         // During an election, replicas may point at each other.
-        sender.go_back(if sender.pace == Pace::Flowing { Pace::Probing } else { Pace::Resting });
+        sender.go_back(if sender.flow == Flow::Open { Flow::Probing } else { Flow::Resting });
         self.awake = true;
     }
 
@@ -140,7 +140,7 @@ impl Senders {
     pub fn peer_found(&mut self, peer: NodeId) {
         for sender in self.streams.values_mut().filter(|sender| sender.route.node == peer) {
             if sender.route.via.take().is_some() {
-                sender.go_back(sender.pace);
+                sender.go_back(sender.flow);
                 self.awake = true;
             }
         }
@@ -161,28 +161,28 @@ impl Sender {
     }
 
     fn has_room(&self, cx: &Context) -> bool {
-        match self.pace {
-            Pace::Flowing => self.bytes < cx.config.stream_window_bytes,
-            Pace::Probing => self.in_flight.is_empty(),
-            Pace::Resting => false,
+        match self.flow {
+            Flow::Open => self.bytes < cx.config.stream_window_bytes,
+            Flow::Probing => self.in_flight.is_empty(),
+            Flow::Resting => false,
         }
     }
 
-    fn go_back(&mut self, pace: Pace) {
+    fn go_back(&mut self, flow: Flow) {
         self.in_flight.clear();
-        (self.bytes, self.attempt, self.pace) = (0, self.attempt + 1, pace);
+        (self.bytes, self.attempt, self.flow) = (0, self.attempt + 1, flow);
     }
 
     fn check_time(&mut self, cx: &mut Context, to: PartitionId) {
-        if self.pace == Pace::Resting {
-            self.pace = Pace::Probing;
+        if self.flow == Flow::Resting {
+            self.flow = Flow::Probing;
         } else if !self.in_flight.is_empty() && cx.since(self.since) >= cx.config.resend {
             tracing::debug!(%to, "sending parcels again");
             cx.doubt_leader(to, self.route.node);
             self.silent.insert(self.route.node);
             self.misses = self.misses.saturating_add(1);
             self.route.via = self.choose_detour(cx);
-            self.go_back(Pace::Probing);
+            self.go_back(Flow::Probing);
         }
     }
 
@@ -195,7 +195,7 @@ impl Sender {
     }
 
     fn pack(&mut self, cx: &Context, source: PartitionId, outbox: &Outbox) -> Parcels {
-        let urgent = self.pace == Pace::Probing;
+        let urgent = self.flow == Flow::Probing;
         let limit = if urgent { 0 } else { cx.config.stream_window_bytes / PARTS_OF_WINDOW };
         let (mut parcels, mut bytes) = (Vec::new(), 0);
         let (first, unsent) = outbox.run_from(self.next());

@@ -230,12 +230,10 @@ impl Shard {
         cx.tick = cx.beat && now >= self.next_tick;
         if cx.beat {
             self.next_beat = now + cx.config.beat;
+            cx.pace.review(now);
         }
         if cx.tick {
             self.next_tick = now + limits::TICK;
-        }
-        if cx.beat {
-            cx.pace.review(now);
         }
         self.replicas.values_mut().for_each(|replica| replica.poll(cx));
         cx.pace.watch_disk(now, cx.last_write, cx.written, cx.config.beat);

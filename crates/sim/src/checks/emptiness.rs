@@ -24,7 +24,7 @@ pub async fn await_emptiness(sim: &Sim) {
         sleep(Duration::from_millis(537)).await;
     }
     let world = sim.world();
-    for kernel in world.map.partitions.keys().filter_map(|&partition| world.newest(partition)) {
+    for kernel in world.kernels() {
         kernel
             .events
             .rows
@@ -37,8 +37,7 @@ fn first_remnant(world: &World) -> Option<(Promise, String)> {
     if let Some(what) = first_laggard(world) {
         return Some((Promise::Progress, what));
     }
-    let mut kernels = world.map.partitions.keys().filter_map(|&partition| world.newest(partition));
-    let rows = kernels.find_map(|kernel| Some(rows_in(kernel)).filter(|rows| !rows.is_empty()));
+    let rows = world.kernels().find_map(|kernel| Some(rows_in(kernel)).filter(|rows| !rows.is_empty()));
     let tape = || {
         let store = world
             .stores
@@ -95,8 +94,7 @@ fn rows_in(kernel: &Kernel) -> String {
 }
 
 pub fn describe_stall(world: &World) -> String {
-    let kernels = || world.map.partitions.keys().filter_map(|&partition| world.newest(partition));
-    for kernel in kernels() {
+    for kernel in world.kernels() {
         let partition = kernel.partition();
         kernel.files.parked.iter().for_each(|row| tracing::info!(%partition, ?row, "parked"));
         kernel.files.claims.iter().for_each(|row| tracing::info!(%partition, ?row, "claim"));
@@ -106,6 +104,6 @@ pub fn describe_stall(world: &World) -> String {
         kernel.scheduler.grants.iter().for_each(|row| tracing::info!(%partition, ?row, "grant"));
         kernel.jobs.rows.iter().for_each(|(_, row)| tracing::info!(job = ?kernel.jobs.report(row), "job"));
     }
-    let what = first_laggard(world).unwrap_or_else(|| kernels().map(rows_in).collect());
+    let what = first_laggard(world).unwrap_or_else(|| world.kernels().map(rows_in).collect());
     format!("the work has not ended: {what}")
 }

@@ -7,7 +7,6 @@ use crate::world::{Place, Sim, lock};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::{GrantId, WorkerId};
 use tablestack_worker::{Lease, Observer};
 use tokio::time::{Instant, sleep};
@@ -94,10 +93,7 @@ impl Observer for Watcher {
 pub async fn await_reassignment(sim: &Sim, grants: &[GrantId]) {
     let died_at = sim.now();
     let is_held = || {
-        let world = sim.world();
-        let mut kernels =
-            world.map.of_kind(PartitionKind::Work).filter_map(|partition| world.newest(partition));
-        kernels.any(|kernel| {
+        sim.world().work_kernels().any(|kernel| {
             grants
                 .iter()
                 .filter_map(|id| kernel.scheduler.grants.get(id))

@@ -9,9 +9,8 @@ mod mail;
 mod scripts;
 mod tree;
 
-pub use mail::MAILBOXES;
-
 pub use jobs::run_one_job;
+pub use mail::MAILBOXES;
 
 use crate::checks::check_cut;
 use crate::record::{count, ensure, violate};

@@ -168,9 +168,13 @@ impl World {
     }
 
     /// The most advanced copy of a partition on any store that is up.
-    pub fn newest(&self, partition: PartitionId) -> Option<&Kernel> {
+    fn newest(&self, partition: PartitionId) -> Option<&Kernel> {
         let copies = self.stores.values().filter_map(|store| store.shard()?.kernel(partition));
         copies.max_by_key(|&(applied, _)| applied).map(|(_, kernel)| kernel)
+    }
+
+    pub fn kernels(&self) -> impl Iterator<Item = &Kernel> {
+        self.map.partitions.keys().filter_map(|&partition| self.newest(partition))
     }
 
     pub fn work_kernels(&self) -> impl Iterator<Item = &Kernel> {
