@@ -1,6 +1,6 @@
-//! What the kernel alone costs for each task of a generated job, on one replica.
+//! What the kernel alone costs for each task of a job, on one replica.
 //!
-//!     cargo bench -p tablestack-kernel -- [SHAPE] [TASKS]
+//!     cargo bench -p tablestack-kernel -- [SHAPE [TASKS] | /PATH/OF/JOB.jsonl]
 //!
 //! All partitions run on this thread in made-up time, without Raft or I/O, and only the time inside
 //! them counts. It is for profiling: bytes are zeros and nothing is verified. `tablestack bench` is
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tablestack_jobfile::generate::Recipe;
 use tablestack_jobfile::plan::{Layout, Planned, plan};
-use tablestack_kernel::{Header, Kernel};
+use tablestack_kernel::{Header, Kernel, streams};
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{Address, Extent, NewContent, Segment};
 use tablestack_protocol::exchange::{Assignment, Effects, Exchange, Opening, Outcome, Report, Worker};
@@ -22,6 +22,7 @@ use tablestack_protocol::procedures::{Call, Invocation};
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::Work;
 use tablestack_protocol::{GrantId, JobId, NodeId, PartitionId, Stamp, Time, WorkerId, codec};
+use tablestack_tables::{PatchWriter, Persist};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +33,7 @@ const SLOTS: u32 = 64;
 /// Each partition applies one entry a round.
 const ROUND_MS: u64 = 5;
 const TASKS_A_ROUND: u64 = 1500;
+const ROUNDS_A_PATCH: u64 = 1000 / ROUND_MS;
 const JOB: JobId = JobId(1);
 
 #[derive(Default)]
@@ -41,15 +43,30 @@ struct Cluster {
     calls: BTreeMap<PartitionId, Vec<Call>>,
     /// Reports, by the round in which their tasks end.
     reports: BTreeMap<u64, BTreeMap<(PartitionId, GrantId), Vec<Report>>>,
+    /// The image from which each partition's next patch leads.
+    images: BTreeMap<PartitionId, Kernel>,
     inside: Duration,
+    longest_entry: Duration,
+    patching: Duration,
     logged_bytes: usize,
+    patch_bytes: usize,
+    records: usize,
+}
+
+fn job_file() -> (String, Vec<u8>) {
+    let mut arguments = std::env::args().skip(1).filter(|argument| argument != "--bench");
+    let name = arguments.next().unwrap_or("night".into());
+    let tasks = arguments.next().map_or(2_000_000, |tasks| tasks.parse().expect("a number of tasks"));
+    let file = match name.parse() {
+        Ok(shape) => Recipe::new(shape, tasks, 1).to_vec(),
+        Err(_) => std::fs::read(&name).expect("a shape or a job file"),
+    };
+    (name, file)
 }
 
 fn main() {
-    let mut arguments = std::env::args().skip(1).filter(|argument| argument != "--bench");
-    let shape = arguments.next().unwrap_or("night".into()).parse().expect("a shape");
-    let tasks = arguments.next().map_or(2_000_000, |tasks| tasks.parse().expect("a number of tasks"));
-    let file = Recipe::new(shape, tasks, 1).to_vec();
+    let (name, file) = job_file();
+    let tasks = file.iter().filter(|&&byte| byte == b'\n').count() as u64;
     let partitions: Vec<_> = (1..=PARTITIONS).map(PartitionId).collect();
     let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, PARTITIONS, 0);
     let mut kernels: Vec<_> =
@@ -68,13 +85,33 @@ fn main() {
         }
         cluster.exchange();
         kernels.iter_mut().for_each(|kernel| cluster.apply(kernel));
+        if cluster.round.is_multiple_of(ROUNDS_A_PATCH) {
+            kernels.iter().for_each(|kernel| cluster.patch(kernel));
+        }
         cluster.round += 1;
     }
-    let (micros, bytes) = (cluster.inside.as_secs_f64() * 1e6, cluster.logged_bytes as u64);
-    println!("{shape}: {:.2} µs and {} bytes of calls a task", micros / tasks as f64, bytes / tasks);
+    cluster.report(&name, tasks as f64);
 }
 
 impl Cluster {
+    fn report(&self, name: &str, tasks: f64) {
+        let micros = |time: Duration| time.as_secs_f64() * 1e6 / tasks;
+        let [logged, patched, records] =
+            [self.logged_bytes, self.patch_bytes, self.records].map(|count| count as f64 / tasks);
+        println!("{name}: {} rounds, and {:.0?} for the longest entry", self.round, self.longest_entry);
+        println!("  a task: {:.2} µs, {logged:.0} bytes of calls, {records:.2} records", micros(self.inside));
+        println!("  in patches: {:.2} µs, {patched:.0} bytes", micros(self.patching));
+    }
+
+    fn patch(&mut self, kernel: &Kernel) {
+        let (started, mut writer) = (Instant::now(), PatchWriter::new(usize::MAX));
+        if let Some(earlier) = self.images.insert(kernel.partition(), kernel.clone()) {
+            kernel.diff(&earlier, &mut writer);
+        }
+        self.patch_bytes += writer.finish().map_or(0, |patch| patch.bytes());
+        self.patching += started.elapsed();
+    }
+
     fn call(&mut self, partition: PartitionId, call: impl Into<Call>) {
         self.calls.entry(partition).or_default().push(call.into());
     }
@@ -121,7 +158,8 @@ impl Cluster {
             let _ = kernel.call(call, Some(attachment));
         }
         let notices = kernel.finish();
-        self.inside += started.elapsed();
+        let took = started.elapsed();
+        (self.inside, self.longest_entry) = (self.inside + took, self.longest_entry.max(took));
 
         for orders in notices.into_iter().flat_map(|(grant, from)| kernel.orders(grant, from)) {
             orders
@@ -130,6 +168,7 @@ impl Cluster {
                 .for_each(|assignment| self.run(partition, orders.grant, assignment));
         }
         for (to, outbox) in kernel.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
+            self.records += outbox.iter_from(0).flat_map(streams::records).count();
             let parcels = outbox.iter_from(0).cloned().collect();
             self.call(to, Deliver { from: partition, after: outbox.first(), first: outbox.first(), parcels });
         }
@@ -162,6 +201,7 @@ impl Cluster {
                 to,
                 replace: false,
             }));
+            files.extend(outputs.deletes.into_iter().map(|path| FileOp::Delete { path, recursive: true }));
             let send = |(to, size)| Outgoing {
                 to: Receiver::Task(to),
                 body: Body::Inline(vec![0; size as usize].into()),
