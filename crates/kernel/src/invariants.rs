@@ -107,7 +107,7 @@ impl Kernel {
                 .iter()
                 .filter(|&key| files.claims.get(&(key.clone(), *age)).is_some_and(|claim| claim.waiting));
             ensure!(
-                parked.missing > 0 && waiting.count() == parked.missing as usize,
+                parked.missing + parked.looking > 0 && waiting.count() == parked.missing as usize,
                 "{parked:?} waits for nothing"
             );
             claims += parked.keys.len();

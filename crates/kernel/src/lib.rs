@@ -134,6 +134,7 @@ impl Kernel {
         if self.header.ticks > 0 {
             self.expire_grants();
             self.return_idle_loans();
+            self.return_idle_seals();
             self.review_uploads();
             self.note_activity();
             if self.is_time_for(answers::MARK_EVERY_TICKS) {

@@ -1,13 +1,13 @@
 //! Everything that one partition can tell another, or itself. A record cannot be refused.
 
 use crate::Kernel;
-use crate::files::{Age, Demand, Key};
+use crate::files::{Age, Asker, Demand, Key};
 use crate::jobs::PartReport;
 use crate::scheduler::{Share, Want};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_protocol::cluster::ClusterMap;
-use tablestack_protocol::content::Address;
+use tablestack_protocol::content::{Address, Content};
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::mail::Message;
@@ -103,6 +103,18 @@ pub enum Record {
         earlier: Name,
         later: TaskRef,
     },
+
+    /// Asks a name's home for a copy.
+    LookUp(Key, Asker),
+    Found {
+        asker: Asker,
+        directory: Inode,
+        file: Option<(Inode, Content)>,
+    },
+    /// Comes before the first copy from a directory.
+    Seal(Inode),
+    BreakSeal(Inode),
+    ReturnSeal(Inode),
 }
 
 impl Kernel {
@@ -149,6 +161,12 @@ impl Kernel {
             Record::JobClosed(job) => self.scheduler.close_part(job),
             Record::Added(job, share) => self.take_share(job, *share),
             Record::Follow { job, earlier, later } => self.follow(job, &earlier, later),
+
+            Record::LookUp(key, asker) => self.hear_look_up(from, key, asker),
+            Record::Found { asker, directory, file } => self.hear_found(from, asker, directory, file),
+            Record::Seal(directory) => self.files.hear_seal(from, directory, self.ticks),
+            Record::BreakSeal(directory) => self.return_seal(from, directory),
+            Record::ReturnSeal(directory) => self.files.hear_seal_return(from, directory),
         }
     }
 }

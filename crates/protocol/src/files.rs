@@ -109,9 +109,19 @@ pub struct Spread {
 impl Spread {
     pub fn home(&self, directory: Inode, name: &str) -> PartitionId {
         let hash = stable_hash(name);
-        match self.staying.binary_search(&(hash as u32)) {
-            Ok(_) => directory.maker(),
-            Err(_) => self.over[(hash >> 32) as usize % self.over.len()],
+        if self.stays(hash as u32) {
+            directory.maker()
+        } else {
+            self.over[(hash >> 32) as usize % self.over.len()]
         }
+    }
+
+    /// Hashes lie evenly, so a search that begins where this one should be touches little memory.
+    fn stays(&self, hash: u32) -> bool {
+        let all = &self.staying[..];
+        let guess = ((u64::from(hash) * all.len() as u64) >> 32) as usize;
+        let near = &all[guess.saturating_sub(32)..all.len().min(guess + 32)];
+        let is_near = near.first().zip(near.last()).is_some_and(|(low, high)| (low..=high).contains(&&hash));
+        if is_near { near } else { all }.binary_search(&hash).is_ok()
     }
 }

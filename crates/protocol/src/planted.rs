@@ -13,6 +13,7 @@ pub enum Bug {
     SkipStreamDedup,
     ForgetAnswers,
     WriteSharedName,
+    WriteSealedName,
     AcceptStaleAttempt,
     SkipFence,
     ExpireLate,

@@ -12,7 +12,7 @@ use tablestack_protocol::files::Node;
 
 /// How many ticks a loan may lie unused. Shared directories are few, and dearer to be without.
 const IDLE_TICKS: u64 = 20;
-const IDLE_DIRECTORY_TICKS: u64 = 300;
+pub(super) const IDLE_DIRECTORY_TICKS: u64 = 300;
 /// How much longer the loans of a large transaction stay. They can be recalled like any other.
 const LINGER_TICKS: u64 = 200;
 /// Each tick reviews an eighth of the loans, within these bounds.
@@ -67,7 +67,7 @@ impl Files {
     pub(crate) fn hear_recall(&mut self, key: Key, age: Age) {
         if let Some(held) = self.held_mut(&key) {
             held.recalled = Some(held.recalled.map_or(age, |earlier| earlier.min(age)));
-            self.touched.push(key);
+            self.unsettled.push(key);
         }
     }
 }
@@ -89,23 +89,27 @@ impl Kernel {
         }
     }
 
-    /// Gets a file that has just been written here to its likely readers, which only its home can do.
+    /// Sends a file that has just been written here to its home, where other partitions will look for it,
+    /// and which alone can lend it to its likely `readers`.
     pub(crate) fn pass_around(&mut self, key: Key, readers: &[PartitionId]) {
         match self.files.loans.get(&key) {
+            None if readers.is_empty() => {}
             None => self.offer(key, readers),
             Some(&Loan { lender, state: LoanState::Held(_) })
                 if self.files.demand(&key).is_none() && !self.streams.is_stalled(lender, self.now()) =>
             {
                 self.give_back(&key);
-                self.post(lender, Record::Offer(key, [readers, &[self.partition]].concat()));
+                if !readers.is_empty() {
+                    self.post(lender, Record::Offer(key, [readers, &[self.partition]].concat()));
+                }
             }
             Some(_) => {}
         }
     }
 
     /// Returns a loan that must go back, and asks for one if `demand` is not met.
-    pub(super) fn settle_borrowing(&mut self, key: &Key, demand: Option<Demand>) {
-        let mut lender = self.files.home(key);
+    pub(super) fn settle_borrowing(&mut self, key: &Key, home: PartitionId, demand: Option<Demand>) {
+        let mut lender = home;
         match self.files.loans.get(key) {
             Some(Loan { state: LoanState::Held(held), .. }) => {
                 let outranked = held.recalled.is_some_and(|age| demand.is_none_or(|ours| age < ours.age));

@@ -2,8 +2,8 @@
 
 use super::{Key, Witness};
 use crate::Kernel;
+use hashbrown::HashTable;
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
 use std::mem;
 use tablestack_protocol::Inode;
 use tablestack_protocol::files::Node;
@@ -33,7 +33,8 @@ impl Changes {
 #[derive(Default)]
 pub(super) struct Rows {
     list: SmallVec<[(Key, Option<Node>); 4]>,
-    index: BTreeMap<Key, usize>,
+    /// Part of each key's hash, so that growing reads no row, and its position.
+    index: HashTable<(u32, u32)>,
 }
 
 impl Rows {
@@ -41,7 +42,12 @@ impl Rows {
 
     fn position(&self, key: &Key) -> Option<usize> {
         let unindexed = self.list.iter().take(Self::UNINDEXED).position(|(other, _)| other == key);
-        unindexed.or_else(|| self.index.get(key).copied())
+        if unindexed.is_some() || self.index.is_empty() {
+            return unindexed;
+        }
+        let hash = key.hash() as u32;
+        let is_it = |&(other, position): &(u32, u32)| other == hash && self.list[position as usize].0 == *key;
+        self.index.find(widen(hash), is_it).map(|&(_, position)| position as usize)
     }
 
     pub fn get(&self, key: &Key) -> Option<&Option<Node>> {
@@ -54,10 +60,16 @@ impl Rows {
             return;
         }
         if self.list.len() >= Self::UNINDEXED {
-            self.index.insert(key.clone(), self.list.len());
+            let hash = key.hash() as u32;
+            self.index.insert_unique(widen(hash), (hash, self.list.len() as u32), |&(hash, _)| widen(hash));
         }
         self.list.push((key, node));
     }
+}
+
+/// The table uses both ends of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 pub(crate) struct Applied {

@@ -1,6 +1,6 @@
 //! The home's side of a loan. Requests are served by age, and the home's own claims rank among them.
 
-use super::{Age, Demand, Key};
+use super::{Age, Demand, Key, Need};
 use crate::Kernel;
 use crate::record::Record;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,14 @@ impl Kernel {
         if self.files.recounting.contains(&borrower) || self.redirect_borrower(borrower, &key) {
             return;
         }
+        // Mostly nobody else wants it, and then there is nothing to rank.
+        if !self.files.lent.contains(&key) && self.files.demand(&key).is_none() {
+            let node = self.files.entries.get(&key);
+            let exclusive = demand.need.is_exclusive(node.is_some());
+            if !(exclusive && self.files.is_sealed(key.directory, node)) {
+                return self.lend(key, node.cloned(), borrower, exclusive);
+            }
+        }
         let lent = self.files.lent.get_or_insert_with(&key, Lent::default);
         // A holder's request crossed with its loan. It will ask again if that is not enough.
         if !lent.holders.contains(&borrower) {
@@ -48,15 +56,21 @@ impl Kernel {
         };
         lent.holders.retain(|holder| *holder != borrower);
         lent.exclusive = false;
+        let (is_asked_for, is_back, purged) =
+            (!lent.requests.is_empty(), lent.holders.is_empty(), lent.purged);
+        if is_asked_for || self.files.demand(&key).is_some() {
+            self.files.touched.push(key.clone());
+        } else if is_back {
+            self.files.lent.remove(&key);
+        }
         match node {
-            Some(node) if lent.purged => self.destroy(node),
+            Some(node) if purged => self.destroy(node),
             Some(node) => {
                 // A partition that was forced may have a copy of what it lent exclusively.
                 self.files.entries.insert(key.clone(), node).inspect(|_| self.shortcuts.disturb(&key));
             }
             None => {}
         }
-        self.files.touched.push(key);
     }
 
     /// Lends a file to partitions that have not asked for it but are about to, unless others want it.
@@ -82,13 +96,19 @@ impl Kernel {
 
     /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
     pub(super) fn settle_lending(&mut self, key: &Key, own: Option<Demand>) {
+        if own.is_some_and(|own| own.need == Need::Write)
+            && self.files.is_sealed(key.directory, self.files.entries.get(key))
+        {
+            self.break_seal(key.directory);
+        }
         while let Some(lent) = self.files.lent.get(key) {
             let next = lent.requests.first().copied();
             if next.is_none() && lent.holders.is_empty() {
                 self.files.lent.remove(key);
                 return;
             }
-            let exists = self.files.entries.contains(key);
+            let node = self.files.entries.get(key);
+            let exists = node.is_some();
             let own_is_first = own.filter(|own| next.is_none_or(|(_, theirs)| own.age < theirs.age));
             if let Some(own) = own_is_first.filter(|own| lent.conflicts_with(own.need.is_exclusive(exists))) {
                 return self.recall(key, own.age);
@@ -101,25 +121,27 @@ impl Kernel {
             if lent.conflicts_with(exclusive) {
                 return self.recall(key, demand.age);
             }
-            self.lend(key, borrower, exclusive);
+            if exclusive && self.files.is_sealed(key.directory, node) {
+                return self.break_seal(key.directory);
+            }
+            self.lend(key.clone(), node.cloned(), borrower, exclusive);
         }
     }
 
-    fn lend(&mut self, key: &Key, borrower: PartitionId, exclusive: bool) {
-        let Some(lent) = self.files.lent.get_mut(key) else { return };
-        lent.requests.remove(0);
+    fn lend(&mut self, key: Key, node: Option<Node>, borrower: PartitionId, exclusive: bool) {
+        let lent = self.files.lent.get_or_insert_with(&key, Lent::default);
+        lent.requests.retain(|&(asker, _)| asker != borrower);
         lent.requests.shrink_to_fit();
         lent.holders.push(borrower);
         (lent.exclusive, lent.recalled) = (exclusive, None);
-        let node =
-            if exclusive { self.files.entries.remove(key) } else { self.files.entries.get(key).cloned() };
-        let is_new_name = exclusive && node.is_none();
+        let (directory, is_new_name) = (key.directory, exclusive && node.is_none());
         if exclusive && node.is_some() {
-            self.shortcuts.disturb(key);
+            self.files.entries.remove(&key);
+            self.shortcuts.disturb(&key);
         }
-        self.post(borrower, Record::Lend { key: key.clone(), exclusive, node });
+        self.post(borrower, Record::Lend { key, exclusive, node });
         if is_new_name {
-            self.count_visit(key.directory);
+            self.count_visit(directory);
         }
     }
 

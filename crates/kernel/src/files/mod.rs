@@ -11,22 +11,29 @@
 //! which makes transactions serializable. They resolve every path from the root, so a move has its
 //! destination's ancestors at hand, and two moves can never make a loop. When two transactions want
 //! one row the older gets it, and the younger has nothing to undo.
+//!
+//! A loan is too dear for a file that one task reads once. That task gets a [copy](copies) instead, and
+//! a [seal](seals) on the whole directory keeps it true.
 
 mod borrow;
 mod changes;
+mod copies;
 mod lend;
 mod parked;
 mod plan;
 mod purge;
 mod recount;
+mod seals;
 mod shortcuts;
 mod spread;
 mod transact;
 
 pub use borrow::{Held, Loan, LoanState};
+pub use copies::{Asker, FileCopy, Input};
 pub use lend::Lent;
 pub use parked::{Claim, Parked, Purpose};
 pub(crate) use plan::{Plan, Stop};
+pub use seals::{Seal, Sealed};
 pub(crate) use shortcuts::{Shortcuts, Witness};
 
 use serde::{Deserialize, Serialize};
@@ -37,6 +44,7 @@ use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{Inode, Name, PartitionId, Time};
 use tablestack_tables::Tree;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Clone, Default, Serialize)]
 pub struct Files {
@@ -46,6 +54,10 @@ pub struct Files {
     pub lent: Tree<Key, Lent>,
     /// The names that this partition holds or has asked for.
     pub loans: Tree<Key, Loan>,
+    /// The directories of whose files others have copies, or had.
+    pub sealed: Tree<Inode, Sealed>,
+    /// The seals that this partition holds, by directory and home.
+    pub seals: Tree<(Inode, PartitionId), Seal>,
     pub parked: Tree<Age, Parked>,
     pub claims: Tree<(Key, Age), Claim>,
     pub spreads: Tree<Inode, Arc<Spread>>,
@@ -56,17 +68,22 @@ pub struct Files {
     recounting: BTreeSet<PartitionId>,
     inodes_made: u64,
     transactions_parked: u64,
+    seals_received: u64,
+    looked_up: copies::Recent,
     /// Where the search for idle loans goes on.
     next_to_review: Key,
-    /// The keys whose loans or claims changed in this entry.
+    /// The keys whose loans changed in this entry, which may have brought their rows to hand.
     #[serde(skip)]
     touched: Vec<Key>,
+    /// The other keys that it must settle.
+    #[serde(skip)]
+    unsettled: Vec<Key>,
 }
 
 tablestack_tables::persist!(Files {
-    values: recounting, inodes_made, transactions_parked, next_to_review;
-    tables: entries, lent, loans, parked, claims, spreads, visits;
-    scratch: touched
+    values: recounting, inodes_made, transactions_parked, seals_received, looked_up, next_to_review;
+    tables: entries, lent, loans, sealed, seals, parked, claims, spreads, visits;
+    scratch: touched, unsettled
 });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +111,10 @@ impl Key {
     /// Sorts before every name in the directory.
     pub fn first_in(directory: Inode) -> Key {
         Key { directory, name: Name::default() }
+    }
+
+    fn hash(&self) -> u64 {
+        xxh3_64_with_seed(self.name.as_bytes(), self.directory.0)
     }
 }
 
@@ -149,10 +170,10 @@ impl Files {
             if lent.is_some_and(|lent| lent.exclusive) {
                 return None;
             }
-            (
-                Row { node: self.entries.get(key), fresh_until: u64::MAX },
-                lent.is_none() || Bug::WriteSharedName.is_planted(),
-            )
+            let node = self.entries.get(key);
+            let is_shared = lent.is_some() && !Bug::WriteSharedName.is_planted()
+                || need == Need::Write && self.is_sealed(key.directory, node);
+            (Row { node, fresh_until: u64::MAX }, !is_shared)
         } else {
             let held = self.loans.get(key)?.held()?;
             (Row { node: held.node.as_ref(), fresh_until: held.fresh_until() }, held.exclusive)
@@ -179,22 +200,17 @@ impl crate::Kernel {
     /// Asks for, lends, recalls and returns what this entry's changes call for. It comes last, so that
     /// a row which has just arrived is used before it can leave again.
     pub(crate) fn settle_loans(&mut self) {
-        while !self.files.touched.is_empty() {
-            for key in self.files.take_touched() {
-                let at_home = self.files.home(&key) == self.partition;
-                let demand = self.files.demand(&key);
-                self.settle_lending(&key, demand.filter(|_| at_home));
-                self.settle_borrowing(&key, demand.filter(|_| !at_home));
-            }
+        self.files.unsettled.append(&mut self.files.touched);
+        for key in take_distinct(&mut self.files.unsettled) {
+            let (home, demand) = (self.files.home(&key), self.files.demand(&key));
+            self.settle_lending(&key, demand.filter(|_| home == self.partition));
+            self.settle_borrowing(&key, home, demand.filter(|_| home != self.partition));
         }
     }
 }
 
-impl Files {
-    fn take_touched(&mut self) -> Vec<Key> {
-        let mut keys = std::mem::take(&mut self.touched);
-        keys.sort_unstable();
-        keys.dedup();
-        keys
-    }
+fn take_distinct(keys: &mut Vec<Key>) -> Vec<Key> {
+    keys.sort_unstable();
+    keys.dedup();
+    std::mem::take(keys)
 }

@@ -7,9 +7,10 @@
 //! number of misses, and the transaction then *looks ahead*: it borrows for its remaining steps, a stretch at
 //! a time, and gives up those claims as it goes. The loans linger, so its next whole plan finds them at hand.
 
-use super::{Age, Demand, Files, Key, Need};
+use super::{Age, Asker, Demand, Files, Key, Need, take_distinct};
 use crate::Kernel;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::procedures::CallId;
@@ -23,10 +24,18 @@ const LINGERING_FROM_CLAIMS: usize = 1 << 10;
 #[derive(Default)]
 pub(crate) struct Missing {
     pub(super) rows: Vec<(Key, Need)>,
+    /// A task's inputs that may be [looked up](super::copies) instead, with their positions.
+    pub(super) inputs: Vec<(Key, u32)>,
     /// The first step that was not looked at, or 0 if there is none.
     pub(super) unseen_from: usize,
     /// Whether they were found by looking ahead.
     pub(super) is_ahead: bool,
+}
+
+impl Missing {
+    pub(super) fn count(&self) -> usize {
+        self.rows.len() + self.inputs.len()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +44,8 @@ pub struct Parked {
     pub keys: Vec<Key>,
     /// How many of its claims are waiting.
     pub missing: u32,
+    /// How many of its inputs are being looked up.
+    pub looking: u32,
     /// How many of the first keys are claimed until it ends.
     lasting: usize,
     /// The step from which it will look ahead, unless this is 0.
@@ -59,14 +70,24 @@ pub struct Claim {
 
 impl Kernel {
     /// Parks a transaction until `missing` is at hand. One that was parked before keeps its `age`.
-    pub(crate) fn park(&mut self, age: Option<Age>, purpose: Purpose, missing: Missing) -> Age {
-        let (at, ticks, files) = (self.now(), self.ticks, &mut self.files);
-        files.transactions_parked += 1;
-        let age = age.unwrap_or(Age { at, partition: self.partition, serial: files.transactions_parked });
+    pub(crate) fn park(&mut self, age: Option<Age>, purpose: Purpose, mut missing: Missing) -> Age {
+        self.files.transactions_parked += 1;
+        let serial = self.files.transactions_parked;
+        let age = age.unwrap_or(Age { at: self.now(), partition: self.partition, serial });
+        let mut looking = 0;
+        for (key, input) in missing.inputs {
+            if self.look_up(&key, Asker { age, input }) {
+                looking += 1;
+            } else {
+                missing.rows.push((key, Need::Read));
+            }
+        }
+        let (ticks, files) = (self.ticks, &mut self.files);
         let (mut keys, lasting) =
             files.parked.remove(&age).map(|it| (it.keys, it.lasting)).unwrap_or_default();
         files.give_up_claims(age, keys.split_off(lasting), Some(ticks));
-        let mut parked = Parked { purpose, keys, missing: 0, lasting, unseen_from: missing.unseen_from };
+        let mut parked =
+            Parked { purpose, keys, missing: 0, looking, lasting, unseen_from: missing.unseen_from };
         for (key, need) in missing.rows {
             let claim = files.claims.get_or_insert_with(&(key.clone(), age), || {
                 parked.keys.push(key.clone());
@@ -74,7 +95,7 @@ impl Kernel {
             });
             parked.missing += u32::from(!claim.waiting);
             *claim = Claim { need: claim.need.max(need), waiting: true };
-            files.touched.push(key);
+            files.unsettled.push(key);
         }
         if !missing.is_ahead {
             parked.lasting = parked.keys.len();
@@ -96,26 +117,27 @@ impl Kernel {
 
     /// Plans again the transactions whose last missing row has arrived, oldest first.
     pub(crate) fn resume_parked(&mut self) {
-        let keys = self.files.take_touched();
+        let keys = take_distinct(&mut self.files.touched);
         let mut resumable = Vec::new();
         for key in &keys {
             let met = self.files.claims_on(key).filter(|(_, claim)| {
                 claim.waiting && self.files.at_hand(self.partition, key, claim.need).is_some()
             });
-            for (age, claim) in met.collect::<Vec<_>>() {
+            for (age, claim) in met.collect::<SmallVec<[_; 2]>>() {
                 self.files.claims.insert((key.clone(), age), Claim { waiting: false, ..claim });
                 if let Some(parked) = self.files.parked.get_mut(&age) {
                     parked.missing -= 1;
-                    resumable.extend((parked.missing == 0).then(|| (age, parked.purpose.clone())));
+                    let is_complete = parked.missing == 0 && parked.looking == 0;
+                    resumable.extend(is_complete.then(|| (age, parked.purpose.clone())));
                 }
             }
         }
-        self.files.touched = keys;
+        self.files.unsettled.extend(keys);
         resumable.sort_unstable_by_key(|&(age, _)| age);
         for (age, purpose) in resumable {
             match purpose {
                 Purpose::Call { id, ops } => self.resume_call(age, id, ops),
-                Purpose::Start { job, task } => self.resume_start(age, job, task),
+                Purpose::Start { job, task } => self.resume_start(Some(age), job, task),
                 Purpose::Commit { grant, ticket } => self.resume_commit(grant, ticket),
             }
         }
@@ -132,7 +154,7 @@ impl Files {
             }
             let claim = (key, age);
             self.claims.remove(&claim);
-            self.touched.push(claim.0);
+            self.unsettled.push(claim.0);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
-use super::{Age, Files, Key, Need, Row, Shortcuts, Witness};
+use super::{Age, Files, Input, Key, Need, Row, Shortcuts, Witness};
 use crate::Moment;
 use std::iter;
 use tablestack_protocol::content::Content;
@@ -84,7 +84,7 @@ impl<'a> Plan<'a> {
         self.left_out = age.and_then(|age| self.files.parked.get(&age)).map_or(0, |it| it.unseen_from);
         if self.left_out > 0 {
             give(&mut self);
-            if !self.missing.rows.is_empty() {
+            if self.missing.count() > 0 {
                 return Err(Stop::Missing(Missing { is_ahead: true, ..self.missing }));
             }
             self = Plan::new(self.files, self.shortcuts, self.moment, self.writer);
@@ -92,7 +92,7 @@ impl<'a> Plan<'a> {
         give(&mut self);
         match self.refusal {
             Some(error) => Err(Stop::Refused(error)),
-            None if self.missing.rows.is_empty() => Ok(self.changes),
+            None if self.missing.count() == 0 => Ok(self.changes),
             None => Err(Stop::Missing(self.missing)),
         }
     }
@@ -102,10 +102,22 @@ impl<'a> Plan<'a> {
         self.steps += steps;
     }
 
-    /// The file at `path`. With `None`, [`run`](Plan::run) says why not.
-    pub fn read(&mut self, path: &'a str) -> Option<(Inode, Content)> {
+    /// The file at `path`, which is a task's input: its steps begin with those. With `None`,
+    /// [`run`](Plan::run) says why not.
+    pub fn read(&mut self, path: &'a str, known: &Input) -> Option<(Inode, Content)> {
         self.step(|plan| {
-            let (key, found) = plan.existing(path, Need::Read)?;
+            let key = plan.locate(path, Need::Read)?;
+            let found = match known {
+                Input::Copied(copy) if plan.files.is_good(copy, key.directory) => {
+                    plan.changes.witness.rely_on(&Key::first_in(key.directory), u64::MAX);
+                    return Ok((copy.inode, copy.content.clone()));
+                }
+                Input::Unknown => plan.get_at_hand(&key, Need::Read).inspect_err(|_| {
+                    plan.missing.inputs.push((key.clone(), plan.steps as u32 - 1));
+                })?,
+                _ => plan.get(&key, Need::Read)?,
+            };
+            let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.witness.rely_on(&key, found.fresh_until);
             let node = found.node;
             Ok((node.inode, node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?))
@@ -127,7 +139,7 @@ impl<'a> Plan<'a> {
 
     /// Whether rows have been missed or steps left out, so that nothing seen so far is final.
     pub fn is_blocked(&self) -> bool {
-        !self.missing.rows.is_empty() || self.left_out > 0
+        self.missing.count() > 0 || self.left_out > 0
     }
 
     /// Steps after a miss go on only to find more misses, so that many are fetched at once.
@@ -139,7 +151,7 @@ impl<'a> Plan<'a> {
         match step(self) {
             Ok(value) => return Some(value),
             Err(Halt::Refused(error)) if !self.is_blocked() => self.refusal = Some(error),
-            Err(_) if self.missing.rows.len() >= MISSES_AT_ONCE => self.missing.unseen_from = self.steps,
+            Err(_) if self.missing.count() >= MISSES_AT_ONCE => self.missing.unseen_from = self.steps,
             Err(_) => {}
         }
         None
@@ -279,15 +291,19 @@ impl<'a> Plan<'a> {
     }
 
     fn get(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
-        if let Some(changed) = self.changes.rows.get(key) {
-            return Ok(changed.clone().map(|node| Found { node, fresh_until: 0 }));
-        }
-        let Some(Row { node, fresh_until }) = self.files.at_hand(self.moment.here, key, need) else {
+        self.get_at_hand(key, need).inspect_err(|_| {
             if self.missing.rows.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
                 self.missing.rows.push((key.clone(), need));
             }
-            return Err(Halt::Missing);
-        };
+        })
+    }
+
+    fn get_at_hand(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
+        if let Some(changed) = self.changes.rows.get(key) {
+            return Ok(changed.clone().map(|node| Found { node, fresh_until: 0 }));
+        }
+        let Row { node, fresh_until } =
+            self.files.at_hand(self.moment.here, key, need).ok_or(Halt::Missing)?;
         if self.moment.ticks >= fresh_until {
             self.changes.loans_used.push(key.clone());
         }

@@ -57,5 +57,6 @@ impl Kernel {
                 lent.purged = true;
             }
         }
+        self.forget_seal(directory);
     }
 }

@@ -22,6 +22,7 @@ impl Kernel {
         self.files.inodes_made = self.files.inodes_made.max(u64::from(self.header.forced) * INODES_SKIPPED);
         self.files.recounting.extend(others);
         self.give_up_loans(|_| true);
+        self.drop_seals(|_| true);
         let asked: Vec<Key> = self.files.lent.iter().map(|(key, _)| key.clone()).collect();
         for key in asked {
             self.files.lent.get_mut(&key).into_iter().for_each(|lent| lent.requests.clear());
@@ -41,9 +42,12 @@ impl Kernel {
             return;
         }
         self.give_up_loans(|loan| loan.lender == other);
+        self.drop_seals(|home| home == other);
+        self.stop_all_looking();
         if Bug::SkipRecount.is_planted() {
             return;
         }
+        self.write_off_seals(other);
         let keys: Vec<Key> = self.files.lent.iter().map(|(key, _)| key.clone()).collect();
         for key in keys {
             let Some(lent) = self.files.lent.get_mut(&key) else { continue };

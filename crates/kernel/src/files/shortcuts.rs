@@ -11,7 +11,7 @@
 use super::Key;
 use smallvec::SmallVec;
 use tablestack_protocol::Inode;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Names share this many marks. Sharing only makes a witness fail for no reason.
 const MARKS: usize = 1 << 14;
@@ -57,7 +57,7 @@ struct Directory {
 }
 
 fn mark(key: &Key) -> u16 {
-    (xxh3_64_with_seed(key.name.as_bytes(), key.directory.0) as usize % MARKS) as u16
+    (key.hash() as usize % MARKS) as u16
 }
 
 fn position(path: &str) -> usize {

@@ -84,5 +84,6 @@ impl Files {
             self.touched.push(key);
         }
         self.spreads.insert(directory, spread);
+        self.touch_claims_in(directory);
     }
 }

@@ -8,7 +8,7 @@ use super::grants::{Finished, Lease};
 use super::task::{Fate, Task};
 use crate::Kernel;
 use crate::events::EventKind;
-use crate::files::{Age, Key, Plan, Purpose, Stop};
+use crate::files::{Age, Input, Key, Plan, Purpose, Stop};
 use crate::record::Record;
 use bytes::Bytes;
 use smol_str::format_smolstr;
@@ -24,13 +24,15 @@ use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, TaskRef
 
 /// Suspects wait up to this many ticks before they run again, so that they seldom meet.
 const SUSPECT_DELAY_TICKS: u64 = 20;
+/// The names of more new files than this go home by and by, as idle loans.
+const FILES_SENT_HOME: usize = 1 << 10;
 
 /// What the names allow.
 enum Verdict {
     /// The attempt's changes to files have been made.
     Applied {
         remote: bool,
-        /// Its new files, if other partitions are likely to read them, and which.
+        /// Its new files, if they are to leave this partition, and the partitions that are likely to read them.
         shared: Vec<Key>,
         readers: Vec<PartitionId>,
     },
@@ -175,8 +177,10 @@ impl Kernel {
         let planned = plan.run(age, |plan| {
             match pending.filter(|_| !inputs_stand) {
                 Some(pending) => {
-                    has_changed = pending.spec.reads.iter().zip(&*lease.inputs).any(|(path, (given, _))| {
-                        plan.read(path).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked()
+                    has_changed = pending.reads().zip(&*lease.inputs).any(|((path, known), (given, _))| {
+                        // Only a task that has not started looks names up.
+                        let known = if let Input::Unknown = known { &Input::ToBorrow } else { known };
+                        plan.read(path, known).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked()
                     })
                 }
                 None => plan.pass_over(lease.inputs.len()),
@@ -188,7 +192,12 @@ impl Kernel {
             Ok(changes) => {
                 let files = changes.files().count();
                 let readers = pending.map_or_else(Vec::new, |it| it.likely_readers(moment.here, files));
-                let shared = changes.files().take_while(|_| !readers.is_empty()).cloned().collect();
+                // A commit that did not wait has borrowed nothing.
+                let leave = !readers.is_empty()
+                    || age.is_some()
+                        && files <= FILES_SENT_HOME
+                        && pending.is_some_and(|it| !it.is_awaited_at(moment.here));
+                let shared = changes.files().take_while(|_| leave).cloned().collect();
                 Verdict::Applied { remote: self.apply(changes).remote, shared, readers }
             }
             Err(stop) => Verdict::Stopped(stop),

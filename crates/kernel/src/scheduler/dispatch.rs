@@ -8,7 +8,7 @@ use super::parts::Part;
 use super::turns::{Place, Queue, Turns};
 use super::{Scheduler, Until};
 use crate::Kernel;
-use crate::files::{Age, Plan, Purpose, Stop, Witness};
+use crate::files::{Age, Input, Plan, Purpose, Stop, Witness};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -100,11 +100,12 @@ impl Kernel {
         inputs.and_then(|inputs| self.lease(job, place.number, grant, inputs)).is_some()
     }
 
-    pub(crate) fn resume_start(&mut self, age: Age, job: JobId, number: TaskNumber) {
+    /// A task has what it was parked for. It has an `age` if it is still parked, and may need more.
+    pub(crate) fn resume_start(&mut self, age: Option<Age>, job: JobId, number: TaskNumber) {
         self.scheduler.staging = self.scheduler.staging.saturating_sub(1);
         if !self.scheduler.parts.get(&job).is_some_and(Part::is_open) {
-            self.unpark(Some(age));
-        } else if self.find_inputs(Some(age), job, number).is_some() {
+            self.unpark(age);
+        } else if age.is_none() || self.find_inputs(age, job, number).is_some() {
             self.scheduler.requeue(job, number);
         }
     }
@@ -113,9 +114,11 @@ impl Kernel {
     fn find_inputs(&mut self, age: Option<Age>, job: JobId, number: TaskNumber) -> Option<Inputs> {
         let moment = self.moment();
         let plan = Plan::new(&self.files, &mut self.shortcuts, moment, None);
-        let reads = &self.scheduler.task(job, number)?.pending()?.spec.reads;
+        let pending = self.scheduler.task(job, number)?.pending()?;
         let mut files = SmallVec::<[_; 8]>::new();
-        match plan.run(age, |plan| files = reads.iter().filter_map(|path| plan.read(path)).collect()) {
+        match plan.run(age, |plan| {
+            files = pending.reads().filter_map(|(path, known)| plan.read(path, known)).collect()
+        }) {
             Ok(changes) => {
                 let witness = self.apply(changes).witness;
                 self.unpark(age);
@@ -212,6 +215,17 @@ impl Scheduler {
                 (u64::from(number) + u64::from(task.attempts)) as usize % (fullest + 1)
             }
             _ => fullest,
+        }
+    }
+
+    pub(crate) fn learn_input(&mut self, job: JobId, number: TaskNumber, position: u32, input: Input) {
+        let part = self.part(job).filter(|part| part.is_open());
+        let Some(pending) = part.and_then(|part| part.tasks.edit(number).pending_mut()) else { return };
+        if pending.inputs.is_empty() {
+            pending.inputs = vec![Input::Unknown; pending.spec.reads.iter().count()].into();
+        }
+        if let Some(known) = pending.inputs.get_mut(position as usize) {
+            *known = input;
         }
     }
 

@@ -95,6 +95,8 @@ impl Finished {
         if !self.earlier.is_empty() {
             self.set_aside();
         }
+        self.effects.files.reserve(self.earlier.iter().map(|part| part.files.len()).sum());
+        self.effects.sends.reserve(self.earlier.iter().map(|part| part.sends.len()).sum());
         for part in self.earlier.drain(..).map(Arc::unwrap_or_clone) {
             self.effects.files.extend(part.files);
             self.effects.sends.extend(part.sends);

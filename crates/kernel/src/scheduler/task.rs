@@ -1,6 +1,7 @@
 //! A task's row.
 
 use super::mailbags::Bag;
+use crate::files::Input;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
@@ -47,6 +48,8 @@ pub struct Pending {
     pub consumed: u32,
     /// The mail that arrived last.
     pub(super) bag: Bag,
+    /// What it has learnt of its reads by looking them up. Empty until then.
+    pub inputs: Box<[Input]>,
     /// What few tasks need.
     pub history: Option<Box<History>>,
 }
@@ -130,9 +133,19 @@ impl Pending {
         self.arrived.min(self.spec.messages).saturating_sub(self.consumed)
     }
 
+    /// Its reads, each with what it knows of that file.
+    pub(super) fn reads(&self) -> impl Iterator<Item = (&str, &Input)> {
+        self.spec.reads.iter().zip(self.inputs.iter().chain(std::iter::repeat(&Input::Unknown)))
+    }
+
     /// Everything that waits for it.
     pub(super) fn dependants(&self) -> impl Iterator<Item = &tablestack_protocol::TaskRef> {
         self.followers.iter().chain(&self.spec.receivers)
+    }
+
+    /// Whether most of what waits for it is on its own partition, and so its files are best kept there.
+    pub(super) fn is_awaited_at(&self, here: PartitionId) -> bool {
+        self.dependants().map(|task| if task.partition == here { 1 } else { -1 }).sum::<i64>() > 0
     }
 
     /// The other partitions where several tasks wait for it, and at least one for each of its `files`.
