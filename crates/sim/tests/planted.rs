@@ -60,6 +60,7 @@ planted! {
     a_parcel_counts_once: SkipStreamDedup breaks Snapshot in Storm with BadWeather;
     a_message_counts_once: ForgetAnswers breaks Mail in Storm with BadWeather;
     a_shared_name_is_not_written: WriteSharedName breaks Files in Calm with;
+    a_sealed_name_is_not_written: WriteSealedName breaks RightResults in Calm with;
     a_stale_attempt_is_fenced: AcceptStaleAttempt breaks RightResults in Storm with BadWeather;
     a_worker_stops_before_its_lease_ends: SkipFence breaks OneLease in Storm with IsolateWorker;
     a_dead_worker_loses_its_tasks: ExpireLate breaks Reassignment in Minority with KillWorker;

@@ -7,7 +7,7 @@ use crate::Promise;
 use crate::record::{count, ensure, violate};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tablestack_kernel::files::{Files, Key};
+use tablestack_kernel::files::{Files, Input, Key};
 use tablestack_kernel::record::Record;
 use tablestack_kernel::streams::records;
 use tablestack_protocol::files::Node;
@@ -31,6 +31,7 @@ pub fn check_cut(images: &[Arc<Kernel>]) {
     check_capacity(images);
     check_mail(images, &in_flight);
     check_loans(images, &in_flight);
+    check_copies(images);
     check_tree(images, &in_flight);
 }
 
@@ -119,10 +120,7 @@ fn check_loans(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
     }
     for image in images {
         for (key, _) in image.files.lent.iter().filter(|(_, lent)| lent.exclusive) {
-            let Files { visits, spreads, .. } = &images[usize::from(key.directory.maker().0)].files;
-            let lives = key.directory == Inode::ROOT
-                || visits.contains(&key.directory)
-                || spreads.contains(&key.directory);
+            let lives = lives(images, key.directory);
             let found = lenders
                 .get(key)
                 .into_iter()
@@ -132,6 +130,38 @@ fn check_loans(images: &[Arc<Kernel>], in_flight: &[InFlight]) {
             ensure!(Snapshot, found == 1, "{key:?} is lent exclusively, and in {found} places");
         }
     }
+}
+
+/// A seal is on record at its home, which has every file that was copied under it, until it is purged.
+fn check_copies(images: &[Arc<Kernel>]) {
+    let files_of = |partition: PartitionId| &images[usize::from(partition.0)].files;
+    for image in images {
+        let live = image.files.seals.iter().filter(|((directory, _), _)| lives(images, *directory));
+        let mut directories = BTreeMap::new();
+        for &((directory, home), seal) in live {
+            let sealed = files_of(home).sealed.get(&directory);
+            let is_known = sealed.is_some_and(|sealed| sealed.readers.contains(&image.partition()));
+            ensure!(Snapshot, is_known, "partition {home} does not know of a seal on {directory}");
+            directories.insert(seal.serial, directory);
+        }
+        let tasks = image.scheduler.parts.iter().flat_map(|(_, part)| part.tasks.iter_from(0));
+        for pending in tasks.filter_map(|(_, task)| task.pending()) {
+            for (path, input) in pending.spec.reads.iter().zip(&pending.inputs) {
+                let Input::Copied(copy) = input else { continue };
+                let Some(&directory) = directories.get(&copy.seal) else { continue };
+                let key = Key { directory, name: path.rsplit('/').next().unwrap_or_default().into() };
+                let inode = files_of(copy.home).entries.get(&key).map(|node| node.inode);
+                ensure!(Snapshot, inode == Some(copy.inode), "{path} has changed under its seal");
+                count("check: copies of names");
+            }
+        }
+    }
+}
+
+/// Whether its purge has yet to begin.
+fn lives(images: &[Arc<Kernel>], directory: Inode) -> bool {
+    let Files { visits, spreads, .. } = &images[usize::from(directory.maker().0)].files;
+    directory == Inode::ROOT || visits.contains(&directory) || spreads.contains(&directory)
 }
 
 fn check_tree(images: &[Arc<Kernel>], in_flight: &[InFlight]) {

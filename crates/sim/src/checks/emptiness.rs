@@ -71,9 +71,11 @@ fn rows_in(kernel: &Kernel) -> String {
         ("names", files.entries.len()),
         ("lent names", files.lent.len()),
         ("loans", files.loans.len()),
+        ("seals", files.seals.len()),
         ("parked transactions", files.parked.len()),
         ("claims", files.claims.len()),
         // The root is never deleted.
+        ("sealed directories", files.sealed.iter().filter(|row| row.0 != Inode::ROOT).count()),
         ("spreads", files.spreads.iter().filter(|row| row.0 != Inode::ROOT).count()),
         ("directories", files.visits.iter().filter(|row| row.0 != Inode::ROOT).count()),
         ("attachments", content.attachments.len()),

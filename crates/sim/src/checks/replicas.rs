@@ -135,6 +135,8 @@ impl Replicas {
             let from = self.counted.insert((kernel.partition(), to), outbox.end()).unwrap_or(0);
             for record in outbox.iter_from(from).flat_map(records) {
                 count(match record {
+                    Record::LookUp(..) => "stream: a name was looked up",
+                    Record::BreakSeal(..) => "stream: a seal was broken",
                     Record::Borrow(..) => "stream: a name was asked for",
                     Record::Offer(..) => "stream: a file was passed around by way of its home",
                     Record::Recall(..) => "stream: a loan was recalled",

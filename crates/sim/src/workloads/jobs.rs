@@ -42,10 +42,11 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
     for serial in (0..).take_while(|_| sim.is_stormy()) {
         let name = format!("job{number}-{serial}");
         let (root, random) = (format!("/{name}"), &mut user.random);
-        match random.random_range(0..40) {
+        match random.random_range(0..44) {
             0..7 => user.fail_and_retry(&name).await,
             7..11 => user.race(&name).await,
             11..15 => user.stop_early(&name).await,
+            40.. => user.duel(&name).await,
             kind => {
                 let script = match kind {
                     15 => scripts::bulky(root, random),
@@ -124,6 +125,17 @@ impl User<'_> {
             one_of_each && marks == winners,
             "{winners:?} won {name}, and {marks:?} left marks"
         );
+        self.tidy(&job, &script).await;
+    }
+
+    async fn duel(&mut self, name: &str) {
+        count("job: had duels");
+        let pairs = self.random.random_range(1..6);
+        let script = scripts::duels(format!("/{name}"), pairs, &mut self.random);
+        let job = self.submit(name, &script).await;
+        let job = self.finish(&job).await;
+        let found = (job.progress.done, job.progress.failed);
+        ensure!(RightResults, found == (1 + pairs, pairs), "{pairs} duels of {name} ended {found:?}");
         self.tidy(&job, &script).await;
     }
 

@@ -132,6 +132,21 @@ pub fn race(root: String, racers: u64, random: &mut SmallRng) -> Script {
     Script::new(root, lines)
 }
 
+/// Pairs of tasks, each of which reads the file that the other deletes. So one of each pair can be done.
+pub fn duels(root: String, pairs: u64, random: &mut SmallRng) -> Script {
+    let file = |pair: u64, side: u64| format!("{root}/{}/{pair}-{side}", pair % 3);
+    let sides = || (0..pairs).flat_map(|pair| [(pair, 0), (pair, 1)]);
+    let writes: Vec<_> = sides().map(|(pair, side)| json!({"path": file(pair, side), "bytes": 20})).collect();
+    let mut lines = vec![json!({"id": "start", "sim": {"writes": writes}})];
+    for (pair, side) in sides() {
+        let (id, sleep_ms) = (format!("{pair}-{side}"), pick(random, &[0, 5, 100, 700]));
+        let sim =
+            json!({"sleep_ms": sleep_ms, "reads": [file(pair, side)], "deletes": [file(pair, 1 - side)]});
+        lines.push(json!({"id": id, "group": id, "after": ["start"], "sim": sim}));
+    }
+    Script::new(root, lines)
+}
+
 /// Tasks that last about as long as a lease, so that faults find them running.
 pub fn marathon(root: String, scenario: &Scenario, random: &mut SmallRng) -> Script {
     let task = |number: u64| {
