@@ -9,6 +9,7 @@ use crate::names::Key;
 use crate::source::Text;
 use foldhash::HashMap;
 use std::ops::Range;
+use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::tasks::Work;
 use tablestack_protocol::{Name, path};
 
@@ -46,10 +47,16 @@ pub(crate) struct Ties {
     pub name: Local,
     pub group: Option<Key>,
     pub messages: u32,
-    /// Where it writes its first file.
-    directory: Option<Key>,
+    pub output: Option<Output>,
     after: Range<usize>,
     receivers: Range<usize>,
+}
+
+/// The first file that a task writes.
+#[derive(Clone, Copy)]
+pub(crate) struct Output {
+    pub directory: Key,
+    pub name_hash: u64,
 }
 
 /// Pairs of tasks, and how many of them are within one group.
@@ -107,7 +114,7 @@ impl<T> Block<T> {
         for (task, group) in self.tasks.iter().filter_map(|task| Some((task, task.group?))) {
             let others = self.after(task).iter().chain(self.receivers(task));
             others.filter_map(|&other| groups[other as usize]).for_each(|other| edges.count(group == other));
-            if let Some(other) = task.directory.and_then(|directory| last_writers.insert(directory, group)) {
+            if let Some(other) = task.output.and_then(|output| last_writers.insert(output.directory, group)) {
                 writers.count(group == other);
             }
         }
@@ -145,13 +152,13 @@ impl<T> Block<T> {
             self.lists.push(receiver);
         }
         let (after, receivers) = (start..middle, middle..self.lists.len());
-        let directory = group.and_then(|_| first_directory(&line.definition.work));
+        let output = first_output(&line.definition.work);
         self.tasks.push(Ties {
             line: number,
             name,
             group,
             messages: line.messages,
-            directory,
+            output,
             after,
             receivers,
         });
@@ -182,11 +189,12 @@ impl<T> Block<T> {
     }
 }
 
-fn first_directory(work: &Work) -> Option<Key> {
+fn first_output(work: &Work) -> Option<Output> {
     let path = match work {
         Work::Sim { outputs, .. } | Work::Collect { outputs } => &outputs.writes.first()?.0,
         Work::Exec(program) => &program.outputs.first()?.1,
         Work::Python { .. } => return None,
     };
-    Some(Key::of(path::split(path.as_str())?.0))
+    let (directory, name) = path::split(path.as_str())?;
+    Some(Output { directory: Key::of(directory), name_hash: stable_hash(name) })
 }

@@ -12,6 +12,11 @@ impl Key {
         let hash = xxhash_rust::xxh3::xxh3_128(name.as_bytes());
         Key([0, 32, 64, 96].map(|shift| (hash >> shift) as u32))
     }
+
+    /// One of `slots`, at random.
+    pub fn slot(self, slots: usize) -> usize {
+        self.0[3] as usize % slots
+    }
 }
 
 impl Hash for Key {
@@ -33,10 +38,10 @@ impl<V> Default for Names<V> {
 
 impl<V> Names<V> {
     pub fn get(&self, key: Key) -> Option<&V> {
-        self.0[key.0[3] as usize % SHARDS].get(&key)
+        self.0[key.slot(SHARDS)].get(&key)
     }
 
     pub fn get_or_insert(&mut self, key: Key, value: V) -> &mut V {
-        self.0[key.0[3] as usize % SHARDS].entry(key).or_insert(value)
+        self.0[key.slot(SHARDS)].entry(key).or_insert(value)
     }
 }

@@ -3,24 +3,30 @@
 //! Mail, dependencies and names are cheapest within a partition, and a partition is one thread. So
 //! tasks that belong together stay together, but only up to a bound, beyond which they spread:
 //!
-//! 1. A group's first [`GROUP_TASKS`] tasks go to its home, the partition that had the least when the
+//! 1. A task that writes into a directory which has [spread](Spread) goes to the home of its file's name.
+//! 2. A group's first [`GROUP_TASKS`] tasks go to its home, the partition that had the least when the
 //!    group was first seen.
-//! 2. Any other task joins a neighbour in the graph, unless [`FOLLOWERS`] tasks have done so already.
+//! 3. Any other task goes to where the first writer of its output's directory went, within the same bound.
+//!    To make a name on another partition costs much more than to read one, or to send mail there.
+//! 4. Failing that, it joins a neighbour in the graph, unless [`FOLLOWERS`] tasks have done so already.
 //!    So chains stay, and fan-outs spread.
-//! 3. The rest go to the partition that has the least, in short runs.
+//! 5. The rest go to the partition that has the least, in short runs.
 //!
 //! Groups are only a hint, and are ignored in a block whose ties plainly cut across them. An overloaded
-//! partition gets nothing by the first two rules. `journal/placement.md` has the figures.
+//! partition gets nothing by the first four rules. `journal/placement.md` has the figures.
 
-use crate::block::{Block, Local, Mentioned, Ties};
+use crate::block::{Block, Local, Mentioned, Output, Ties};
 use crate::graph::Index;
 use crate::names::{Key, Names};
+use tablestack_protocol::files::Spread;
 
 const GROUP_TASKS: u32 = 2048;
 const FOLLOWERS: u8 = 16;
 /// A task's first prerequisite may be one that the whole job shares.
 const PREREQUISITES_TRIED: usize = 4;
 const LONGEST_RUN: u64 = 32;
+/// How many directories are remembered. A newcomer takes the place of whatever was there.
+const DIRECTORIES: usize = 1 << 15;
 
 /// A position in the job's list of partitions.
 pub(crate) type Position = u16;
@@ -38,9 +44,20 @@ struct Group {
     tasks: u32,
 }
 
+/// What the kernel will probably make of a directory, judging by the tasks that write their first files there.
+#[derive(Clone, Copy)]
+struct Directory {
+    key: Key,
+    maker: Position,
+    writers: u32,
+    /// How many of them are on other partitions than its maker.
+    visits: u32,
+}
+
 pub(crate) struct Placement {
     places: Vec<Option<Place>>,
     groups: Names<Group>,
+    directories: Vec<Option<Directory>>,
     /// How many tasks each partition has, which is also its next task's number.
     loads: Vec<u32>,
     placed: u64,
@@ -56,6 +73,7 @@ impl Placement {
         Placement {
             places: Vec::new(),
             groups: Names::default(),
+            directories: vec![None; DIRECTORIES],
             loads: vec![0; partitions],
             placed: 0,
             start: rotation % partitions,
@@ -88,17 +106,46 @@ impl Placement {
     fn place_defined<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) {
         let index = indexes[task.name as usize];
         let earlier_place = self.places[index as usize].map(|place| place.position);
-        let home = task.group.and_then(|group| self.join_group(group, earlier_place));
-        if earlier_place.is_some() {
-            return;
+        let fixed = earlier_place.or_else(|| self.spread_home(task.output?));
+        let home = task.group.and_then(|group| self.join_group(group, fixed));
+        let position = fixed
+            .or(home)
+            .or_else(|| self.directory_home(task.output?))
+            .or_else(|| self.follow_neighbour(block, task, indexes))
+            .unwrap_or_else(|| self.next_in_run());
+        if earlier_place.is_none() {
+            self.put(index, position);
         }
+        if let Some(output) = task.output {
+            self.count_writer(output.directory, position);
+        }
+    }
+
+    fn follow_neighbour<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) -> Option<Position> {
         let first_to_mention = &block.tasks[block.names[task.name as usize].first_by as usize];
         let neighbours = block.after(task).iter().take(PREREQUISITES_TRIED).chain([&first_to_mention.name]);
-        let index_of = |&local: &Local| indexes[local as usize];
-        let position = home
-            .or_else(|| neighbours.map(index_of).find_map(|other| self.follow(other)))
-            .unwrap_or_else(|| self.next_in_run());
-        self.put(index, position);
+        neighbours.map(|&local: &Local| indexes[local as usize]).find_map(|other| self.follow(other))
+    }
+
+    fn directory(&self, key: Key) -> Option<Directory> {
+        self.directories[key.slot(DIRECTORIES)].filter(|directory| directory.key == key)
+    }
+
+    fn spread_home(&self, output: Output) -> Option<Position> {
+        let Directory { writers, visits, .. } = self.directory(output.directory)?;
+        let home = Spread::position(output.name_hash, self.loads.len()) as Position;
+        (visits > Spread::AFTER_VISITS && visits >= writers / 2 && !self.is_overloaded(home)).then_some(home)
+    }
+
+    fn directory_home(&self, output: Output) -> Option<Position> {
+        let Directory { maker, writers, .. } = self.directory(output.directory)?;
+        (writers < GROUP_TASKS && !self.is_overloaded(maker)).then_some(maker)
+    }
+
+    fn count_writer(&mut self, key: Key, at: Position) {
+        let known = self.directory(key).unwrap_or(Directory { key, maker: at, writers: 0, visits: 0 });
+        let (writers, visits) = (known.writers + 1, known.visits + u32::from(at != known.maker));
+        self.directories[key.slot(DIRECTORIES)] = Some(Directory { writers, visits, ..known });
     }
 
     /// Places a task whose own line is still to come.

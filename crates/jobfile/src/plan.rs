@@ -19,7 +19,7 @@ use tablestack_protocol::{JobId, PartitionId, TaskRef};
 
 /// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
 /// resumed by a program that would place its tasks differently.
-pub const PLAN_VERSION: u32 = 2;
+pub const PLAN_VERSION: u32 = 3;
 
 /// Generous sizes of the encodings, by which chunks are cut.
 const TASK_BYTES: usize = 24;

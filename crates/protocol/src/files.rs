@@ -107,13 +107,21 @@ pub struct Spread {
 }
 
 impl Spread {
+    /// A directory may spread once other partitions have made so many of its names.
+    pub const AFTER_VISITS: u32 = 1024;
+
     pub fn home(&self, directory: Inode, name: &str) -> PartitionId {
         let hash = stable_hash(name);
         if self.stays(hash as u32) {
             directory.maker()
         } else {
-            self.over[(hash >> 32) as usize % self.over.len()]
+            self.over[Spread::position(hash, self.over.len())]
         }
+    }
+
+    /// Which of so many partitions gets a new name with this [`stable_hash`].
+    pub fn position(hash: u64, partitions: usize) -> usize {
+        (hash >> 32) as usize % partitions
     }
 
     /// Hashes lie evenly, so a search that begins where this one should be touches little memory.

@@ -15,7 +15,6 @@ use tablestack_protocol::files::Spread;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::{Inode, PartitionId};
 
-const VISITS_BEFORE_SPREADING: u32 = 1024;
 /// Every partition keeps four bytes for each name that stays.
 const MAX_STAYING: usize = 64 << 10;
 
@@ -32,7 +31,7 @@ impl Kernel {
         let Some(visits) = self.files.visits.get_mut(&directory) else { return };
         *visits = visits.saturating_add(1);
         let visits = *visits;
-        if visits < VISITS_BEFORE_SPREADING || !visits.is_power_of_two() {
+        if visits < Spread::AFTER_VISITS || !visits.is_power_of_two() {
             return;
         }
         let first = Key::first_in(directory);
