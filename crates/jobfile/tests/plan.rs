@@ -120,7 +120,7 @@ fn a_change_of_plan_has_a_new_version() {
             hasher.update(&codec::encode(&(partition, call.chunk, tasks, &call.edges)));
         }
     }
-    assert_eq!((PLAN_VERSION, &hasher.finalize().to_hex()[..16]), (2, "5488cd0152304d57"));
+    assert_eq!((PLAN_VERSION, &hasher.finalize().to_hex()[..16]), (3, "5488cd0152304d57"));
 }
 
 #[test]
