@@ -34,6 +34,8 @@ const SLOTS: u32 = 64;
 const ROUND_MS: u64 = 5;
 const TASKS_A_ROUND: u64 = 1500;
 const ROUNDS_A_PATCH: u64 = 1000 / ROUND_MS;
+/// It goes on after the last result, until the idle loans of files have gone back.
+const ROUNDS_AFTER: u64 = 3000 / ROUND_MS;
 const JOB: JobId = JobId(1);
 
 #[derive(Default)]
@@ -76,7 +78,9 @@ fn main() {
 
     let (mut cluster, mut submitted) = (Cluster::default(), 0);
     let done = |kernel: &Kernel| kernel.scheduler.parts.get(&JOB).map_or(0, |part| part.progress.done);
-    while kernels.iter().map(done).sum::<u64>() < tasks {
+    let mut rounds_left = ROUNDS_AFTER;
+    while rounds_left > 0 {
+        rounds_left -= u64::from(kernels.iter().map(done).sum::<u64>() == tasks);
         while submitted <= cluster.round * TASKS_A_ROUND
             && let Some(Planned::Block { tasks, chunks, .. }) = blocks.next()
         {
