@@ -6,8 +6,8 @@
 //! 1. A task that writes into a directory which has [spread](Spread) goes to the home of its file's name.
 //! 2. A group's first [`GROUP_TASKS`] tasks go to its home, the partition that had the least when the
 //!    group was first seen.
-//! 3. Any other task goes to where the first writer of its output's directory went, within the same bound.
-//!    To make a name on another partition costs much more than to read one, or to send mail there.
+//! 3. Any other task goes to where the first writer of its output's directory went, for its first
+//!    [`DIRECTORY_TASKS`] writers. To make a name elsewhere costs much more than to read one, or to send mail.
 //! 4. Failing that, it joins a neighbour in the graph, unless [`FOLLOWERS`] tasks have done so already.
 //!    So chains stay, and fan-outs spread.
 //! 5. The rest go to the partition that has the least, in short runs.
@@ -21,6 +21,7 @@ use crate::names::{Key, Names};
 use tablestack_protocol::files::Spread;
 
 const GROUP_TASKS: u32 = 2048;
+const DIRECTORY_TASKS: u32 = 512;
 const FOLLOWERS: u8 = 16;
 /// A task's first prerequisite may be one that the whole job shares.
 const PREREQUISITES_TRIED: usize = 4;
@@ -139,7 +140,7 @@ impl Placement {
 
     fn directory_home(&self, output: Output) -> Option<Position> {
         let Directory { maker, writers, .. } = self.directory(output.directory)?;
-        (writers < GROUP_TASKS && !self.is_overloaded(maker)).then_some(maker)
+        (writers < DIRECTORY_TASKS && !self.is_overloaded(maker)).then_some(maker)
     }
 
     fn count_writer(&mut self, key: Key, at: Position) {

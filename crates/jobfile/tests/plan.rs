@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
 use tablestack_jobfile::generate::{Recipe, Shape};
 use tablestack_jobfile::plan::{Chunk, Layout, PLAN_VERSION, Planned, plan, plan_in_parallel};
+use tablestack_protocol::files::Spread;
 use tablestack_protocol::limits::CALL_BYTES;
-use tablestack_protocol::{JobId, PartitionId, TaskRef, codec};
+use tablestack_protocol::{Inode, JobId, PartitionId, TaskRef, codec};
 
 fn layout(partitions: u16, block_lines: u32) -> Layout {
     Layout { job: JobId(3), partitions: (1..=partitions).map(PartitionId).collect(), block_lines }
@@ -129,6 +130,26 @@ fn a_long_after_is_cut_into_calls() {
     let chunks = chunks(plan(&file[..], layout(1, 4096)));
     assert_eq!(chunks.iter().map(|chunk| chunk.call.edges.len()).sum::<usize>(), 299_999);
     assert!(chunks.iter().all(|chunk| codec::encode(&chunk.call).len() <= CALL_BYTES));
+}
+
+#[test]
+fn writers_go_where_their_names_will_be() {
+    let homes = |path: fn(u32) -> String| {
+        let line = |task| {
+            format!(r#"{{"id":"{task}","sim":{{"writes":[{{"path":"{}","bytes":1}}]}}}}"#, path(task)) + "\n"
+        };
+        let chunks = chunks(plan((0..8000).map(line).collect::<String>().as_bytes(), layout(4, 1000)));
+        let places = chunks.iter().flat_map(|chunk| {
+            chunk.call.tasks.iter().map(|task| (task.id.parse().unwrap(), chunk.partition))
+        });
+        places.collect::<BTreeMap<u32, PartitionId>>()
+    };
+    let small = homes(|task| format!("/{}/{task}", task % 40));
+    assert!((40..8000).all(|task| small[&task] == small[&(task % 40)]));
+
+    let large = homes(|task| format!("/all/{task}"));
+    let spread = Spread { over: layout(4, 1000).partitions, staying: Vec::new() };
+    assert!((4000..8000).all(|task| large[&task] == spread.home(Inode::ROOT, &task.to_string())));
 }
 
 #[test]

@@ -144,7 +144,7 @@ fn check_copies(images: &[Arc<Kernel>]) {
             ensure!(Snapshot, is_known, "partition {home} does not know of a seal on {directory}");
             directories.insert(seal.serial, directory);
         }
-        let tasks = image.scheduler.parts.iter().flat_map(|(_, part)| part.tasks.iter_from(0));
+        let tasks = image.scheduler.parts.values().flat_map(|part| part.tasks.iter_from(0));
         for pending in tasks.filter_map(|(_, task)| task.pending()) {
             for (path, input) in pending.spec.reads.iter().zip(&pending.inputs) {
                 let Input::Copied(copy) = input else { continue };
