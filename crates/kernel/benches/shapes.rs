@@ -33,7 +33,7 @@ const SLOTS: u32 = 64;
 /// Each partition applies one entry a round.
 const ROUND_MS: u64 = 5;
 const TASKS_A_ROUND: u64 = 1500;
-const ROUNDS_A_PATCH: u64 = 1000 / ROUND_MS;
+const ROUNDS_A_PATCH: u64 = 2000 / ROUND_MS;
 /// It goes on after the last result, until the idle loans of files have gone back.
 const ROUNDS_AFTER: u64 = 3000 / ROUND_MS;
 const JOB: JobId = JobId(1);
@@ -108,7 +108,8 @@ impl Cluster {
     }
 
     fn patch(&mut self, kernel: &Kernel) {
-        let (started, mut writer) = (Instant::now(), PatchWriter::new(usize::MAX));
+        let (started, mut no_parts) = (Instant::now(), drop);
+        let mut writer = PatchWriter::new(usize::MAX, usize::MAX, &mut no_parts);
         if let Some(earlier) = self.images.insert(kernel.partition(), kernel.clone()) {
             kernel.diff(&earlier, &mut writer);
         }
