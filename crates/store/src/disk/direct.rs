@@ -32,9 +32,10 @@ impl DirectWriter {
         self.0.resize(BUFFER_BYTES + ALIGNMENT, 0);
         let (direct, start) = (File::from(direct), self.0.as_ptr().align_offset(ALIGNMENT));
         let mut at = offset + head.len() as u64;
-        for piece in middle.chunks(BUFFER_BYTES) {
+        for piece in middle.chunks(super::x::piece()) {
             let aligned = &mut self.0[start..][..piece.len()];
             aligned.copy_from_slice(piece);
+            let _turn = super::x::turn();
             match direct.write_all_at(aligned, at) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                     cached.write_all_at(piece, at)?

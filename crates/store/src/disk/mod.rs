@@ -22,6 +22,7 @@ mod sealed;
 mod serial;
 mod spares;
 mod tape;
+pub mod x;
 #[cfg(test)]
 mod tests;
 

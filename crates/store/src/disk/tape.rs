@@ -3,6 +3,7 @@
 //! The tape knows nothing of what it holds. Rows have the checksums, and the kernel says what is live.
 //! Any thread may use it; none holds a lock that a reader needs while it waits for the disk.
 
+use super::x;
 use super::direct::DirectWriter;
 use crate::error::{At, Result};
 use parking_lot::Mutex;
@@ -29,8 +30,7 @@ const DISK_BLOCK_BYTES: u64 = 4 << 10;
 const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
 /// The page cache drops only whole pages, and its largest are this big.
 const CACHE_PAGE_BYTES: u64 = 2 << 20;
-/// A write of this size to a bulk tape goes around the cache, unless the tape is being read.
-const DIRECT_BYTES: usize = 256 << 10;
+
 const BEING_READ: Duration = Duration::from_secs(5);
 
 /// A range of one segment.
@@ -88,6 +88,7 @@ impl Tape {
         })
     }
 
+    pub fn is_bulk(&self) -> bool { self.cache_bytes.is_some() }
     pub fn folder(&self) -> &Path {
         &self.folder
     }
@@ -96,12 +97,17 @@ impl Tape {
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
         let direct = self.cache_bytes.is_some()
-            && bytes.len() >= DIRECT_BYTES
-            && self.state.lock().read_at.is_none_or(|at| at.elapsed() > BEING_READ);
+            && bytes.len() >= *x::DIRECT && *x::MODE != 2
+            && (*x::MODE == 1 || self.state.lock().read_at.is_none_or(|at| at.elapsed() > BEING_READ));
         let written = match direct {
             true => {
                 self.direct.lock().write(&self.path(address.segment), &file, address.offset.into(), bytes)
             }
+            false if self.cache_bytes.is_some() && *x::MODE >= 2 && bytes.len() >= *x::DIRECT => bytes.chunks(*x::PIECE).enumerate().try_for_each(|(n, piece)| {
+                file.write_all_at(piece, u64::from(address.offset) + (n * *x::PIECE) as u64)?;
+                let _turn = x::turn();
+                Ok(x::write_out(&file, u64::from(address.offset) + (n * *x::PIECE) as u64, piece.len()))
+            }),
             false => file.write_all_at(bytes, address.offset.into()),
         };
         written.at(&self.folder)?;
@@ -132,6 +138,7 @@ impl Tape {
         state.unsynced_bytes = 0;
         let (files, new_names) = (mem::take(&mut state.unsynced), mem::take(&mut state.new_names));
         drop(state);
+        let _turn = (self.cache_bytes.is_some() && *x::SYNCS > 0).then(x::turn);
         let synced = files.values().try_for_each(|file| file.sync_data());
         let synced =
             synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
@@ -150,7 +157,16 @@ impl Tape {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
             file => file.at(&self.folder)?,
         };
-        match file.read_exact_at(&mut bytes, span.range().start) {
+        let read = if self.cache_bytes.is_some() && *x::READS > 0 {
+            bytes.chunks_mut(*x::PIECE).enumerate().try_for_each(|(n, piece)| {
+                let at = span.range().start + (n * *x::PIECE) as u64;
+                let len = piece.len();
+                if *x::READS == 2 && rustix::io::preadv2(&file, &mut [IoSliceMut::new(piece)], at, ReadWriteFlags::NOWAIT) == Ok(len) { return Ok(()); }
+                let _turn = if *x::READS == 3 { Some(x::READ_LANE.lock()) } else { x::turn() };
+                file.read_exact_at(piece, at)
+            })
+        } else { file.read_exact_at(&mut bytes, span.range().start) };
+        match read {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
             read => read.at(&self.folder)?,
         }
@@ -170,6 +186,7 @@ impl Tape {
 
     /// Gives back the disk under all that is `below` and not `live`, which is in order of address.
     pub fn release(&self, below: Address, live: impl Iterator<Item = Span>) -> Result<()> {
+        if *x::NOFREE > 0 { return Ok(()); }
         let mut segments = super::list(&self.folder, parse_name)?;
         segments.retain(|&(segment, _)| segment <= below.segment);
         segments.sort_unstable();
@@ -213,6 +230,7 @@ impl Tape {
         let path = self.path(segment);
         let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
         if self.cache_bytes.is_some() {
+            if create && *x::PREALLOC > 0 { let _ = rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 64 << 20); }
             // Reading ahead would fill the cache with bytes that nobody counts.
             let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
         }

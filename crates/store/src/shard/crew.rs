@@ -40,6 +40,7 @@ const SWEEPS_PER_PURGE: usize = 16;
 const BUSY_GROWTH_BYTES: usize = 1 << 20;
 const BUSY_LOG_BYTES: usize = 512 << 20;
 
+static TRACE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("QUIET").is_err());
 pub enum DiskWork {
     Write(Write),
     Save(Save),
@@ -146,7 +147,12 @@ fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Res
         }
         if let Some(last) = writes.last() {
             let began = Instant::now();
+            let working = !disk.partitions[&last.partition].tape.is_bulk();
+            crate::disk::x::WORKING.fetch_add(working as usize, std::sync::atomic::Ordering::Relaxed);
             disk.log.append(&writes, |partition| &disk.partitions[&partition].tape)?;
+            crate::disk::x::WORKING.fetch_sub(working as usize, std::sync::atomic::Ordering::Relaxed);
+            if working { crate::disk::x::work_synced(began.elapsed()); }
+            if working && *TRACE { let line = format!("WSYNC {} {} {bytes} {}\n", began.elapsed().as_micros(), std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() % 1000000, last.partition); eprint!("{line}"); }
             if mem::take(&mut first_write) {
                 disk.spend_founding_token()?;
             }
