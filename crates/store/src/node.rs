@@ -1,7 +1,7 @@
 //! A store as a whole: what its threads share, and how it starts and stops.
 
 use crate::damage::Doubts;
-use crate::disk::{Folder, Layout, Partition, ShardDisk};
+use crate::disk::{Folder, Layout, Partition, ShardDisk, Turnstile};
 use crate::error::{Result, StoreError};
 use crate::membership::{self, Maps};
 use crate::shard::{self, Inbox, Input, Report};
@@ -31,6 +31,7 @@ pub struct Node {
     /// Tells this run of the store from all others.
     pub life: u64,
     pub folder: Folder,
+    pub turnstile: Arc<Turnstile>,
     pub maps: Maps,
     pub layout: Layout,
     pub shards: Vec<Port>,
@@ -102,6 +103,7 @@ pub fn serve(
         runtime: runtime.handle().clone(),
         queries: start_queries(&map, &gate).map_err(StoreError::NoQueries)?,
         life: RandomState::new().hash_one(SystemTime::now()),
+        turnstile: Arc::default(),
         maps: Maps::new(map),
         short_of: Mutex::default(),
         gate,

@@ -1,8 +1,10 @@
 //! Writes that go around the page cache.
 //!
 //! Finding, clearing and later dropping a page of the cache costs more than writing it. That is wasted
-//! on bytes that nobody reads soon, which is most of a follower's.
+//! on bytes that nobody reads soon, which is most of a follower's. And a sync would hand the disk all of
+//! them at once, where these writes [take turns](super::turnstile).
 
+use super::turnstile::Turnstile;
 use rustix::fs::{Mode, OFlags};
 use std::fs::File;
 use std::io;
@@ -11,8 +13,6 @@ use std::path::Path;
 
 /// Such a write must begin and end on a multiple of this, in the file and in memory.
 const ALIGNMENT: usize = 4 << 10;
-/// The most that is copied at once.
-const BUFFER_BYTES: usize = 4 << 20;
 
 /// It keeps its buffer, since a new one would be as dear as the cache's pages.
 #[derive(Default)]
@@ -21,7 +21,14 @@ pub struct DirectWriter(Vec<u8>);
 impl DirectWriter {
     /// `cached` is the file at `path`. It takes the ragged ends, and everything if the file system
     /// cannot write directly. It must be synced as after any write.
-    pub fn write(&mut self, path: &Path, cached: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    pub fn write(
+        &mut self,
+        path: &Path,
+        cached: &File,
+        offset: u64,
+        bytes: &[u8],
+        turnstile: &Turnstile,
+    ) -> io::Result<()> {
         let Ok(direct) =
             rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty())
         else {
@@ -29,13 +36,14 @@ impl DirectWriter {
         };
         let (head, rest) = bytes.split_at(bytes.len().min(offset.wrapping_neg() as usize % ALIGNMENT));
         let (middle, tail) = rest.split_at(rest.len() / ALIGNMENT * ALIGNMENT);
-        self.0.resize(BUFFER_BYTES + ALIGNMENT, 0);
+        let piece_bytes = turnstile.piece_bytes() / ALIGNMENT * ALIGNMENT;
+        self.0.resize(self.0.len().max(piece_bytes + ALIGNMENT), 0);
         let (direct, start) = (File::from(direct), self.0.as_ptr().align_offset(ALIGNMENT));
         let mut at = offset + head.len() as u64;
-        for piece in middle.chunks(super::x::piece()) {
+        for piece in middle.chunks(piece_bytes) {
             let aligned = &mut self.0[start..][..piece.len()];
             aligned.copy_from_slice(piece);
-            let _turn = super::x::turn();
+            let _turn = turnstile.turn_to_write();
             match direct.write_all_at(aligned, at) {
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                     cached.write_all_at(piece, at)?

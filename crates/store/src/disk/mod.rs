@@ -22,9 +22,9 @@ mod sealed;
 mod serial;
 mod spares;
 mod tape;
-pub mod x;
 #[cfg(test)]
 mod tests;
+mod turnstile;
 
 pub use checkpoints::Checkpoints;
 pub use engine_flaws::explain_panic;
@@ -32,7 +32,8 @@ pub use folder::{Folder, Layout};
 pub use log::Log;
 pub use recovery::{Partition, ShardDisk, tolerate};
 pub use runs::runs;
-pub use tape::{Span, Tape};
+pub use tape::{Bulk, Span, Tape};
+pub use turnstile::Turnstile;
 
 use crate::error::{At, Result};
 use std::fs;

@@ -6,7 +6,7 @@
 //! Only a log that holds the *founding token* starts replicas that trust an empty disk. The token is
 //! put there once, by hand, and is gone before anything that the log holds has been acknowledged.
 
-use super::{Checkpoints, Folder, Log, Tape};
+use super::{Bulk, Checkpoints, Folder, Log, Tape};
 use crate::error::{At, Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -49,13 +49,13 @@ impl ShardDisk {
         private::sync_folder(self.log.folder()).at(&token)
     }
 
-    /// `cache_bytes` is for each bulk partition.
+    /// `bulk` is for each bulk partition.
     pub fn recover(
         folder: &Folder,
         shard: usize,
         partitions: &[PartitionId],
         map: &ClusterMap,
-        cache_bytes: u64,
+        bulk: &Bulk,
     ) -> Result<(ShardDisk, Vec<(PartitionId, Start)>)> {
         let log = Log::open(folder.log(shard)).or_else(|error| {
             tolerate(error, partitions, map)?;
@@ -66,8 +66,9 @@ impl ShardDisk {
         let mut disk = ShardDisk { log, partitions: BTreeMap::new() };
         let (mut starts, mut damaged) = (Vec::new(), Vec::new());
         for &id in partitions {
-            let bulk = map.partitions.get(&id).is_some_and(|partition| partition.kind == PartitionKind::Bulk);
-            let checkpoint = disk.open_partition(folder, id, map, bulk.then_some(cache_bytes))?;
+            let is_bulk =
+                map.partitions.get(&id).is_some_and(|partition| partition.kind == PartitionKind::Bulk);
+            let checkpoint = disk.open_partition(folder, id, map, is_bulk.then(|| bulk.clone()))?;
             let log = disk.check_log(id, checkpoint.as_ref().map(|it| &it.mark)).or_else(|error| {
                 damaged.push(id);
                 tolerate(error, &[id], map).map(|()| None)
@@ -123,14 +124,14 @@ impl ShardDisk {
         folder: &Folder,
         id: PartitionId,
         map: &ClusterMap,
-        cache_bytes: Option<u64>,
+        bulk: Option<Bulk>,
     ) -> Result<Option<Checkpoint>> {
         let (checkpoints, loaded) = Checkpoints::open::<Kernel>(folder.checkpoints(id)).or_else(|error| {
             tolerate(error, &[id], map)?;
             folder.set_aside(&folder.checkpoints(id))?;
             Checkpoints::open(folder.checkpoints(id))
         })?;
-        let tape = Tape::open(folder.tape(id), cache_bytes)?;
+        let tape = Tape::open(folder.tape(id), bulk)?;
         self.partitions
             .insert(id, Partition { tape, checkpoints: checkpoints.into(), receiving: Mutex::default() });
         Ok(loaded.map(|(mark, kernel)| Checkpoint { mark, kernel: Arc::new(kernel) }))

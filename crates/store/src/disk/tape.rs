@@ -1,9 +1,9 @@
 //! One partition's tape: a sparse file for each segment, with every byte at its address.
 //!
 //! The tape knows nothing of what it holds. Rows have the checksums, and the kernel says what is live.
-//! Any thread may use it; none holds a lock that a reader needs while it waits for the disk.
+//! Any thread may use it, and no reader waits for a writer.
 
-use super::x;
+use super::Turnstile;
 use super::direct::DirectWriter;
 use crate::error::{At, Result};
 use parking_lot::Mutex;
@@ -18,7 +18,6 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 use tablestack_net::private;
 use tablestack_protocol::content::{Address, Extent, Segment};
 
@@ -30,8 +29,8 @@ const DISK_BLOCK_BYTES: u64 = 4 << 10;
 const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
 /// The page cache drops only whole pages, and its largest are this big.
 const CACHE_PAGE_BYTES: u64 = 2 << 20;
-
-const BEING_READ: Duration = Duration::from_secs(5);
+/// A write of this size to a bulk tape goes around the cache.
+const DIRECT_BYTES: usize = 64 << 10;
 
 /// A range of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,10 +52,18 @@ impl From<Extent> for Span {
     }
 }
 
+/// How a bulk partition's tape shares the machine.
+#[derive(Clone)]
+pub struct Bulk {
+    /// How much of it may stay in the page cache.
+    pub cache_bytes: u64,
+    pub turnstile: Arc<Turnstile>,
+}
+
 pub struct Tape {
     folder: PathBuf,
-    /// How much may stay in the page cache. `None` leaves that to the operating system.
-    cache_bytes: Option<u64>,
+    /// Any other tape is left to the operating system.
+    bulk: Option<Bulk>,
     state: Mutex<State>,
     /// Held through a sync, so that a second one cannot return before the first has finished.
     syncing: Mutex<()>,
@@ -73,49 +80,45 @@ struct State {
     /// What has passed through the page cache, oldest first.
     cached: VecDeque<Span>,
     cached_bytes: u64,
-    read_at: Option<Instant>,
 }
 
 impl Tape {
-    pub fn open(folder: PathBuf, cache_bytes: Option<u64>) -> Result<Tape> {
+    pub fn open(folder: PathBuf, bulk: Option<Bulk>) -> Result<Tape> {
         private::create_folder(&folder).at(&folder)?;
         Ok(Tape {
             folder,
-            cache_bytes,
+            bulk,
             state: Mutex::default(),
             syncing: Mutex::default(),
             direct: Mutex::default(),
         })
     }
 
-    pub fn is_bulk(&self) -> bool { self.cache_bytes.is_some() }
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.bulk.is_some()
     }
 
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
-        let direct = self.cache_bytes.is_some()
-            && bytes.len() >= *x::DIRECT && *x::MODE != 2
-            && (*x::MODE == 1 || self.state.lock().read_at.is_none_or(|at| at.elapsed() > BEING_READ));
+        let direct = self.bulk.as_ref().filter(|_| bytes.len() >= DIRECT_BYTES);
         let written = match direct {
-            true => {
-                self.direct.lock().write(&self.path(address.segment), &file, address.offset.into(), bytes)
+            Some(Bulk { turnstile, .. }) => {
+                let path = self.path(address.segment);
+                self.direct.lock().write(&path, &file, address.offset.into(), bytes, turnstile)
             }
-            false if self.cache_bytes.is_some() && *x::MODE >= 2 && bytes.len() >= *x::DIRECT => bytes.chunks(*x::PIECE).enumerate().try_for_each(|(n, piece)| {
-                file.write_all_at(piece, u64::from(address.offset) + (n * *x::PIECE) as u64)?;
-                let _turn = x::turn();
-                Ok(x::write_out(&file, u64::from(address.offset) + (n * *x::PIECE) as u64, piece.len()))
-            }),
-            false => file.write_all_at(bytes, address.offset.into()),
+            None => file.write_all_at(bytes, address.offset.into()),
         };
         written.at(&self.folder)?;
         let mut state = self.state.lock();
         state.unsynced.insert(address.segment, file);
         state.unsynced_bytes += bytes.len() as u64;
         drop(state);
-        if !direct {
+        if direct.is_none() {
             self.note_cached(Span { address, len: bytes.len() as u32 });
         }
         Ok(())
@@ -138,7 +141,6 @@ impl Tape {
         state.unsynced_bytes = 0;
         let (files, new_names) = (mem::take(&mut state.unsynced), mem::take(&mut state.new_names));
         drop(state);
-        let _turn = (self.cache_bytes.is_some() && *x::SYNCS > 0).then(x::turn);
         let synced = files.values().try_for_each(|file| file.sync_data());
         let synced =
             synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
@@ -157,22 +159,21 @@ impl Tape {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
             file => file.at(&self.folder)?,
         };
-        let read = if self.cache_bytes.is_some() && *x::READS > 0 {
-            bytes.chunks_mut(*x::PIECE).enumerate().try_for_each(|(n, piece)| {
-                let at = span.range().start + (n * *x::PIECE) as u64;
-                let len = piece.len();
-                if *x::READS == 2 && rustix::io::preadv2(&file, &mut [IoSliceMut::new(piece)], at, ReadWriteFlags::NOWAIT) == Ok(len) { return Ok(()); }
-                let _turn = if *x::READS == 3 { Some(x::READ_LANE.lock()) } else { x::turn() };
-                file.read_exact_at(piece, at)
-            })
-        } else { file.read_exact_at(&mut bytes, span.range().start) };
-        match read {
+        match self.read_in_turns(&file, span.range().start, &mut bytes) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
             read => read.at(&self.folder)?,
         }
-        self.state.lock().read_at = Some(Instant::now());
         self.note_cached(span);
         Ok(bytes)
+    }
+
+    fn read_in_turns(&self, file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let Some(Bulk { turnstile, .. }) = &self.bulk else { return file.read_exact_at(bytes, offset) };
+        let piece_bytes = turnstile.piece_bytes();
+        bytes.chunks_mut(piece_bytes).zip((offset..).step_by(piece_bytes)).try_for_each(|(piece, at)| {
+            let _turn = turnstile.turn_to_read();
+            file.read_exact_at(piece, at)
+        })
     }
 
     /// Reads only if that needs no wait for the disk.
@@ -186,7 +187,6 @@ impl Tape {
 
     /// Gives back the disk under all that is `below` and not `live`, which is in order of address.
     pub fn release(&self, below: Address, live: impl Iterator<Item = Span>) -> Result<()> {
-        if *x::NOFREE > 0 { return Ok(()); }
         let mut segments = super::list(&self.folder, parse_name)?;
         segments.retain(|&(segment, _)| segment <= below.segment);
         segments.sort_unstable();
@@ -229,8 +229,7 @@ impl Tape {
         }
         let path = self.path(segment);
         let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
-        if self.cache_bytes.is_some() {
-            if create && *x::PREALLOC > 0 { let _ = rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 64 << 20); }
+        if self.is_bulk() {
             // Reading ahead would fill the cache with bytes that nobody counts.
             let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
         }
@@ -245,7 +244,7 @@ impl Tape {
 
     /// Counts a span against the cache's bound, and drops the oldest that are beyond it.
     fn note_cached(&self, span: Span) {
-        let Some(bound) = self.cache_bytes else { return };
+        let Some(Bulk { cache_bytes: bound, .. }) = self.bulk else { return };
         let cost = |span: Span| u64::from(span.len).max(DISK_BLOCK_BYTES);
         let mut state = self.state.lock();
         state.cached.push_back(span);

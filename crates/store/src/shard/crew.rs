@@ -40,7 +40,6 @@ const SWEEPS_PER_PURGE: usize = 16;
 const BUSY_GROWTH_BYTES: usize = 1 << 20;
 const BUSY_LOG_BYTES: usize = 512 << 20;
 
-static TRACE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("QUIET").is_err());
 pub enum DiskWork {
     Write(Write),
     Save(Save),
@@ -82,7 +81,7 @@ impl Crew {
                 work(node.shards[number].disk.wait(), &node.shards[number].inbox)
             });
         };
-        node.spawn(format!("writer-{number}"), move |node| write(&node.shards[number], work, saver));
+        node.spawn(format!("writer-{number}"), move |node| write(node, &node.shards[number], work, saver));
         spawn(
             "saver",
             Box::new(move |disk, inbox| tidy::between(&saves).try_for_each(|work| save(disk, inbox, work))),
@@ -121,7 +120,7 @@ fn patch(node: &Arc<Node>, orders: Receiver<PatchOrder>) -> Result<()> {
     Ok(())
 }
 
-fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
+fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
     let (disk, inbox) = (port.disk.wait(), &port.inbox);
     let (mut writes, mut saves) = (Vec::new(), Vec::new());
     let mut first_write = true;
@@ -147,17 +146,15 @@ fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Res
         }
         if let Some(last) = writes.last() {
             let began = Instant::now();
-            let working = !disk.partitions[&last.partition].tape.is_bulk();
-            crate::disk::x::WORKING.fetch_add(working as usize, std::sync::atomic::Ordering::Relaxed);
             disk.log.append(&writes, |partition| &disk.partitions[&partition].tape)?;
-            crate::disk::x::WORKING.fetch_sub(working as usize, std::sync::atomic::Ordering::Relaxed);
-            if working { crate::disk::x::work_synced(began.elapsed()); }
-            if working && *TRACE { let line = format!("WSYNC {} {} {bytes} {}\n", began.elapsed().as_micros(), std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() % 1000000, last.partition); eprint!("{line}"); }
             if mem::take(&mut first_write) {
                 disk.spend_founding_token()?;
             }
             inbox.push(Input::Written(last.number));
             port.syncs.lock().record(began.elapsed());
+            if !disk.partitions[&last.partition].tape.is_bulk() {
+                node.turnstile.work_was_synced(began);
+            }
             writes.clear();
         }
         saves.drain(..).for_each(|save| drop(saver.send(save)));

@@ -7,7 +7,7 @@ mod inbox;
 
 pub use inbox::{Inbox, Input, Payer};
 
-use crate::disk::ShardDisk;
+use crate::disk::{Bulk, ShardDisk};
 use crate::error::Result;
 use crate::node::Node;
 use crate::sockets::{Links, Outbox};
@@ -55,7 +55,8 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let (origin, stamp) = (Instant::now(), wall_clock());
     port.report.lock().stamp = stamp;
     let map = node.maps.kept();
-    let (disk, starts) = ShardDisk::recover(&node.folder, number, partitions, &map, node.cache_share())?;
+    let bulk = Bulk { cache_bytes: node.cache_share(), turnstile: node.turnstile.clone() };
+    let (disk, starts) = ShardDisk::recover(&node.folder, number, partitions, &map, &bulk)?;
     port.disk.get_or_init(|| disk);
 
     let mut shard = Shard::new(settings.replica.clone(), settings.node, node.life, settings.map.clone());

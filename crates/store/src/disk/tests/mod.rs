@@ -19,3 +19,7 @@ fn flip_byte(path: &Path, position: usize) {
     bytes[position] ^= 0x55;
     fs::write(path, bytes).unwrap();
 }
+
+fn bulk(cache_bytes: u64) -> super::Bulk {
+    super::Bulk { cache_bytes, turnstile: Default::default() }
+}

@@ -77,7 +77,8 @@ impl Disk {
     }
 
     pub fn recover(&self, replicas: usize) -> Result<(ShardDisk, Start)> {
-        let (disk, mut starts) = ShardDisk::recover(&self.folder, 0, &[BULK], &map(replicas, 1), 1 << 20)?;
+        let (disk, mut starts) =
+            ShardDisk::recover(&self.folder, 0, &[BULK], &map(replicas, 1), &super::bulk(1 << 20))?;
         Ok((disk, starts.remove(0).1))
     }
 

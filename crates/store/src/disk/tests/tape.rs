@@ -1,4 +1,4 @@
-use super::files;
+use super::{bulk, files};
 use crate::disk::{Span, Tape};
 use std::os::unix::fs::MetadataExt;
 use tablestack_protocol::content::{Address, Segment};
@@ -53,7 +53,7 @@ fn a_release_frees_what_is_dead_and_below_and_nothing_else() {
 #[test]
 fn neither_the_bound_on_the_cache_nor_that_on_open_files_loses_bytes() {
     let folder = tempfile::tempdir().unwrap();
-    let tape = Tape::open(folder.path().into(), Some(LEN.into())).unwrap();
+    let tape = Tape::open(folder.path().into(), Some(bulk(LEN.into()))).unwrap();
     write(&tape, (0..100).map(|term| span(term, 0)));
     (0..100).for_each(|term| assert_eq!(tape.read(span(term, 0)).unwrap(), bytes(span(term, 0))));
 }
@@ -61,7 +61,7 @@ fn neither_the_bound_on_the_cache_nor_that_on_open_files_loses_bytes() {
 #[test]
 fn large_writes_to_a_bulk_tape_come_back_whatever_their_alignment() {
     let folder = tempfile::tempdir().unwrap();
-    let tape = Tape::open(folder.path().into(), Some(1 << 20)).unwrap();
+    let tape = Tape::open(folder.path().into(), Some(bulk(1 << 20))).unwrap();
     let (mut address, mut written) = (Address::default(), Vec::new());
     for len in [1 << 20, 300_001, 5, (5 << 20) + 7, 262_144] {
         let bytes: Vec<_> = (0..len).map(|position| (position % 251) as u8).collect();
