@@ -36,7 +36,7 @@ pub struct Cluster {
 /// An epoch, and the lines that keep it open and hold its images until this is dropped.
 pub(super) struct Cut {
     pub epoch: Epoch,
-    /// It is read after the epoch was opened, so it has every partition that has rows in it.
+    /// It was read as the epoch was opened.
     pub map: Arc<ClusterMap>,
     cluster: Arc<Cluster>,
     holding: Mutex<Vec<Line>>,

@@ -3,6 +3,7 @@
 use super::cluster::Cluster;
 use super::peers::{Line, Request};
 use crate::error::{Error, Result};
+use futures::future::try_join;
 use std::sync::{Arc, Weak};
 use tablestack_protocol::cluster::{ClusterMap, GetMap, OpenEpoch};
 use tablestack_protocol::{Epoch, PartitionId};
@@ -18,7 +19,7 @@ pub struct Epochs {
 /// An epoch that is in use. When it is dropped, every store lets go of its images.
 pub struct Open {
     pub epoch: Epoch,
-    /// It is read after the epoch was opened, so it has every partition that has rows in it.
+    /// It only says where to look, and partitions are fixed at founding, so it need not be of this epoch.
     pub map: ClusterMap,
     cluster: Arc<Cluster>,
 }
@@ -53,8 +54,8 @@ impl Epochs {
             };
             Error::Unavailable { partition: PartitionId::MAP, cause }
         };
-        let epoch = client.call(PartitionId::MAP, OpenEpoch).await.map_err(unavailable)?;
-        let map = client.read(PartitionId::MAP, GetMap).await.map_err(unavailable)?;
+        let both = try_join(client.call(PartitionId::MAP, OpenEpoch), client.read(PartitionId::MAP, GetMap));
+        let (epoch, map) = both.await.map_err(unavailable)?;
         self.cluster.peers.learn(&map);
         Ok(Arc::new(Open { epoch, map, cluster: self.cluster.clone() }))
     }
