@@ -27,6 +27,7 @@ pub struct Timings {
     capacity_during_run: Option<Latencies>,
     capacity: Option<Latencies>,
     point_lookup: Option<Latencies>,
+    worker_lookup: Option<Latencies>,
     count_by_state: Option<Latencies>,
 }
 
@@ -69,13 +70,16 @@ impl Operator {
     pub async fn timings(mut self, job: &str) -> anyhow::Result<Timings> {
         // Its connection may have been left in the middle of a query.
         self.client = Client::connect(&self.access, self.patience).await?;
-        let sample = format!("select id from tasks where job = '{job}' order by result limit {REPEATS}");
-        let ids = self.client.rows(&sample).await?.into_iter().flatten().flatten();
-        let lookup = |id: String| {
-            format!("select * from tasks where job = '{job}' and id = '{}'", id.replace('\'', "''"))
-        };
+        let sample =
+            format!("select id, worker from tasks where job = '{job}' order by result limit {REPEATS}");
+        let sample = self.client.rows(&sample).await?;
+        let quoted =
+            |column: usize| sample.iter().flat_map(move |row| &row[column]).map(|it| it.replace('\'', "''"));
+        let by_id = |id| format!("select * from tasks where job = '{job}' and id = '{id}'");
+        let by_worker = |name| format!("select count(*), avg(run_ms) from tasks where worker = '{name}'");
         Ok(Timings {
-            point_lookup: self.time(ids.map(lookup).collect()).await?,
+            point_lookup: self.time(quoted(0).map(by_id).collect()).await?,
+            worker_lookup: self.time(quoted(1).map(by_worker).collect()).await?,
             capacity: self.time(vec![CAPACITY.into(); REPEATS]).await?,
             count_by_state: self
                 .time(vec!["select state, count(*) from tasks group by state".into(); REPEATS])
