@@ -24,6 +24,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Mending damage](damage.md)
 - [A patch that does not fit](divergence.md)
 - [SQL: send the bottom of the physical plan to the images](sql-push-down.md)
+- [Scalar subqueries run first, and travel as constants](sql-subqueries.md)
+- [A worker's tasks are chained through their own rows](worker-lookups.md)
 - [SQL: each session is a process](sql-runners.md)
 - [Metrics and the dashboard](watching.md)
 - [Computing the right answers](expected-results.md)

@@ -58,3 +58,6 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | With `TABLESTACK_CLUSTER` set, `down` stopped the default cluster instead, and `up` founded one. Both now go by the access file. | following the runbook as a new user | `cli`: `up_and_down_go_by_the_access_file_and_never_by_another_cluster` |
 | `up` started removed stores again, and could link to the dashboard of one. | the same | `cli`: `up_counts_the_stores_that_there_are_and_leaves_a_removed_one_alone` |
 | `status` and the dashboard were content while all new work was refused, and while a forcing had left one copy of everything. | the same | `cli`: `status_and_the_tables_show_a_full_store`, and the one after it |
+| A scalar subquery of several rows multiplied the rows of its query, with no error. [Subqueries now run first.](sql-subqueries.md) | reading DataFusion's warning on an option that we had set | `cli`: `a_scalar_subquery_is_null_without_a_row_and_an_error_with_several` |
+| `extract(epoch from finished_at - started_at)` dropped the fraction of a second, `SIMILAR TO` was read as a regular expression, and `EXPLAIN (ANALYZE)` did not analyze. The first is mended, and the others are refused. | psql, by hand | `cli`: `what_would_differ_from_postgresql_is_mended_or_refused` |
+| Of two workers with one name, a lookup of `tasks` by that name found only the first's. | reading | `sql`: `a_lookup_by_worker_reads_only_the_tasks_that_it_was_given` |

@@ -50,7 +50,22 @@ and 2,000 workers, after a job of 10 million tasks that only sleep. Each figure 
 | count by state | 140 ms | 171 ms | 1 s |
 
 At a load average near 200 the medians were 67, 94, 1,056 and 563 ms. So the target is missed while the cores
-are saturated. A query has low priority and waits for two commits in a row; which of these costs more is not known.
+are saturated.
+
+**Where it waits** was traced later, in nights of 700,000 tasks at load averages of 80 to 115. These are medians in ms, of one run each.
+
+| | three runs as it was | with the map read beside the opening | and at normal priority |
+| --- | --- | --- | --- |
+| partition 0 commits the new epoch | 72, 68, 99 | 91, 52, 133 | 117, 56, 67 |
+| then the map is read | 63, 29, 41 | 0 | 0 |
+| the slowest of 16 partitions commits an entry of that epoch | 439, 280, 299 | 303, 255, 480 | 383, 358, 486 |
+| meanwhile and after, the session waits for a core | 438, 150, 234 | 291, 246, 331 | 75, 78, 129 |
+| the whole query, which takes 13 to 18 ms of the session's CPU | 1,052, 546, 698 | 654, 597, 885 | 668, 637, 749 |
+
+So a query waits mostly for the partition that is furthest behind, as tasks do: their p99 was 310 to 590 ms in those runs. The map is now read
+beside the opening, a gain that the totals are too noisy to show. Priority stays low, since raising it did not show in them either. That last commit
+cannot be skipped: a leader that froze without it might be replaced by one that commits more under the old epoch, which another
+partition's image could then depend on.
 
 What a query each second costs a night could not be told from the noise. At load averages over 100, nights of
 2 million tasks took 96 and 107 µs of store CPU a task with it, and 97 and 103 without, while their rates

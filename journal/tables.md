@@ -17,6 +17,6 @@ dear as pages of rows with dense numbers.
 (`Tree`) for everything else. An image is a `clone()` of the same type, so every read works on it. A
 directory's names are neighbours, and new directories have rising inodes, so writes dirty few pages.
 
-Looking a task up by its id is the one need for a secondary index. In hash order, each submission
+A task is looked up [by its worker](worker-lookups.md) through a chain, and by its id through an index. In hash order, each submission
 would dirty every page of it. So it is sorted by hash only within runs of 4,096 task numbers, and a
 lookup probes each run: 150 probes for a partition's share of 10M tasks, and 8 bytes a task.
