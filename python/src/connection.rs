@@ -5,7 +5,7 @@ use crate::files::{Reader, Stat, Writer, stat};
 use crate::job::Job;
 use crate::mail::Mailbox;
 use crate::runtime::Home;
-use futures::{TryStreamExt, stream};
+use futures::TryStreamExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rand::TryRngCore;
@@ -17,7 +17,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
-use tablestack_jobfile::plan::plan_in_parallel;
 use tablestack_net::{Access, Connector};
 use tablestack_sql_client::{self as sql, Piece};
 
@@ -57,16 +56,8 @@ impl Connection {
 
     fn submit_file(&self, python: Python<'_>, name: &str, file: PathBuf) -> PyResult<Job> {
         let file = BufReader::new(File::open(file)?);
-        let submitting = async {
-            let submission = Submission::open(&self.client, name, Pace::default()).await?;
-            let plan = plan_in_parallel(file, submission.layout());
-            // Planning blocks, and this thread must stay free to notice Ctrl-C.
-            let (planner, mut planned) = tokio::sync::mpsc::channel(1);
-            std::thread::spawn(move || {
-                plan.into_iter().try_for_each(|block| planner.blocking_send(block).ok())
-            });
-            submission.send(stream::poll_fn(|context| planned.poll_recv(context))).await
-        };
+        let submitting =
+            async { Submission::open(&self.client, name, Pace::default()).await?.send(file).await };
         Ok(Job::new(self.home, &self.client, self.home.wait(python, submitting)?))
     }
 

@@ -3,33 +3,28 @@
 use crate::report::{self, JobBar, JobReport};
 use crate::{Exit, OrExit};
 use anyhow::Context;
-use futures::stream;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader};
+use std::os::fd::AsFd;
 use std::path::Path;
-use std::thread;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error};
 use tablestack_jobfile::generate::Recipe;
-use tablestack_jobfile::plan::plan_in_parallel;
 use tablestack_protocol::Refusal;
 use tablestack_protocol::jobs::Job;
-use tokio::sync::mpsc;
 
 const READ_BYTES: usize = 1 << 20;
-/// Blocks that are planned, and wait to be pinned.
-const PLANNED_AHEAD: usize = 8;
 
-pub type Input = BufReader<Box<dyn Read + Send>>;
+pub type Input = BufReader<File>;
 
 /// Opens a job file, or standard input for `-`.
 pub fn open(path: &Path) -> anyhow::Result<Input> {
     if path == Path::new("-") {
-        return Ok(BufReader::with_capacity(READ_BYTES, Box::new(io::stdin())));
+        return Ok(BufReader::with_capacity(READ_BYTES, io::stdin().as_fd().try_clone_to_owned()?.into()));
     }
     // The first read tells whether this is a folder, before a job is made for it.
     let open = || {
-        let mut input: Input = BufReader::with_capacity(READ_BYTES, Box::new(File::open(path)?));
+        let mut input = BufReader::with_capacity(READ_BYTES, File::open(path)?);
         input.fill_buf()?;
         io::Result::Ok(input)
     };
@@ -46,12 +41,8 @@ pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
 
 /// Returns the job once it is saved, or has ended `invalid` or `cancelled`.
 pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Job> {
-    let (name, layout) = (submission.job().name.clone(), submission.layout());
-    let (planned, mut plan) = mpsc::channel(PLANNED_AHEAD);
-    thread::spawn(move || {
-        plan_in_parallel(input, layout).try_for_each(|next| planned.blocking_send(next).ok())
-    });
-    match submission.send(stream::poll_fn(|context| plan.poll_recv(context))).await {
+    let name = submission.job().name.clone();
+    match submission.send(input).await {
         Err(error @ Error::Refused(Refusal::DifferentFile(_))) => Err(Exit::Usage.because(error)),
         sent => {
             sent.with_context(|| format!("job {name} is not fully saved; submit it again with --name {name}"))

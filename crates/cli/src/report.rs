@@ -1,9 +1,10 @@
 //! How a job is shown: a progress bar while it runs, and a report for people or for scripts.
 
 use crate::{Exit, Global, output};
-use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde::Serialize;
 use std::fmt;
+use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, JobState};
 use tablestack_protocol::tasks::{TaskFilter, TaskState};
@@ -17,7 +18,12 @@ const FAILURES_NAMED: usize = 10;
 pub struct JobReport {
     pub job: Name,
     pub state: JobState,
+    /// Those that are saved.
     pub tasks: u64,
+    /// Whether those are all.
+    pub sealed: bool,
+    /// The tasks that it will have in all. Until it is sealed, that is an estimate, if there is one.
+    pub expected_tasks: Option<u64>,
     pub done: u64,
     pub failed: u64,
     pub skipped: u64,
@@ -27,6 +33,8 @@ pub struct JobReport {
     pub file_bytes: u64,
     pub submitted_at: String,
     pub seconds: f64,
+    /// Of a running job, at its pace since it was submitted.
+    pub seconds_left: Option<f64>,
     pub tasks_per_s: f64,
     pub wait_p99_ms: f64,
     pub partitions: usize,
@@ -56,10 +64,15 @@ impl JobReport {
         let progress = &job.progress;
         let seconds = job.finished_at.unwrap_or(now).since(job.submitted_at).as_secs_f64();
         let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        let is_under_way = job.state == JobState::Running && progress.ended() > 0;
+        let tasks_left =
+            job.expected_tasks().filter(|_| is_under_way).map(|all| all.saturating_sub(progress.ended()));
         JobReport {
             job: job.name.clone(),
             state: job.state,
             tasks: job.sealed.unwrap_or(progress.tasks),
+            sealed: job.sealed.is_some(),
+            expected_tasks: job.expected_tasks(),
             done: progress.done,
             failed: progress.failed,
             skipped: progress.skipped,
@@ -68,6 +81,7 @@ impl JobReport {
             file_bytes: progress.file_bytes,
             submitted_at: output::timestamp(job.submitted_at),
             seconds,
+            seconds_left: tasks_left.map(|left| seconds * share(left, progress.ended())),
             tasks_per_s: if seconds > 0.0 { progress.done as f64 / seconds } else { 0.0 },
             wait_p99_ms: progress.waits.quantile(0.99).as_secs_f64() * 1e3,
             partitions: job.partitions.len(),
@@ -90,6 +104,15 @@ impl JobReport {
             report.failures = failures.map(|(task, error)| Failure { task, error }).collect();
         }
         Ok(report)
+    }
+
+    /// How many tasks it seems to have, while that is not certain.
+    pub fn estimate(&self) -> Option<u64> {
+        self.expected_tasks.filter(|_| !self.sealed)
+    }
+
+    pub fn time_left(&self) -> Option<HumanDuration> {
+        Duration::try_from_secs_f64(self.seconds_left?).ok().map(HumanDuration)
     }
 
     pub fn print(&self, global: &Global) -> anyhow::Result<()> {
@@ -117,7 +140,11 @@ impl fmt::Display for JobReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let percent = |share: f64| format!("{:.1}%", share * 100.0);
         writeln!(f, "job       {} ({})", self.job, self.state)?;
-        write!(f, "tasks     {} of {} done", HumanCount(self.done), HumanCount(self.tasks))?;
+        let (done, saved) = (HumanCount(self.done), HumanCount(self.tasks));
+        match self.estimate() {
+            Some(all) => write!(f, "tasks     {done} of about {} done, {saved} saved", HumanCount(all))?,
+            None => write!(f, "tasks     {done} of {saved} done")?,
+        }
         for (count, what) in [(self.failed, "failed"), (self.skipped, "skipped")] {
             if count > 0 {
                 write!(f, ", {} {what}", HumanCount(count))?;
@@ -127,7 +154,8 @@ impl fmt::Display for JobReport {
             write!(f, ", {}", output::counted(self.reruns, "rerun"))?;
         }
         let rate = HumanCount(self.tasks_per_s.round() as u64);
-        writeln!(f, "\ntime      {:.2} s, {rate} tasks a second", self.seconds)?;
+        let left = self.time_left().map(|left| format!(", about {left} left")).unwrap_or_default();
+        writeln!(f, "\ntime      {:.2} s, {rate} tasks a second{left}", self.seconds)?;
         writeln!(f, "waiting   {:.1} ms from ready to started, at p99", self.wait_p99_ms)?;
         writeln!(
             f,
@@ -160,22 +188,35 @@ pub struct JobBar(ProgressBar);
 
 impl JobBar {
     pub fn new(job: &str) -> JobBar {
-        let template = "{prefix} {wide_bar} {human_pos}/{human_len} tasks  {elapsed}  {msg}";
+        let template = "{prefix} {wide_bar} {msg}";
         let style = ProgressStyle::with_template(template).unwrap_or_else(|_| ProgressStyle::default_bar());
-        JobBar(ProgressBar::new(0).with_style(style).with_prefix(job.to_owned()))
+        JobBar(ProgressBar::no_length().with_style(style).with_prefix(job.to_owned()))
     }
 
     pub fn show(&self, job: &Job) {
-        self.0.set_length(job.sealed.unwrap_or(job.progress.tasks));
-        self.0.set_position(job.progress.ended());
-        let mut message = format!("{}/s", HumanCount(self.0.per_sec() as u64));
-        if job.sealed.is_none() {
-            message += "  still being submitted";
+        let (bar, expected, ended) = (&self.0, job.expected_tasks(), job.progress.ended());
+        let (all, is_first) = (expected.unwrap_or(job.progress.tasks), bar.length().is_none());
+        bar.update(|state| {
+            state.set_len(all);
+            state.set_pos(ended);
+        });
+        if is_first {
+            // What ended before we began to look says nothing of the pace.
+            bar.reset_eta();
+        }
+        let about = if expected.is_some() && job.sealed.is_none() { "about " } else { "" };
+        let (elapsed, rate) = (HumanDuration(bar.elapsed()), HumanCount(bar.per_sec() as u64));
+        let mut message =
+            format!("{} of {about}{} tasks  {elapsed:#}  {rate}/s", HumanCount(ended), HumanCount(all));
+        match expected {
+            None => message += "  still being submitted",
+            Some(_) if !bar.eta().is_zero() => message += &format!("  {:#} left", HumanDuration(bar.eta())),
+            Some(_) => {}
         }
         if job.progress.failed > 0 {
             message += &format!("  {} failed", HumanCount(job.progress.failed));
         }
-        self.0.set_message(message);
+        bar.set_message(message);
     }
 }
 

@@ -47,6 +47,8 @@ pub enum Planned {
     Block {
         hash: BlockHash,
         tasks: u32,
+        /// How much of the file it is.
+        bytes: usize,
         chunks: Vec<Chunk>,
     },
     End {
@@ -83,8 +85,14 @@ pub fn plan_in_parallel(
     Planner::new(layout).run(blocks)
 }
 
-/// Makes a block's tasks, complete but for their own places and their receivers'.
-fn prepare(text: &Text) -> (BlockHash, Block<NewTask>) {
+/// A block whose tasks are complete but for their own places and their receivers'.
+struct Prepared {
+    hash: BlockHash,
+    bytes: usize,
+    block: Block<NewTask>,
+}
+
+fn prepare(text: &Text) -> Prepared {
     let (mut works, mut ends) = (Vec::new(), Vec::new());
     let mut block = Block::parse(text, |task| {
         codec::encode_into(&task.work, &mut works);
@@ -99,7 +107,7 @@ fn prepare(text: &Text) -> (BlockHash, Block<NewTask>) {
     for (task, end) in block.payloads.iter_mut().zip(ends) {
         task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));
     }
-    (text.hash(), block)
+    Prepared { hash: text.hash(), bytes: text.len(), block }
 }
 
 struct Planner {
@@ -122,15 +130,15 @@ impl Planner {
 
     fn run(
         mut self,
-        mut blocks: impl Iterator<Item = io::Result<(BlockHash, Block<NewTask>)>>,
+        mut blocks: impl Iterator<Item = io::Result<Prepared>>,
     ) -> impl Iterator<Item = Planned> {
         let mut ended = false;
         iter::from_fn(move || {
             let planned = match (!ended).then(|| blocks.next())? {
-                Some(Ok((hash, block))) => {
+                Some(Ok(Prepared { hash, bytes, block })) => {
                     let tasks = block.tasks.len() as u32;
                     match self.add(block) {
-                        Ok(chunks) => Planned::Block { hash, tasks, chunks },
+                        Ok(chunks) => Planned::Block { hash, tasks, bytes, chunks },
                         Err(flaw) => Planned::Invalid { hash: Some(hash), flaw },
                     }
                 }

@@ -151,6 +151,10 @@ impl Run for PinBlocks {
             return Err(Refusal::JobIs(row.job.state));
         }
         blocks().for_each(|(key, hash)| _ = pins.insert(key, hash));
+        // A resumed submission knows less than the first, until it has read as far.
+        if end >= row.blocks_pinned && !row.file_ended {
+            row.job.estimate = self.estimate.or(row.job.estimate);
+        }
         row.blocks_pinned = row.blocks_pinned.max(end);
         row.file_ended |= self.last;
         Ok(())
@@ -252,6 +256,7 @@ impl Kernel {
             grows: block_lines.is_none(),
             block_lines: block_lines.unwrap_or(0),
             sealed: None,
+            estimate: None,
             settled: false,
             submitted_at: self.now(),
             finished_at: None,

@@ -27,6 +27,8 @@ pub struct PinBlocks {
     pub hashes: Vec<BlockHash>,
     /// Whether the file ends here.
     pub last: bool,
+    /// How many tasks the whole file seems to have, judging by the blocks up to here.
+    pub estimate: Option<u64>,
 }
 
 /// Says that all of the job's tasks are saved.
@@ -104,12 +106,22 @@ pub struct Job {
     pub block_lines: u32,
     /// How many tasks it has, once it is sealed. A growing job is sealed by its end.
     pub sealed: Option<u64>,
+    /// Its submitter's best guess at that. It is only ever shown, and decides nothing.
+    pub estimate: Option<u64>,
     /// Whether it has ended, and every partition has said that it will start nothing more.
     pub settled: bool,
     pub submitted_at: Time,
     pub finished_at: Option<Time>,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     pub progress: Progress,
+}
+
+impl Job {
+    /// How many tasks it has in all, or else seems to. A job that was stopped before its seal has no such number.
+    pub fn expected_tasks(&self) -> Option<u64> {
+        let estimate = self.estimate.filter(|_| self.state == JobState::Running);
+        self.sealed.or(estimate.map(|estimate| estimate.max(self.progress.tasks)))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

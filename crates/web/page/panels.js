@@ -20,7 +20,8 @@ export const NOW = "select now() as now";
 export const WORKERS = `select state, slots, busy, count(*) as workers
 from workers group by state, slots, busy`;
 
-export const JOBS = `select job, state, tasks, sealed, done, running, failed, skipped, submitted_at, finished_at
+export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped,
+  submitted_at, finished_at
 from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const EVENTS = `select at, kind, subject, detail, partition_id
@@ -63,6 +64,8 @@ export function drawActivity(rows, now, seconds, workers) {
 
 /** For each running job, how many of its tasks had ended at some recent moments. */
 let paces = new Map();
+/** Marks what rests on the submitter's estimate. */
+const about = (job) => (!job.sealed && job.expected_tasks !== null ? "about " : "");
 
 export function drawJobs(jobs, now) {
   const earlier = paces;
@@ -74,18 +77,19 @@ export function drawJobs(jobs, now) {
     paces.set(job.job + began, [...recent, { at: now, ended }]);
     const since = recent[0]?.at < now - 5 ? recent[0] : { at: began, ended: 0 };
     const pace = (ended - since.ended) / (now - since.at);
-    if (!job.sealed) return make("span.quiet", "still growing");
-    return pace > 0 ? `${duration((job.tasks - ended) / pace)} left` : "none ended lately";
+    if (job.expected_tasks === null) return make("span.quiet", "still growing");
+    return pace > 0 ? `${about(job)}${duration((job.expected_tasks - ended) / pace)} left` : "none ended lately";
   };
   const row = (job) => {
-    const part = (name) => job[name] > 0 && make(`i.${name}`, { style: { width: `${(100 * job[name]) / job.tasks}%` } });
+    const all = job.expected_tasks ?? job.tasks;
+    const part = (name) => job[name] > 0 && make(`i.${name}`, { style: { width: `${(100 * job[name]) / all}%` } });
     const names = ["done", "running", "failed", "skipped"];
-    const title = names.map((name) => `${whole(job[name])} ${name}`).join(", ");
+    const title = [`${whole(job.tasks)} saved`, ...names.map((name) => `${whole(job[name])} ${name}`)].join(", ");
     return make("tr",
       make("td.name", { title: job.job }, job.job),
       make("td", make(`span.pill.${job.state}`, job.state)),
       make("td.fill", make("div.bar", { title }, names.map(part))),
-      make("td.number.counts", whole(job.done), make("span.quiet", ` / ${whole(job.tasks)}`)),
+      make("td.number.counts", whole(job.done), make("span.quiet", ` / ${about(job)}${whole(all)}`)),
       make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),
       make("td.number.timing", timing(job)));
   };

@@ -10,6 +10,7 @@ use serde_json::{Map, Value, json};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
@@ -75,7 +76,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (reader, writer) = io::pipe()?;
     // Writing fails only if the submission has stopped reading, and that says why.
     thread::spawn(move || args.write(items, writer));
-    proceed(&submission, BufReader::new(Box::new(reader)), global)
+    proceed(&submission, BufReader::new(OwnedFd::from(reader).into()), global)
 }
 
 impl Args {

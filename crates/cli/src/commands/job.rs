@@ -61,12 +61,14 @@ async fn list(client: &Client, global: &Global) -> anyhow::Result<()> {
         return output::json(&reports);
     }
     let row = |report: JobReport| {
-        let [tasks, done, failed] = [report.tasks, report.done, report.failed].map(|count| count.to_string());
+        let tasks = report.estimate().map_or(report.tasks.to_string(), |all| format!("~{all}"));
+        let [done, failed] = [report.done, report.failed].map(|count| count.to_string());
+        let left = report.time_left().map(|left| format!("{left:#}")).unwrap_or_default();
         let seconds = format!("{:.1}", report.seconds);
-        [report.job.into(), report.state.to_string(), tasks, done, failed, report.submitted_at, seconds]
+        [report.job.into(), report.state.to_string(), tasks, done, failed, report.submitted_at, seconds, left]
     };
     output::table(
-        ["job", "state", "tasks", "done", "failed", "submitted", "seconds"],
+        ["job", "state", "tasks", "done", "failed", "submitted", "seconds", "left"],
         reports.into_iter().map(row),
     )
 }

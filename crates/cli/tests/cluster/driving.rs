@@ -2,8 +2,8 @@
 
 use crate::harness::{Cluster, Outcome, eventually};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
-use std::process::Child;
+use serde_json::{Value, json};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_net::Access;
@@ -25,6 +25,20 @@ impl Cluster {
         self.run(&[verb, &file, "--name", name, "--json"])
     }
 
+    /// Begins to submit a file of 50,000 equally long lines, so slowly that no test sees it end.
+    pub fn trickle(&self, name: &str) -> Background {
+        let file = self.path(&format!("{name}.jsonl"));
+        let line =
+            |number| format!("{}\n", json!({"id": format!("{number:05}"), "priority": 100, "sim": {}}));
+        std::fs::write(&file, (0..50_000).map(line).collect::<String>()).unwrap();
+        Background(
+            self.command(&["submit", &file, "--name", name, "--rate=2"])
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    }
+
     #[track_caller]
     pub fn verify(&self, name: &str) {
         self.run(&["verify", &self.path(&format!("{name}.jsonl")), "--name", name]).ok();
@@ -40,20 +54,20 @@ impl Cluster {
         eventually(&format!("{task} is {state}"), || self.explain(job, task)["state"] == state);
     }
 
-    pub fn start_worker(&self, flags: &[&str]) -> WorkerProcess {
+    pub fn start_worker(&self, flags: &[&str]) -> Background {
         self.start_worker_with(flags, &[])
     }
 
-    pub fn start_worker_with(&self, flags: &[&str], variables: &[(&str, &str)]) -> WorkerProcess {
+    pub fn start_worker_with(&self, flags: &[&str], variables: &[(&str, &str)]) -> Background {
         let mut command = self.command(&[&["worker"], flags].concat());
-        WorkerProcess(command.env("TABLESTACK_LOG", "error").envs(variables.iter().copied()).spawn().unwrap())
+        Background(command.env("TABLESTACK_LOG", "error").envs(variables.iter().copied()).spawn().unwrap())
     }
 }
 
-/// It is killed when dropped.
-pub struct WorkerProcess(pub Child);
+/// A command that runs beside the test. It is killed when dropped.
+pub struct Background(pub Child);
 
-impl WorkerProcess {
+impl Background {
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
@@ -65,7 +79,7 @@ impl WorkerProcess {
     }
 }
 
-impl Drop for WorkerProcess {
+impl Drop for Background {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();

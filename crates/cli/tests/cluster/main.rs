@@ -12,6 +12,7 @@ mod mount;
 mod nodes;
 mod outage;
 mod programs;
+mod progress;
 mod recovery;
 mod roles;
 mod room;

@@ -4,17 +4,21 @@
 //! sends the chunks of pinned blocks. Nothing is said about a block before it is pinned, not even that
 //! it is invalid, so a different file under the name of an existing job can never harm that job.
 
+mod estimate;
 mod pacing;
 mod window;
 
 pub use pacing::Pace;
 
 use crate::{Client, Error, Result};
+use estimate::Estimator;
 use futures::future::{pending, try_join};
 use futures::{Stream, StreamExt, stream};
 use pacing::Pacer;
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader};
 use std::pin::pin;
+use std::thread;
 use tablestack_jobfile::Flaw;
 use tablestack_jobfile::plan::{self, Chunk, Layout, Planned};
 use tablestack_protocol::jobs::{GetJob, Job, JobState, OpenJob, PinBlocks, SealJob, StopJob};
@@ -23,6 +27,8 @@ use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 use window::Window;
 
+/// Blocks that are planned, and wait to be pinned.
+const PLANNED_AHEAD: usize = 8;
 /// Blocks that are pinned by one call, and pinned blocks that wait to be sent.
 const PINNED_AHEAD: usize = 8;
 
@@ -58,8 +64,8 @@ impl From<Error> for Halt {
 /// Submits a file that is in memory, planning it on this thread. See [`Submission::send`].
 pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Result<Job> {
     let submission = Submission::open(client, name, pace).await?;
-    let plan = plan::plan(file, submission.layout());
-    submission.send(stream::iter(plan)).await
+    let plan = plan::plan(file, Layout::from(&submission.job));
+    submission.follow(stream::iter(plan), Some(file.len() as u64)).await
 }
 
 impl<'a> Submission<'a> {
@@ -74,19 +80,25 @@ impl<'a> Submission<'a> {
         &self.job
     }
 
-    /// What the file must be planned for.
-    pub fn layout(&self) -> Layout {
-        Layout::from(&self.job)
-    }
-
     /// Returns the job once every line is saved, or once it has ended `invalid` or `cancelled`.
     /// After an error, the same file may be submitted again, and goes on from where this stopped.
-    pub async fn send(self, plan: impl Stream<Item = Planned>) -> Result<Job> {
+    ///
+    /// The file may be a pipe. It is read and planned on other threads.
+    pub async fn send(self, file: BufReader<File>) -> Result<Job> {
+        let file_bytes = file.get_ref().metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
+        let (layout, (planned, mut plan)) = (Layout::from(&self.job), mpsc::channel(PLANNED_AHEAD));
+        thread::spawn(move || {
+            plan::plan_in_parallel(file, layout).try_for_each(|next| planned.blocking_send(next).ok())
+        });
+        self.follow(stream::poll_fn(|context| plan.poll_recv(context)), file_bytes).await
+    }
+
+    async fn follow(self, plan: impl Stream<Item = Planned>, file_bytes: Option<u64>) -> Result<Job> {
         let job = self.job.id;
         let (pinned, to_send) = mpsc::channel(PINNED_AHEAD);
         let outcome = tokio::select! {
             biased;
-            sent = try_join(self.pin_blocks(plan, pinned), self.send_blocks(to_send)) => sent,
+            sent = try_join(self.pin_blocks(plan, Estimator::new(file_bytes), pinned), self.send_blocks(to_send)) => sent,
             () = self.stopped(), if self.takes_tasks() => Err(Halt::Stopped),
         };
         let ended = match outcome {
@@ -116,19 +128,24 @@ impl<'a> Submission<'a> {
     async fn pin_blocks(
         &self,
         plan: impl Stream<Item = Planned>,
+        mut estimator: Estimator,
         pinned: mpsc::Sender<Pinned>,
     ) -> Result<u64, Halt> {
         let (mut batches, mut from) = (pin!(plan.ready_chunks(PINNED_AHEAD)), 0);
         while let Some(batch) = batches.next().await {
-            let mut pins = PinBlocks { job: self.job.id, from, hashes: Vec::new(), last: false };
+            let mut pins =
+                PinBlocks { job: self.job.id, from, hashes: Vec::new(), last: false, estimate: None };
             let (mut blocks, mut ending) = (Vec::new(), None);
             for planned in batch {
                 match planned {
-                    Planned::Block { hash, tasks, chunks } => {
+                    Planned::Block { hash, tasks, bytes, chunks } => {
                         pins.hashes.push(hash);
+                        pins.estimate = estimator.after_block(tasks, bytes);
                         blocks.push(Pinned { tasks, chunks });
                     }
-                    Planned::End { tasks } => (pins.last, ending) = (true, Some(Ok(tasks))),
+                    Planned::End { tasks } => {
+                        (pins.last, pins.estimate, ending) = (true, Some(tasks), Some(Ok(tasks)))
+                    }
                     Planned::Invalid { hash, flaw } => {
                         pins.hashes.extend(hash);
                         (pins.last, ending) = (hash.is_none(), Some(Err(Halt::Flawed(flaw))));

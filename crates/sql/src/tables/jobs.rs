@@ -22,6 +22,9 @@ table! {
         tasks: Integer = row.job.progress.tasks,
         /// Whether those are all: its submission has ended, and it cannot grow.
         sealed: Boolean = row.job.sealed.is_some(),
+        /// The tasks that it will have in all. Until it is sealed, that is an estimate from the size of its
+        /// file, and null without one.
+        expected_tasks: Integer = row.job.expected_tasks()?,
         /// Tasks that have a lease.
         running: Integer = row.running,
         /// Tasks whose result is recorded.
@@ -45,6 +48,10 @@ table! {
     }
 }
 
+/// The columns for which the work partitions are asked.
+const FROM_PARTS: &[&str] =
+    &["tasks", "expected_tasks", "running", "done", "failed", "skipped", "messages", "file_bytes", "digest"];
+
 struct Row {
     job: Job,
     running: u64,
@@ -54,7 +61,7 @@ async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
     let jobs =
         wanted.snapshot.ask(PartitionId::MAP, JobsNamed(wanted.keys.text("job").map(Name::new))).await?;
     let mut rows: BTreeMap<_, _> = jobs.into_iter().map(|job| (job.id, Row { job, running: 0 })).collect();
-    if wanted.any_of(&["tasks", "running", "done", "failed", "skipped", "messages", "file_bytes", "digest"]) {
+    if wanted.any_of(FROM_PARTS) {
         let answers = wanted.snapshot.ask_work_partitions(ProgressOf(rows.keys().copied().collect())).await?;
         for (job, progress, leases) in answers.into_iter().flat_map(|(_, parts)| parts) {
             if let Some(row) = rows.get_mut(&job) {

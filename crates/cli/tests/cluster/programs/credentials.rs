@@ -4,7 +4,7 @@
 //! that, each test checks that the worker says so.
 
 use super::{error, log, script};
-use crate::driving::WorkerProcess;
+use crate::driving::Background;
 use crate::harness::{Cluster, Outcome};
 use serde_json::json;
 use std::fs::{self, File, Permissions};
@@ -83,7 +83,7 @@ fn where_namespaces_are_refused_half_way_programs_run_and_the_worker_warns() {
     worker.args(["-Ur", "sh", "-c", "echo 1 > /proc/sys/user/max_user_namespaces && exec \"$0\" worker"]);
     worker.arg(env!("CARGO_BIN_EXE_tablestack")).env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
     let worker =
-        WorkerProcess(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()).spawn().unwrap());
+        Background(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()).spawn().unwrap());
     cluster.with_job("run", "plain", [script("t", "touch out", json!({"outputs": {"out": "/out"}}))]).ok();
     assert!(worker.terminate());
     assert_eq!(cluster.log("own").matches("programs can read this worker's credentials").count(), 1);

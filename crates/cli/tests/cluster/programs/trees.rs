@@ -1,7 +1,7 @@
 //! However an attempt ends, none of its processes and nothing of its folder is left.
 
 use super::{error, script};
-use crate::driving::WorkerProcess;
+use crate::driving::Background;
 use crate::harness::{Cluster, STORES, eventually, is_running};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -22,7 +22,7 @@ const TREE: &str = r#"
 "#;
 
 struct Tree {
-    worker: WorkerProcess,
+    worker: Background,
     cluster: Cluster,
     keeper: i32,
     folder: String,

@@ -81,6 +81,7 @@ def read_every_panel():
         expect(f"{chart} .headline strong", "^[1-9]")
     expect("#slots .headline", r"[1-9]\d*% of 16")
     expect("#jobs", r"steady.*running.*/ 20,001.*\d+ s left.*broken.*failed.*1 failed.*took")
+    expect("#jobs", r"trickle\s+running\s+\d+ / about 50,000\s+about [^\n]+ left")
     expect("#workers", "2 active")
     expect("#partitions", r"on 3 stores.*store-1.*leads.*0 map.*store-\d.*lag \d")
     expect("#failures", "broken / align.*exit code 3.*no such reference.*so far so good")

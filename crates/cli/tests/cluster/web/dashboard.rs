@@ -22,6 +22,7 @@ fn every_panel_shows_the_cluster_and_the_page_says_when_it_is_down_or_stale() {
     let complaint = json!({"argv": ["sh", "-c", "echo so far so good; echo no such reference >&2; exit 3"]});
     cluster.with_job("run", "broken", [json!({"id": "align", "exec": complaint})]).fails(1, "");
     cluster.with_job("submit", "steady", (0..20_000).map(step).chain([sink])).ok();
+    let _submitter = cluster.trickle("trickle");
     cluster.run_with_input(&["fs", "put", "-", &format!("/{MARKUP}/file")], b"hello").ok();
 
     let mut python = Command::new("/usr/bin/python3");
