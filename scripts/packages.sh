@@ -11,3 +11,9 @@ install_unless() {
         as_root apt-get install --yes --no-install-recommends "${@:2}"
     fi
 }
+
+# Makes a Python environment in this folder, unless there is one.
+make_venv() {
+    install_unless 'python3 -c "import ensurepip"' python3-venv
+    [ -x "$1/bin/pip" ] || python3 -m venv "$1"
+}

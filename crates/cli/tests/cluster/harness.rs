@@ -231,6 +231,17 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Says that this machine lacks what the running test needs, so that it passes without having tested much.
+/// `scripts/test` repeats these lines at its very end.
+pub fn report_untested(needs: &str) {
+    let line = format!("NOT TESTED: {} needs {needs}\n", thread::current().name().unwrap_or("a test"));
+    // Unlike `eprintln!`, this is shown for a test that passes.
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+    if let Some(list) = std::env::var_os("UNTESTED") {
+        fs::File::options().append(true).open(list).unwrap().write_all(line.as_bytes()).unwrap();
+    }
+}
+
 /// A zombie whose threads have all ended does not count.
 pub fn is_running(pid: i32) -> bool {
     let status = fs::read_to_string(format!("/proc/{pid}/status"));

@@ -3,11 +3,11 @@
 //! Any process that this one starts would close, and so save, the files that this one has open. So all
 //! that opens files runs in a process of its own: a shell, or a scenario of `scenarios.py`.
 
-use crate::harness::{Cluster, Outcome, STORES, eventually, noise};
+use crate::harness::{Cluster, Outcome, STORES, eventually, noise, report_untested};
 use crate::programs::pipeline;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 
 const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mount/scenarios.py");
@@ -26,8 +26,7 @@ impl Mount {
         let arguments = [&["mount", &folder], flags].concat();
         if File::options().read(true).write(true).open("/dev/fuse").is_err() {
             cluster.run(&arguments).fails(1, "takes /dev/fuse");
-            // Unlike `eprintln!`, this is shown for a test that passes.
-            let _ = writeln!(std::io::stderr(), "the mount is NOT TESTED, since /dev/fuse cannot be opened");
+            report_untested("to open /dev/fuse");
             return None;
         }
         let process =

@@ -1,11 +1,11 @@
 //! Programs that try to get at their worker's credentials.
 //!
 //! These need what the defences need: root for another user, and user namespaces for hiding. Without
-//! that, each test checks that the worker says so.
+//! that, a test checks only that the worker says so, and reports itself as untested.
 
 use super::{error, log, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, Outcome};
+use crate::harness::{Cluster, Outcome, report_untested};
 use serde_json::json;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -45,6 +45,7 @@ fn assert_nothing_is_stolen(cluster: &Cluster, job: &str) {
 fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
     let cluster = Cluster::start(&["--workers=1"]);
     if !has_namespaces() {
+        report_untested("user namespaces");
         cluster.with_job("run", "plain", [script("t", "true", json!({}))]).ok();
         return assert!(cluster.log("worker-1").contains("programs can read this worker's credentials"));
     }
@@ -75,7 +76,7 @@ fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
 #[test]
 fn where_namespaces_are_refused_half_way_programs_run_and_the_worker_warns() {
     if !has_namespaces() {
-        return;
+        return report_untested("user namespaces");
     }
     let cluster = Cluster::start(&["--workers=0"]);
     // The limit is that of the worker's own new namespace.
@@ -95,7 +96,7 @@ fn programs_can_run_as_another_user() {
     cluster.run(&["worker", "--run-as=no-such-user"]).fails(2, "there is no user no-such-user");
     if !rustix::process::geteuid().is_root() {
         cluster.run(&["worker", "--run-as=nobody"]).fails(2, "only a worker that runs as root");
-        return;
+        return report_untested("root");
     }
     fs::set_permissions(cluster.path(""), Permissions::from_mode(0o755)).unwrap();
     let worker = cluster.start_worker(&["--run-as=nobody"]);
