@@ -7,9 +7,8 @@ use crate::Kernel;
 use crate::procedure::{self, Query, require};
 use serde::Serialize;
 use std::collections::VecDeque;
-use tablestack_protocol::files::FileOp;
 use tablestack_protocol::planted::Bug;
-use tablestack_protocol::procedures::{Answer, AwaitAnswer, Call, CallId, Invocation};
+use tablestack_protocol::procedures::{Answer, AwaitAnswer, CallId, Invocation};
 use tablestack_protocol::{Refusal, Time};
 use tablestack_tables::Tree;
 
@@ -80,13 +79,12 @@ impl Kernel {
             return answer;
         }
         require(id.at <= self.now(), "a call's id is dated in the future")?;
-        let looks_only =
-            matches!(&call, Call::Transact(transact) if transact.ops.iter().all(FileOp::only_looks));
+        let only_looks = call.only_looks();
         let answer = procedure::call(self, call);
         let worth_keeping = match answer {
             Err(Refusal::Busy | Refusal::Full(_)) => false,
             Err(Refusal::Parked) => true,
-            _ => !looks_only,
+            _ => !only_looks,
         };
         if worth_keeping && !Bug::ForgetAnswers.is_planted() {
             self.answers.remember(id, answer.clone());

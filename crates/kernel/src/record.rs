@@ -85,7 +85,7 @@ pub enum Record {
     UploadDoubted(Inode),
     UploadAbandoned(Inode),
 
-    // The next step of a long job, which a partition posts to itself.
+    // The next step of a long chore, which a partition posts to itself.
     ContinuePurge(Inode),
     ContinueRetry {
         job: JobId,

@@ -184,21 +184,14 @@ impl CallName {
 impl Call {
     /// Whether running it twice could differ from running it once.
     pub fn needs_id(&self) -> bool {
-        use Call::{OpenJob, RemoveJob, RemoveMailbox, RetryJob, SendMail, Step, StopJob, Transact};
-        matches!(
-            self,
-            OpenJob(_)
-                | StopJob(_)
-                | RetryJob(_)
-                | RemoveJob(_)
-                | Transact(_)
-                | SendMail(_)
-                | Step(_)
-                | RemoveMailbox(_)
-                | Call::SetStoreState(_)
-                | Call::BeginJob(_)
-                | Call::Grow(_)
-        )
+        use CallName::*;
+        let is_of_a_job = matches!(self.name(), OpenJob | BeginJob | Grow | StopJob | RetryJob | RemoveJob);
+        is_of_a_job || matches!(self.name(), Transact | SendMail | Step | RemoveMailbox | SetStoreState)
+    }
+
+    /// A path is looked up by a call, since its names may have to be borrowed. That changes nothing.
+    pub fn only_looks(&self) -> bool {
+        matches!(self, Call::Transact(transact) if transact.ops.iter().all(FileOp::only_looks))
     }
 
     pub fn class(&self) -> Class {

@@ -5,8 +5,7 @@
 //! the socket, so nothing that is forbidden reaches a partition or its log.
 
 use crate::exchange::Claim;
-use crate::files::FileOp;
-use crate::procedures::{Call, CallId, CallName, Invocation};
+use crate::procedures::{CallId, CallName};
 use crate::wire::Ask;
 use crate::{GrantId, Refusal, codec};
 use serde::{Deserialize, Serialize};
@@ -78,7 +77,9 @@ impl Role {
         match ask {
             Ask::Call { orders_for, invocation, attachment, .. } => {
                 let name = CallName::of(invocation.bytes())?;
-                let only_looks = || attachment.is_empty() && invocation.decode().is_ok_and(only_looks);
+                // Anybody may look a path up.
+                let only_looks =
+                    || attachment.is_empty() && invocation.decode().is_ok_and(|it| it.call.only_looks());
                 if name != CallName::Transact || self.may(name.right()) || !only_looks() {
                     self.require(name.right())?;
                 }
@@ -89,11 +90,6 @@ impl Role {
             Ask::Impose(_) => self.require(Right::Administer),
         }
     }
-}
-
-/// A path is looked up by a transaction, since its names may have to be borrowed. Anybody may do that.
-fn only_looks(invocation: Invocation) -> bool {
-    matches!(invocation.call, Call::Transact(transact) if transact.ops.iter().all(FileOp::only_looks))
 }
 
 /// An exchange, and nothing else, comes with the key of the worker whose grant it names.

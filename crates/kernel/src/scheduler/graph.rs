@@ -61,8 +61,10 @@ impl Kernel {
         let Some(history) = task.history_mut() else { return };
         (history.error, history.ended_in) = (Some(error), round);
         (task.state, task.finished_at) = (state, now);
-        *(if state == TaskState::Failed { &mut part.progress.failed } else { &mut part.progress.skipped }) +=
-            1;
+        match state {
+            TaskState::Failed => part.progress.failed += 1,
+            _ => part.progress.skipped += 1,
+        }
 
         let cause = task.culprit();
         let mut dependants: Vec<_> =

@@ -18,7 +18,7 @@ use tablestack_protocol::growing::{Additions, ConstantId, Grow, NamedTask, Value
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::tasks::{NewTask, Spec, TaskState};
+use tablestack_protocol::tasks::{NewTask, Spec};
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskNumber, TaskRef};
 use tablestack_tables::Tree;
 
@@ -128,7 +128,7 @@ impl Run for Grow {
 
 impl Scheduler {
     pub(super) fn growing_part(&self, job: JobId) -> Result<&Part, Refusal> {
-        match self.parts.get(&job).filter(|part| !part.removed) {
+        match self.readable_part(job) {
             Some(part) if part.growth.is_in_use() => Ok(part),
             _ if job > self.newest_job => Err(Refusal::NotYet),
             Some(_) => {
@@ -140,11 +140,15 @@ impl Scheduler {
 
     pub(crate) fn begin_part(&mut self, job: JobId, homes: Vec<PartitionId>) {
         self.open_part(job);
-        self.part(job).into_iter().for_each(|part| part.growth.homes = homes.clone());
+        if let Some(part) = self.part(job) {
+            part.growth.homes = homes;
+        }
     }
 
     pub(crate) fn close_part(&mut self, job: JobId) {
-        self.part(job).into_iter().for_each(|part| part.growth.tally.closed = true);
+        if let Some(part) = self.part(job) {
+            part.growth.tally.closed = true;
+        }
     }
 }
 
@@ -230,11 +234,5 @@ impl Kernel {
 
     pub(crate) fn free_additions(&mut self, additions: Additions<Content>) {
         additions.constants.into_iter().for_each(|(_, body)| self.free_body(body));
-    }
-}
-
-impl Task {
-    pub(super) fn has_ended(&self) -> bool {
-        matches!(self.state, TaskState::Done | TaskState::Failed | TaskState::Skipped)
     }
 }

@@ -3,6 +3,7 @@
 use super::grants::Presence;
 use super::parts::Part;
 use super::task::{Fate, Task};
+use super::turns::Place;
 use super::{Scheduler, Until};
 use crate::Kernel;
 use crate::procedure::Query;
@@ -79,8 +80,7 @@ impl Scheduler {
         let part = self.parts.get(&job)?;
         let task = part.tasks.get(number)?;
         let pending = task.pending()?;
-        let is_queued =
-            || part.ready.contains(&super::turns::Place::new(pending.spec.priority, task.slots, number));
+        let is_queued = || part.ready.contains(&Place::new(pending.spec.priority, task.slots, number));
         match part.state_of(task) {
             TaskState::Waiting => Some(Obstacle::Prerequisites {
                 tasks: pending.spec.after.saturating_sub(pending.satisfied),
@@ -107,7 +107,7 @@ impl Scheduler {
 impl Query for ListTasks {
     fn answer(&self, kernel: &Kernel) -> Result<TaskPage, Refusal> {
         let mut page = TaskPage::default();
-        let Some(part) = kernel.scheduler.parts.get(&self.job).filter(|part| !part.removed) else {
+        let Some(part) = kernel.scheduler.readable_part(self.job) else {
             return Ok(page);
         };
         let is_wanted = |task: &Task| match self.filter {
@@ -141,6 +141,6 @@ impl Query for ExplainTask {
             let worker = task.worker.and_then(|id| part.workers.get(&id)).cloned();
             Some(Explanation { task, worker, obstacle: scheduler.obstacle(self.job, number) })
         };
-        Ok(scheduler.parts.get(&self.job).filter(|part| !part.removed).and_then(explain))
+        Ok(scheduler.readable_part(self.job).and_then(explain))
     }
 }

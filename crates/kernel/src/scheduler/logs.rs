@@ -24,7 +24,7 @@ impl Kernel {
 
 impl Query for ReadLog {
     fn answer(&self, kernel: &Kernel) -> Result<Option<Log>, Refusal> {
-        let part = kernel.scheduler.parts.get(&self.job).filter(|part| !part.removed);
-        Ok(part.ok_or(Refusal::NoSuchJob)?.logs.get(&self.task).cloned())
+        let part = kernel.scheduler.readable_part(self.job).ok_or(Refusal::NoSuchJob)?;
+        Ok(part.logs.get(&self.task).cloned())
     }
 }

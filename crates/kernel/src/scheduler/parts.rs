@@ -74,7 +74,12 @@ impl Part {
 }
 
 impl Scheduler {
-    /// The part of a job that has not been removed. Its tasks can get here before its announcement does.
+    /// A job's part for reading, unless the job has been removed.
+    pub(super) fn readable_part(&self, job: JobId) -> Option<&Part> {
+        self.parts.get(&job).filter(|part| !part.removed)
+    }
+
+    /// A job's part for changing, until its rows are freed. Its tasks can get here before its announcement does.
     pub(super) fn part(&mut self, job: JobId) -> Option<&mut Part> {
         let part = if job > self.newest_job {
             self.parts.entry(job).or_default()

@@ -5,7 +5,7 @@ use crate::files::Input;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
-use tablestack_protocol::{Name, PartitionId, TaskNumber, Time, WorkerId};
+use tablestack_protocol::{Name, PartitionId, TaskNumber, TaskRef, Time, WorkerId};
 use triomphe::Arc;
 
 const SEVERAL: usize = 3;
@@ -93,6 +93,10 @@ impl Task {
         !self.id.is_empty()
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.state, TaskState::Done | TaskState::Failed | TaskState::Skipped)
+    }
+
     pub fn pending(&self) -> Option<&Pending> {
         match &self.fate {
             Fate::Pending(pending) => Some(pending),
@@ -139,7 +143,7 @@ impl Pending {
     }
 
     /// Everything that waits for it.
-    pub(super) fn dependants(&self) -> impl Iterator<Item = &tablestack_protocol::TaskRef> {
+    pub(super) fn dependants(&self) -> impl Iterator<Item = &TaskRef> {
         self.followers.iter().chain(&self.spec.receivers)
     }
 
