@@ -13,4 +13,5 @@ pub mod faults;
 pub mod figures;
 pub mod load;
 pub mod record;
+pub mod recorder;
 pub mod trial;

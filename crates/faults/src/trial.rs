@@ -13,7 +13,8 @@ use crate::cluster::node::{Dial, Node, Programs};
 use crate::cluster::{Cluster, Size};
 use crate::faults::{self, Fault};
 use crate::load;
-use crate::record::{Recorder, What};
+use crate::record::What;
+use crate::recorder::Recorder;
 
 /// One seed in so many only restarts one store at a time and kills submitters, and then no task may run twice.
 const GENTLE_ONE_IN: u64 = 6;

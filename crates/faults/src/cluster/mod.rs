@@ -17,6 +17,7 @@ use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde_json::Value;
 use tablestack_client::network::{Connection, Network as Connects};
 use tablestack_client::{Client, Options};
 use tablestack_net::{Access, Connector};
@@ -158,6 +159,11 @@ impl Cluster {
 
     pub async fn run(&self, words: &str) -> Result<Output> {
         Ok(self.command(words).output().await?)
+    }
+
+    /// What `status` reports, or null if it reports nothing.
+    pub async fn status(&self) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.run("status --json").await?.stdout).unwrap_or_default())
     }
 
     /// Repeats a command for as long as it finds the cluster unavailable.

@@ -87,8 +87,7 @@ impl Harm<'_> {
         let mut looks = 0;
         while looks < STUCK_LOOKS {
             sleep_ms(500).await;
-            let status = self.cluster.run("status --json").await?;
-            let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            let status = self.cluster.status().await?;
             let stuck = status["partitions"].as_array().into_iter().flatten().any(is_stuck);
             looks = if stuck { looks + 1 } else { 0 };
         }
@@ -121,8 +120,7 @@ impl Harm<'_> {
     async fn await_name(&self, newcomer: &Node) -> Result<String> {
         let prefix = format!("{}:", newcomer.host);
         for _ in 0..300 {
-            let status = self.cluster.run("status --json").await?;
-            let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+            let status = self.cluster.status().await?;
             let mut nodes = status["nodes"].as_array().into_iter().flatten();
             let node = nodes.find(|node| node["address"].as_str().is_some_and(|at| at.starts_with(&prefix)));
             if let Some(name) = node.and_then(|node| node["node"].as_str()) {

@@ -19,7 +19,6 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::cluster::node::{Dial, Node};
@@ -167,8 +166,7 @@ pub async fn recover(trial: &Trial) -> Result<bool> {
 }
 
 async fn leader_of(cluster: &Cluster, partition: u16) -> Result<usize> {
-    let status: Value =
-        serde_json::from_slice(&cluster.run("status --json").await?.stdout).unwrap_or_default();
+    let status = cluster.status().await?;
     let leader = status["partitions"][usize::from(partition)]["leader"].as_str();
     Ok(cluster.stores.iter().position(|store| Some(store.name.as_str()) == leader).unwrap_or(0))
 }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tokio::process::Command;
 
 use crate::cluster::describe;
-use crate::record::{JobOutcome, What};
+use crate::record::{JobOutcome, Micros, What};
 use crate::trial::Trial;
 
 const LANES: u64 = 2;
@@ -129,7 +129,7 @@ impl Job<'_> {
         Ok(None)
     }
 
-    pub fn note(&self, began: u64, outcome: JobOutcome) {
+    pub fn note(&self, began: Micros, outcome: JobOutcome) {
         self.trial.recorder.add(began, What::Job { name: self.name.clone(), outcome });
     }
 }

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tablestack_client::Client;
 
 use super::jobs::Job;
-use crate::cluster::describe;
+use crate::cluster::{UNAVAILABLE, describe};
 use crate::record::{Answer, JobOutcome, Reason, TaskLook, What};
 use crate::trial::Trial;
 
@@ -162,7 +162,7 @@ impl Programs<'_> {
         );
         loop {
             let output = self.job.trial.cluster.command("sql --format json").arg(&query).output().await?;
-            if output.status.code() != crate::cluster::UNAVAILABLE {
+            if output.status.code() != UNAVAILABLE {
                 ensure!(output.status.success(), "a query failed: {}", describe(&output));
                 return Ok(serde_json::from_slice(&output.stdout)?);
             }

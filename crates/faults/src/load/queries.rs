@@ -11,7 +11,7 @@ use tablestack_client::Client;
 use tablestack_client::files::WriteOptions;
 use tablestack_protocol::path::Path;
 
-use crate::cluster::describe;
+use crate::cluster::{UNAVAILABLE, describe};
 use crate::record::{Answer, Reason, What};
 use crate::trial::{Trial, sleep_ms};
 
@@ -74,7 +74,7 @@ pub async fn ask(trial: &Trial, invariant: &str, query: &str) -> Result<()> {
     let count = String::from_utf8_lossy(&output.stdout).lines().last().and_then(|line| line.parse().ok());
     let answer = match (output.status.code(), count) {
         (Some(0), Some(count)) => Answer::Done(count),
-        (Some(3), None) => Answer::Unavailable,
+        (UNAVAILABLE, None) => Answer::Unavailable,
         _ => Answer::Broken(describe(&output)),
     };
     trial.recorder.add(began, What::Query { invariant: invariant.into(), answer });
