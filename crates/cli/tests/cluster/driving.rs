@@ -74,7 +74,7 @@ impl Background {
 
     /// Sends SIGTERM, and returns whether the process then ended well.
     pub fn terminate(mut self) -> bool {
-        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        self.signal(Signal::TERM);
         self.0.wait().unwrap().success()
     }
 }

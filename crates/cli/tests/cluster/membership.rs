@@ -1,24 +1,16 @@
 //! Stores join, drain, die and are given up, mostly under a running night.
 
+use crate::driving::Background;
 use crate::harness::*;
 use serde_json::Value;
 use std::fs;
 use std::net::TcpListener;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
 const SIZES: [usize; 3] = [700, 60_000, 3_000_000];
 
-/// A process that the test started itself. It is killed when dropped.
-struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
-fn start(cluster: &Cluster, arguments: &[&str]) -> Process {
-    Process(cluster.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+fn start(cluster: &Cluster, arguments: &[&str]) -> Background {
+    Background(cluster.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
 }
 
 fn put_files(cluster: &Cluster) {
@@ -41,7 +33,7 @@ fn generate(cluster: &Cluster, name: &str, tasks: u32) -> String {
 }
 
 /// Starts a paced night, and returns once some of it is done.
-fn start_night(cluster: &Cluster) -> Process {
+fn start_night(cluster: &Cluster) -> Background {
     let night = start(cluster, &["run", &generate(cluster, "night", 8000), "--name=night", "--rate=500"]);
     eventually("the night is under way", || {
         let shown = cluster.run(&["job", "show", "night", "--json"]);
@@ -51,7 +43,7 @@ fn start_night(cluster: &Cluster) -> Process {
 }
 
 #[track_caller]
-fn verify_night(cluster: &Cluster, mut night: Process) {
+fn verify_night(cluster: &Cluster, mut night: Background) {
     assert!(night.0.wait().unwrap().success());
     cluster.run(&["verify", &cluster.path("night.jsonl"), "--name=night"]).ok();
 }

@@ -1,17 +1,9 @@
 //! A cluster in which one store has run out of room.
 
+use crate::driving::Background;
 use crate::harness::*;
 use std::fs;
-use std::process::{Child, Stdio};
-
-/// A store that is started by hand, with flags of its own.
-struct Cramped(Child);
-
-impl Drop for Cramped {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
+use std::process::Stdio;
 
 #[test]
 fn one_full_replica_holds_back_new_work_and_tasks_but_not_deleting() {
@@ -26,11 +18,11 @@ fn one_full_replica_holds_back_new_work_and_tasks_but_not_deleting() {
         let (node, data) = (format!("--node={}", follower + 1), cluster.path(STORES[follower]));
         cluster.kill(&[STORES[follower]]);
         let arguments = ["store", "--config", &cluster.path("store.toml"), &node, "--data", &data, flag];
-        let cramped = Cramped(tablestack(&arguments).stderr(Stdio::null()).spawn().unwrap());
+        let cramped = Background(tablestack(&arguments).stderr(Stdio::null()).spawn().unwrap());
         let put = || cluster.run_with_input(&["fs", "put", "-", "/new", "--force", "--timeout=2"], b"bytes");
         eventually("new work is refused", || put().stderr.contains(words));
 
-        let _worker = Cramped(cluster.command(&["worker"]).stderr(Stdio::null()).spawn().unwrap());
+        let _worker = Background(cluster.command(&["worker"]).stderr(Stdio::null()).spawn().unwrap());
         assert!(put().stderr.contains(&format!("store {}", follower + 1)));
         cluster.run(&["fs", "rm", "/old"]).ok();
         assert_eq!(cluster.run(&["job", "show", "waiting", "--json"]).json()["done"], 0);

@@ -2,10 +2,12 @@
 
 use super::{Line, block_on};
 use crate::driving::FOR_EVER;
-use crate::harness::{Cluster, STORES, eventually, files_under};
+use crate::harness::{Cluster, Outcome, STORES, eventually, files_under};
 use serde_json::json;
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
+use tablestack::founding::StoreFile;
 use tablestack_net::{Access, ConnectError, Gate, Role, Service};
 use tablestack_protocol::Refusal;
 use tablestack_sql::client::Client;
@@ -25,8 +27,8 @@ fn revoking_ends_live_connections_and_outlasts_a_restart_and_a_wipe() {
         assert!(line.ends().await);
         assert!(session.rows("select 1").await.is_err());
     });
-    let mut psql = std::process::Command::new("psql");
-    crate::harness::Outcome::of(psql.args([url.trim(), "-c", "select 1"]), &[]).fails(2, "has been revoked");
+    let mut psql = Command::new("psql");
+    Outcome::of(psql.args([url.trim(), "-c", "select 1"]), &[]).fails(2, "has been revoked");
     for command in [&["job", "list"][..], &["sql", "select 1"]] {
         cluster.run_as("alice", command).fails(1, "has been revoked");
         cluster.run_as("bob", command).ok();
@@ -66,7 +68,7 @@ fn a_revoked_workers_tasks_run_elsewhere() {
 #[test]
 fn the_stores_credential_is_replaced_one_store_at_a_time() {
     let cluster = Cluster::start(&[]);
-    let old = tablestack::founding::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
+    let old = StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
     cluster.run(&["credentials", "issue", "store", "second"]).ok();
     fs::copy(cluster.path("second.toml"), cluster.path("store.toml")).unwrap();
     for store in STORES {
@@ -85,9 +87,7 @@ fn the_stores_credential_is_replaced_one_store_at_a_time() {
 fn a_password_cannot_be_turned_into_anothers() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let observer = cluster.issue(Role::Observer, "watcher").credential().unwrap();
-    let gate = Gate::new(
-        &tablestack::founding::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access,
-    );
+    let gate = Gate::new(&StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access);
     let password = gate.password(observer);
     assert_eq!(gate.admit_password(&password).map(|pass| pass.credential), Some(observer));
     for forged in [&password.replace("observer", "admin"), &password[..password.len() - 1], ""] {
@@ -95,9 +95,8 @@ fn a_password_cannot_be_turned_into_anothers() {
     }
     let url = cluster.run_as("watcher", &["sql", "--url"]).ok().text();
     for forged in [url.replace("observer", "admin"), url.replacen("observer", "admin", 1)] {
-        let mut psql = std::process::Command::new("psql");
-        crate::harness::Outcome::of(psql.args([forged.trim(), "-c", "select 1"]), &[])
-            .fails(2, "authentication failed");
+        let mut psql = Command::new("psql");
+        Outcome::of(psql.args([forged.trim(), "-c", "select 1"]), &[]).fails(2, "authentication failed");
     }
 }
 
@@ -105,7 +104,7 @@ fn a_password_cannot_be_turned_into_anothers() {
 fn no_secret_is_in_a_log_a_table_a_data_folder_or_the_arguments_of_a_process() {
     let cluster = Cluster::unstarted();
     let mut up = cluster.command(&["up", "--dir", &cluster.path(""), "--partitions=2", "--disk-reserve=16M"]);
-    crate::harness::Outcome::of(up.env("TABLESTACK_LOG", "debug,raft=warn,sqlparser=warn"), &[]).ok();
+    Outcome::of(up.env("TABLESTACK_LOG", "debug,raft=warn,sqlparser=warn"), &[]).ok();
     cluster.with_job("run", "job", [json!({"id": "task", "sim": {}})]).ok();
     let access = Access::load(cluster.path("access.toml").as_ref()).unwrap();
     let password =
