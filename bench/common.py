@@ -13,6 +13,10 @@ from pathlib import Path
 BENCH = Path(__file__).resolve().parent
 TABLESTACK = Path(os.environ.get("TABLESTACK", BENCH.parent / "target/release/tablestack")).resolve()
 VENV = BENCH / ".venv"
+# The operator's query, which must give 0 at every moment.
+CAPACITY = """select count(*) as wrong from workers w
+left join (select worker, sum(slots) as leased from leases group by worker) l on l.worker = w.worker
+where w.busy <> coalesce(l.leased, 0) or w.busy > w.slots"""
 
 
 class Failure(Exception):
