@@ -1,7 +1,8 @@
 //! What an attempt writes: files, changes to names, and messages.
 //!
 //! Effects gather in a draft, which leaves with the outcome. A draft that grows to the size of a call
-//! is sent ahead as a part, and the attempt waits for its answer, so any amount takes bounded memory.
+//! is sent ahead as a part. The attempt fills the next while that one is being saved, and then waits for its
+//! answer, so any amount takes bounded memory.
 
 use super::{Attempt, Setback, Turn, WINDOW, WINDOW_BYTES};
 use crate::memory::Room;
@@ -29,6 +30,8 @@ const EFFECT_BYTES: usize = 64;
 #[derive(Default)]
 pub(super) struct Draft {
     part: u32,
+    /// Tells when the part before this one has been saved.
+    earlier: Option<oneshot::Receiver<()>>,
     pub effects: Effects,
     attachment: Attachment,
     pub size: usize,
@@ -59,6 +62,11 @@ impl Draft {
         self.cut(ticket, Some(outcome), receipt)
     }
 
+    pub async fn await_earlier_part(&mut self) -> Result<(), Setback> {
+        let Some(answered) = self.earlier.take() else { return Ok(()) };
+        answered.await.map_err(|_| Setback::Hindered("a part of its effects was not saved".into()))
+    }
+
     pub fn discard(&mut self) {
         *self = Draft { part: self.part, log: self.log.take(), ..Draft::default() };
     }
@@ -78,7 +86,7 @@ impl Attempt {
         let (mut attached, mut uploaded) = (0, 0);
         for size in sizes {
             if size <= ATTACHED_BYTES as u64 {
-                attached = (attached + size as usize).min(CALL_BYTES);
+                attached = (attached + size as usize).min(2 * CALL_BYTES);
             } else {
                 uploaded = size.clamp(uploaded, WINDOW_BYTES);
             }
@@ -214,11 +222,13 @@ impl Attempt {
     }
 
     async fn send_part(&mut self) -> Result<(), Setback> {
+        self.draft.await_earlier_part().await?;
         let (waiter, answered) = oneshot::channel();
         let receipt = Receipt { waiter: Some(waiter), ..Receipt::default() };
         let piece = self.draft.cut(self.assignment.ticket, None, receipt);
         let _ = self.workshop.reporter.send((self.grant, piece)).await;
-        answered.await.map_err(|_| Setback::Hindered("a part of its effects was not saved".into()))
+        self.draft.earlier = Some(answered);
+        Ok(())
     }
 }
 

@@ -110,6 +110,7 @@ impl Attempt {
             Some(Err(_)) => Ok(Outcome::Abandoned),
             _ => kinds::run(&mut self).await,
         };
+        let outcome = self.draft.await_earlier_part().await.and(outcome);
         if outcome.is_err() {
             self.draft.discard();
         }
