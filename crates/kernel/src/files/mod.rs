@@ -92,11 +92,14 @@ pub struct Key {
     pub name: Name,
 }
 
-/// By directory, then bytewise. Names are short, so a loop beats a call of `memcmp`.
+/// By directory, then bytewise. Most names are short, and for those a loop beats a call of `memcmp`.
 impl Ord for Key {
     #[inline]
     fn cmp(&self, other: &Key) -> Ordering {
-        self.directory.cmp(&other.directory).then_with(|| self.name.bytes().cmp(other.name.bytes()))
+        self.directory.cmp(&other.directory).then_with(|| {
+            let (ours, theirs) = (self.name.as_bytes(), other.name.as_bytes());
+            if self.name.is_heap_allocated() { ours.cmp(theirs) } else { ours.iter().cmp(theirs) }
+        })
     }
 }
 
