@@ -23,7 +23,7 @@ pub struct Worker {
     writer: BufWriter<UnixStream>,
 }
 
-/// A task's id, attempt and slots; its call; and its reads, each with its size.
+/// A task's id, attempt and slots; its call; and the size of each of its reads.
 type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>);
 
 impl Worker {

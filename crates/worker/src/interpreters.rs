@@ -4,7 +4,7 @@
 //! interpreters than slots, and then tasks take [`Turns`].
 
 use crate::attempt::Setback;
-use crate::sandbox::{Duplex, Ended, Exit, Mishap, Resident, Sandboxes};
+use crate::sandbox::{Duplex, Ended, Mishap, Resident, Sandboxes};
 use crate::turns::Turns;
 use bytes::Bytes;
 use std::num::NonZeroU32;
@@ -134,13 +134,8 @@ impl Interpreter {
             Ok(Err(mishap)) => return mishap.into(),
             Err(_) => return Mishap::Interrupted.into(),
         };
-        let how = match exit {
-            Exit::Code(code) => format!("exited with code {code}"),
-            Exit::Signal(signal) => format!("was killed by signal {signal}"),
-            Exit::TimedOut => "timed out".into(),
-        };
         let words = stderr.kept.trim_ascii_end();
         let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);
-        Setback::Failed(format!("the interpreter {how}{}{words}", if words.is_empty() { "" } else { ": " }))
+        Setback::Failed(format!("the interpreter {exit}{}{words}", if words.is_empty() { "" } else { ": " }))
     }
 }

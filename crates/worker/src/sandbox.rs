@@ -4,6 +4,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use tablestack_client::task::Owned;
 use tablestack_protocol::programs::Command;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +26,7 @@ pub struct Resident {
     pub ended: Owned<Result<Ended, Mishap>>,
 }
 
-/// A fresh folder, in which one program runs. Dropping it ends all its processes, and removes the folder.
+/// A fresh folder, in which one program runs. Dropping it ends all its processes, and clears the folder away.
 #[async_trait]
 pub trait Sandbox: Send {
     /// Adds at most a block to a file, which is made with its parents if it is not there.
@@ -59,6 +60,16 @@ pub enum Exit {
     Signal(u8),
     /// It was killed at its time limit.
     TimedOut,
+}
+
+impl fmt::Display for Exit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Exit::Code(code) => write!(f, "exited with code {code}"),
+            Exit::Signal(signal) => write!(f, "was killed by signal {signal}"),
+            Exit::TimedOut => write!(f, "timed out"),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

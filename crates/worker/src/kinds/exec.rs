@@ -55,12 +55,13 @@ async fn execute(
     let (name, limit) =
         (command.argv.first().cloned().unwrap_or_default(), command.timeout.unwrap_or_default());
     let ended = sandbox.run(command).await?;
-    let (exit_code, how) = match ended.exit {
-        Exit::Code(code) => (code, format!("exited with code {code}")),
-        Exit::Signal(signal) => (signal.saturating_add(128), format!("was killed by signal {signal}")),
-        Exit::TimedOut => (128 + SIGKILL, format!("timed out after {} s", limit.as_secs_f64())),
+    let (exit_code, when) = match ended.exit {
+        Exit::Code(code) => (code, String::new()),
+        Exit::Signal(signal) => (signal.saturating_add(128), String::new()),
+        Exit::TimedOut => (128 + SIGKILL, format!(" after {} s", limit.as_secs_f64())),
     };
-    let failure = (exit_code != 0).then(|| format!("{name} {how}{}", last_words(&ended.stderr.kept)));
+    let failure =
+        (exit_code != 0).then(|| format!("{name} {}{when}{}", ended.exit, last_words(&ended.stderr.kept)));
     attempt.keep_log(exit_code, ended.stdout, ended.stderr);
     failure.map_or(Ok(()), |why| Err(Setback::Failed(why)))
 }
