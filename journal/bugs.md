@@ -45,7 +45,9 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A forced partition asked again for a name whose earlier loan was still on its way. The home took the return of the old loan for that of the new one, so both could write the name. It now asks only after the recount. | reading | `kernel`: `a_name_is_in_one_place_though_its_loan_crossed_with_a_forcing` |
 | A file that was lent ahead to a partition that was down could not be changed until that came back. Nothing is lent ahead along a stalled stream now. | reading | `kernel`: `a_file_is_not_lent_ahead_to_a_partition_that_could_not_give_it_back` |
 | When a store came back with its clock an hour ahead, calls that were 3 s old failed as too old to be repeated. Answers were aged by the cluster's clock, and are now aged by ticks. | the fault harness with `--real-work`: seed 7106 | `kernel`: `an_answer_is_kept_for_five_minutes_of_ticks_however_the_clock_leaps` |
-| A sound program failed with "cannot hide the worker's credentials", while credentials were being issued beside the worker's. By the code, a file can vanish between the look at it and its cover; that is now tried again. The cause is inferred, not reproduced. | the fault harness with `--real-work`: once in about 12,000 programs | none of its own |
+| A sound program failed with "cannot hide the worker's credentials", while credentials were being issued beside the worker's: a file vanished between the look at it and its cover. With one made and deleted in a loop, 9 programs of 3,000 failed so. The keeper now covers nothing there, and gives way to another if the name is taken. | the fault harness with `--real-work`: once in about 12,000 programs | `cli`: `a_credential_that_comes_and_goes_beside_the_workers_fails_no_program` |
+| A new keeper that found a credential without a cover went back to the pool. It tells of that only once, so the next program could have read the file. | reading | none of its own: the window is between two requests |
+| Where mounts are private, as in a container, a program did not see a folder that was mounted after its keeper had started. A keeper now gives way when its worker's mounts change. | by hand | `cli`: `a_program_sees_a_mount_that_is_newer_than_its_keeper` |
 | Damage in the middle of a log's newest file was taken for a torn tail. When all three stores had it, they went on without acknowledged writes. Each batch now has a serial number, and one that lies beyond the cut gives the damage away. | a checker, by hand, on real processes | `store`: `damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it` |
 | Damage to a log's first record was taken for an empty log, which a lone store then wrote over; and a log with damage further in was cut before it was set aside. Both are now reported, and the file is kept as it was found. | a checker, by hand | the same |
 | A store that died between the engine's cut of a damaged log and our note of it lost the rest of the file, and then saw only a short log. The cut is now [refused](damage.md). | reading | `store`: `damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it` |
