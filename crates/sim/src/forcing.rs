@@ -53,6 +53,8 @@ pub async fn story(sim: &Arc<Sim>) {
         let (files, partition) = (&kernel.files, kernel.partition());
         let left = [files.lent.len(), files.loans.len(), files.parked.len()];
         ensure!(Progress, left == [0; 3], "partition {partition} has {left:?} lent, loans and parked");
+        let seals = files.seals.len() + files.sealed.iter().map(|row| row.1.readers.len()).sum::<usize>();
+        ensure!(Progress, seals == 0, "partition {partition} holds or has given {seals} seals");
     }
 }
 

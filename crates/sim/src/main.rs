@@ -33,6 +33,9 @@ struct Arguments {
     /// Fails nothing, but starves the machines and slows their disks; no task may run twice
     #[arg(long, conflicts_with_all = ["moves", "forcing"])]
     overload: bool,
+    /// Makes half of the jobs duels, whose tasks delete each other's inputs
+    #[arg(long)]
+    duels: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -53,7 +56,7 @@ fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, heavy, moves, forcing, overload, threads } = Arguments::parse();
+    let Arguments { seed, seeds, heavy, moves, forcing, overload, duels, threads } = Arguments::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
     // Job files are tiny here, and a large pool would spend more time looking for work than on it.
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
     let draw = |seed| if moves { draw(seed).with_moves() } else { draw(seed) };
     let draw = |seed| if forcing { draw(seed).with_forcing() } else { draw(seed) };
     let draw = |seed| if overload { draw(seed).with_overload() } else { draw(seed) };
+    let draw = |seed| if duels { draw(seed).with_duels() } else { draw(seed) };
     let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)).map(draw);
     thread::scope(|scope| {
         for _ in 0..threads {

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub forcing: bool,
     /// Whether the machines are only slow, in place of all other faults.
     pub overload: bool,
+    /// Whether half of the jobs have tasks that delete each other's inputs.
+    pub duels: bool,
 }
 
 impl Scenario {
@@ -76,6 +78,7 @@ impl Scenario {
             moves: false,
             forcing: false,
             overload: false,
+            duels: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -134,13 +137,20 @@ impl Scenario {
         Scenario { heavy: true, config, workers: vec![(4, 64); 3], submitters: 2, ..self }
     }
 
+    pub fn with_duels(self) -> Scenario {
+        Scenario { duels: true, submitters: self.submitters.max(1), ..self }
+    }
+
     pub fn replay_command(&self) -> String {
-        let heavy = if self.heavy { " --heavy" } else { "" };
-        let moves = if self.moves { " --moves" } else { "" };
-        let forcing = if self.forcing { " --forcing" } else { "" };
-        let overload = if self.overload { " --overload" } else { "" };
-        let seed = self.seed;
-        format!("cargo run --profile sim -p tablestack-sim -- --seed {seed}{heavy}{moves}{forcing}{overload}")
+        let flags = [
+            (self.heavy, " --heavy"),
+            (self.moves, " --moves"),
+            (self.forcing, " --forcing"),
+            (self.overload, " --overload"),
+            (self.duels, " --duels"),
+        ];
+        let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{flags}", self.seed)
     }
 
     pub(crate) fn map(&self) -> ClusterMap {

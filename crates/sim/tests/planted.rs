@@ -17,6 +17,7 @@ fn is_caught(bug: Bug, promise: Promise, climate: Climate, faults: &[Fault]) {
         let small = Scenario { stores: 3, replicas: 3, work_partitions: 2, bulk_partitions: 1, ..busy };
         let scenario = Scenario {
             climate,
+            duels: bug == Bug::WriteSealedName,
             longest_fault: Duration::from_secs(14),
             lanes: vec![faults.to_vec()],
             workers: vec![(1, 2); 2],

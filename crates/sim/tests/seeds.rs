@@ -57,3 +57,10 @@ fn overload_alone_runs_no_task_twice() {
         assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
     }
 }
+
+#[test]
+fn of_two_tasks_that_delete_each_others_inputs_one_is_done() {
+    for scenario in (0..8).map(|seed| Scenario::draw(seed).with_duels()) {
+        assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
+    }
+}

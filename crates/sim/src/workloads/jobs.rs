@@ -42,11 +42,11 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
     for serial in (0..).take_while(|_| sim.is_stormy()) {
         let name = format!("job{number}-{serial}");
         let (root, random) = (format!("/{name}"), &mut user.random);
-        match random.random_range(0..44) {
+        match random.random_range(0..40) {
+            kind if sim.scenario.duels && kind % 2 == 0 => user.duel(&name).await,
             0..7 => user.fail_and_retry(&name).await,
             7..11 => user.race(&name).await,
             11..15 => user.stop_early(&name).await,
-            40.. => user.duel(&name).await,
             kind => {
                 let script = match kind {
                     15 => scripts::bulky(root, random),
