@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 
 from selenium import webdriver
@@ -81,7 +82,6 @@ def read_every_panel():
         expect(f"{chart} .headline strong", "^[1-9]")
     expect("#slots .headline", r"[1-9]\d*% of 16")
     expect("#jobs", r"steady.*running.*/ 20,001.*\d+ s left.*broken.*failed.*1 failed.*took")
-    expect("#jobs", r"trickle\s+running\s+\d+ / about 50,000\s+about [^\n]+ left")
     expect("#workers", "2 active")
     expect("#partitions", r"on 3 stores.*store-1.*leads.*0 map.*store-\d.*lag \d")
     expect("#failures", "broken / align.*exit code 3.*no such reference.*so far so good")
@@ -149,6 +149,18 @@ def watch_it_fail_and_recover():
     assert not find(".stale") and not text("#notice")
 
 
+def use_everything():
+    read_every_panel()
+    browse_files()
+    use_the_console()
+    check_that_it_is_self_contained()
+    watch_it_fail_and_recover()
+
+
+def read_an_estimate():
+    expect("#jobs", r"trickle\s+running\s+\d+ / about 50,000\s+about [^\n]+ left")
+
+
 options = webdriver.ChromeOptions()
 for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1440,1700"):
     options.add_argument(flag)
@@ -158,8 +170,4 @@ with open(f"{FOLDER}/nodes.json") as nodes:
     stores = [node for node in json.load(nodes) if node["role"] == "store"]
 with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
     sign_in()
-    read_every_panel()
-    browse_files()
-    use_the_console()
-    check_that_it_is_self_contained()
-    watch_it_fail_and_recover()
+    globals()[sys.argv[1]]()

@@ -13,7 +13,6 @@ fn every_panel_shows_the_cluster_and_the_page_says_when_it_is_down_or_stale() {
     let said = cluster
         .up_with(&["--partitions=4", "--workers=2", "--slots=8", "--shards=2", "--disk-reserve=16M"])
         .ok();
-    let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
     let write = |n| json!({"id": format!("{n}"), "sim": {"writes": [{"path": format!("/out/{n:05}"), "bytes": 1500}]}});
     cluster.with_job("run", "quick", (0..400).map(write)).ok();
     let step =
@@ -22,11 +21,23 @@ fn every_panel_shows_the_cluster_and_the_page_says_when_it_is_down_or_stale() {
     let complaint = json!({"argv": ["sh", "-c", "echo so far so good; echo no such reference >&2; exit 3"]});
     cluster.with_job("run", "broken", [json!({"id": "align", "exec": complaint})]).fails(1, "");
     cluster.with_job("submit", "steady", (0..20_000).map(step).chain([sink])).ok();
-    let _submitter = cluster.trickle("trickle");
     cluster.run_with_input(&["fs", "put", "-", &format!("/{MARKUP}/file")], b"hello").ok();
+    browse(&cluster, &said, "use_everything");
+}
 
+#[test]
+fn a_job_that_is_still_being_submitted_shows_its_likely_size() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=2", "--workers=1", "--disk-reserve=16M"]).ok();
+    let _submitter = cluster.trickle("trickle");
+    browse(&cluster, &said, "read_an_estimate");
+}
+
+/// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
+fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
+    let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
     let mut python = Command::new("/usr/bin/python3");
-    python.arg("-").env("LINK", link).env("MARKUP", MARKUP).env("FOLDER", cluster.path(""));
+    python.args(["-", function]).env("LINK", link).env("MARKUP", MARKUP).env("FOLDER", cluster.path(""));
     Outcome::of(python.env("TABLESTACK", env!("CARGO_BIN_EXE_tablestack")), include_bytes!("browser.py"))
         .ok();
 }
