@@ -76,9 +76,8 @@ mod tests {
     fn write(engine: &Engine<EngineFiles>, round: u8) {
         let (mut batch, badge) = (LogBatch::default(), Badge::of_log(engine.path().as_ref()).unwrap());
         batch.put(1, b"round".to_vec(), vec![round; 3000]).unwrap();
-        batch
-            .put(1, b"serial".to_vec(), codec::encode(&badge.serial(1000 + u64::from(round))).into())
-            .unwrap();
+        // Always the same, since serials differ in length.
+        batch.put(1, b"serial".to_vec(), codec::encode(&badge.serial(1)).into()).unwrap();
         engine.write(&mut batch, true).unwrap();
     }
 
