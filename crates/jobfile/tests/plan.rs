@@ -114,6 +114,19 @@ fn a_change_of_plan_has_a_new_version() {
         let after = if task > 0 { format!(r#""0","{}""#, task / 3) } else { String::new() };
         format!(r#"{{"id":"{task}",{group}"after":[{after}],"sim":{{}}}}"#) + "\n"
     };
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (3, "5488cd0152304d57"));
+}
+
+#[test]
+fn so_has_a_change_in_where_writers_go() {
+    let line = |task: u32| {
+        let path = format!("/{}/{task}", task.trailing_zeros());
+        format!(r#"{{"id":"{task}","sim":{{"writes":[{{"path":"{path}","bytes":1}}]}}}}"#) + "\n"
+    };
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (3, "222633352aa731b7"));
+}
+
+fn hash_of_plan(line: impl Fn(u32) -> String) -> String {
     let (file, mut hasher) = ((0..20_000).map(line).collect::<String>(), blake3::Hasher::new());
     for file in [file.as_bytes(), &reversed(file.as_bytes())] {
         for Chunk { partition, call, .. } in chunks(plan(file, layout(4, 1000))) {
@@ -121,7 +134,7 @@ fn a_change_of_plan_has_a_new_version() {
             hasher.update(&codec::encode(&(partition, call.chunk, tasks, &call.edges)));
         }
     }
-    assert_eq!((PLAN_VERSION, &hasher.finalize().to_hex()[..16]), (3, "5488cd0152304d57"));
+    hasher.finalize().to_hex().to_string()
 }
 
 #[test]
