@@ -20,8 +20,17 @@ impl Story {
     }
 
     pub fn entry(&mut self, at: usize, calls: impl IntoIterator<Item = impl Into<Call>>) {
+        self.entry_with(at, Header::default(), calls);
+    }
+
+    pub fn entry_with(
+        &mut self,
+        at: usize,
+        header: Header,
+        calls: impl IntoIterator<Item = impl Into<Call>>,
+    ) {
         let kernel = &mut self.kernels[at];
-        kernel.begin(Header::default());
+        kernel.begin(header);
         for call in calls.into_iter().map(Into::<Call>::into) {
             self.calls += 1;
             let id = call.needs_id().then_some(CallId { at: Time(0), nonce: self.calls });
@@ -38,7 +47,7 @@ impl Story {
         let outbox =
             self.kernels[from].streams.outboxes.get(&PartitionId(to as u16)).cloned().unwrap_or_default();
         let parcels = outbox.iter_from(0).cloned().collect();
-        Deliver { from: PartitionId(from as u16), after: 0, first: 0, parcels }
+        Deliver { from: PartitionId(from as u16), after: 0, first: outbox.first(), parcels }
     }
 
     /// Lets these partitions talk until they have nothing more to say.
