@@ -64,3 +64,4 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | `extract(epoch from finished_at - started_at)` dropped the fraction of a second, `SIMILAR TO` was read as a regular expression, and `EXPLAIN (ANALYZE)` did not analyze. The first is mended, and the others are refused. | psql, by hand | `cli`: `what_would_differ_from_postgresql_is_mended_or_refused` |
 | Of two workers with one name, a lookup of `tasks` by that name found only the first's. | reading | `sql`: `a_lookup_by_worker_reads_only_the_tasks_that_it_was_given` |
 | Had its workers had no connection, `bench/reconnect` would have run `ss -K` without a filter, which closes every connection of the machine. | reading | none |
+| With `--catch-up-rate=0`, a follower that was fed from the log never gained on it. It now gets at least one read a second. | reading | `replica`: `a_follower_catches_up_even_at_a_rate_of_nothing` |

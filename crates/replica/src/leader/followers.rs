@@ -272,7 +272,9 @@ impl Followers {
     fn top_up(&mut self, cx: &Context, raft: &Raft) {
         let log = raft.store();
         let (at, appended) = std::mem::replace(&mut self.topped_up, (cx.now, log.appended_bytes));
-        let rated = cx.config.catch_up_rate as f64 * cx.since(at).as_secs_f64();
+        // With less than one read a second, it would hardly gain at all.
+        let rate = cx.config.catch_up_rate.max(cx.config.append_bytes as u64);
+        let rated = rate as f64 * cx.since(at).as_secs_f64();
         let level = self.fit(cx).filter(|(_, it)| it.acknowledged >= raft.raft_log.committed).count();
         let is_urgent = level < log.members.replicas.len() / 2;
         let earned =

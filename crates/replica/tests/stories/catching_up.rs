@@ -204,3 +204,21 @@ fn a_follower_gains_on_a_growing_log_at_the_catch_up_rate_unless_commits_wait_fo
     assert!((seconds(7.5)..seconds(9.0)).contains(&catch_up_from_the_log(10_000, false)));
     assert!(catch_up_from_the_log(10_000, true) < seconds(2.0));
 }
+
+#[test]
+fn a_follower_catches_up_even_at_a_rate_of_nothing() {
+    let (checkpoint_bytes, keep_log) = (u64::MAX, seconds(60.0));
+    let mut cluster = Cluster::with(3, Config { catch_up_rate: 0, checkpoint_bytes, keep_log, ..cramped() });
+    cluster.isolate(C);
+    for _ in 0..12 {
+        let call = cluster.write_file(A, "/file", &[1; 1_000]);
+        cluster.answer(call).unwrap();
+    }
+    cluster.heal();
+    let missed = cluster.kernel(A, HOME).0;
+    cluster.run(seconds(4.0));
+    let early = cluster.kernel(C, HOME).0;
+    cluster.run(seconds(12.0));
+    assert!(early < missed && cluster.kernel(C, HOME).0 + 3 >= cluster.kernel(A, HOME).0);
+    assert_eq!(cluster.checkpoints_sent, 0);
+}
