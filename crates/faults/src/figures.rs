@@ -41,6 +41,11 @@ impl Figures {
                     self.count(kind, 1);
                     self.count(&format!("{kind} rerun"), look.reruns);
                 }
+                What::Reader { read, .. } => {
+                    let read = read.map_or("no".into(), |version| format!("the {version:?}").to_lowercase());
+                    self.count(&format!("tasks that read {read} version of a changed file"), 1);
+                }
+                What::Duel { .. } => self.count("duels of two tasks", 1),
                 What::Forbidden { .. } => self.count("credentials forbidden to write", 1),
                 What::Write { answered: true, .. } => self.count("their writes, answered", 1),
                 What::Write { answered: false, .. } => self.count("their writes, not answered", 1),

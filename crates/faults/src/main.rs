@@ -138,6 +138,9 @@ impl Run {
         for line in trial.cluster.needless_losses()? {
             trial.recorder.add(trial.recorder.now(), What::SetAsideUndamaged { line });
         }
+        for line in trial.cluster.divergences()? {
+            trial.recorder.add(trial.recorder.now(), What::Diverged { line });
+        }
         Ok((trial.recorder.take(), ending))
     }
 }

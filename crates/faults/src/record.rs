@@ -89,6 +89,23 @@ pub enum What {
         look: TaskLook,
         reruns_allowed: bool,
     },
+    /// A task that has ended, and whose one input a client has changed.
+    Reader {
+        task: String,
+        upset: Upset,
+        /// Its output was seen before the change was sent.
+        done_before: bool,
+        /// Its output was there when the change had been acknowledged.
+        done_after: bool,
+        state: String,
+        /// The version that explains its result, if any does.
+        read: Option<Version>,
+    },
+    /// How two tasks ended, each of which takes away the other's input.
+    Duel {
+        name: String,
+        states: [String; 2],
+    },
     /// A process of this task still held its lock 10 s after a later attempt or task had begun.
     Survivor {
         job: String,
@@ -135,6 +152,10 @@ pub enum What {
     },
     /// A store said in this line of its log that it gave up files, on a disk that nobody had damaged.
     SetAsideUndamaged {
+        line: String,
+    },
+    /// A store said in this line of its log that its tables differ from its leader's.
+    Diverged {
         line: String,
     },
     /// The harness's own sleep and fsync took this long, so the machine was slow for everyone.
@@ -253,6 +274,22 @@ pub struct TaskLook {
     pub reruns: u64,
     /// For each place where it has an effect, the marks of the attempts that were found there.
     pub traces: BTreeMap<String, Vec<String>>,
+}
+
+/// What is done to a task's input.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Upset {
+    Replace,
+    Move,
+    Delete,
+    MoveDirectory,
+    DeleteDirectory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Version {
+    Old,
+    New,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

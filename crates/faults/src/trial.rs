@@ -41,6 +41,9 @@ pub struct Settings {
     /// For that, a Python that has the package `tablestack`
     #[arg(long, default_value = "target/python-venv/bin/python")]
     pub python: PathBuf,
+    /// Let each worker process run only so many programs at a time, so that the others wait there
+    #[arg(long, requires = "real_work", value_name = "COUNT")]
+    pub programs: Option<u32>,
     /// Draw only these faults
     #[arg(long, value_delimiter = ',', value_name = "FAULTS", hide_possible_values = true)]
     pub only: Vec<Fault>,
@@ -120,6 +123,9 @@ impl Trial {
             worker.set_variable("TABLESTACK_PYTHON", settings.python()?);
             worker.set_variable("TABLESTACK_INTERPRETERS", "4");
             worker.set_variable("TMPDIR", folder);
+            if let Some(programs) = settings.programs {
+                worker.set_variable("TABLESTACK_PROGRAMS", programs.to_string());
+            }
         }
         cluster.nodes().try_for_each(Node::start)?;
         Ok(Trial {

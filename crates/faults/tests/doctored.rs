@@ -3,7 +3,8 @@
 use tablestack_faults::checks::{Promise, check};
 use tablestack_faults::faults::Fault;
 use tablestack_faults::record::{
-    Answer, Change, Door, Event, FileCall, How, Inbox, JobOutcome, Node, Reason, SECOND, Seen, TaskLook, What,
+    Answer, Change, Door, Event, FileCall, How, Inbox, JobOutcome, Node, Reason, SECOND, Seen, TaskLook,
+    Upset, Version, What,
 };
 
 /// Events with labels, by which a test finds them. Each takes a second, and none overlaps the next.
@@ -172,6 +173,47 @@ fn lies_about_jobs_and_the_cluster_are_caught() {
     honest().with("recovery", What::Recovery { healthy: false }).breaks(Promise::RecoversByItself);
     let set_aside = What::SetAsideUndamaged { line: "logs/0 is damaged; setting it aside".into() };
     honest().with("recovery", set_aside).breaks(Promise::OnlyDamageIsSetAside);
+}
+
+#[test]
+fn a_divergence_is_caught_though_it_has_healed() {
+    let diverged = What::Diverged { line: "they differ from the leader's".into() };
+    honest().with("query", diverged).breaks(Promise::ReplicasAgree);
+}
+
+#[test]
+fn lies_about_changed_inputs_are_caught() {
+    let reader = |upset, [done_before, done_after]: [bool; 2], state: &str, read| What::Reader {
+        task: "reader".into(),
+        upset,
+        done_before,
+        done_after,
+        state: state.into(),
+        read,
+    };
+    let duel = |states: [&str; 2]| What::Duel { name: "duel".into(), states: states.map(String::from) };
+    let (early, meanwhile, late) = ([true, true], [false, true], [false, false]);
+    let truths = [
+        reader(Upset::Delete, meanwhile, "done", Some(Version::Old)),
+        reader(Upset::Replace, meanwhile, "done", Some(Version::New)),
+        reader(Upset::Move, late, "failed", None),
+        duel(["failed", "done"]),
+    ];
+    for truth in truths {
+        assert_eq!(honest().with("query", truth).broken_promises(), []);
+    }
+    let lies = [
+        reader(Upset::Replace, late, "done", Some(Version::Old)),
+        reader(Upset::Replace, early, "done", Some(Version::New)),
+        reader(Upset::Replace, late, "failed", None),
+        reader(Upset::Replace, early, "done", None),
+        reader(Upset::Delete, meanwhile, "failed", None),
+        duel(["done", "done"]),
+        duel(["failed", "failed"]),
+    ];
+    for lie in lies {
+        honest().with("query", lie).breaks(Promise::TasksSerializable);
+    }
 }
 
 #[test]

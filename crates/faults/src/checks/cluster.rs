@@ -43,6 +43,7 @@ pub fn check(record: &[Event], findings: &mut Findings) {
                 findings.add(Promise::RecoversByItself, event, format!("{node} ended with {status}"));
             }
             What::SetAsideUndamaged { line } => findings.add(Promise::OnlyDamageIsSetAside, event, line),
+            What::Diverged { line } => findings.add(Promise::ReplicasAgree, event, line),
             _ => {}
         }
     }

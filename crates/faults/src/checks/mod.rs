@@ -7,6 +7,7 @@ mod cluster;
 mod documents;
 mod files;
 mod mail;
+mod rivals;
 mod work;
 
 use std::fmt;
@@ -32,6 +33,8 @@ pub enum Promise {
     MinorityRefuses,
     RecoversByItself,
     OnlyDamageIsSetAside,
+    ReplicasAgree,
+    TasksSerializable,
     EffectsOnce,
     ProcessesEnd,
     SavesAreSeen,
@@ -83,6 +86,7 @@ pub fn check(record: &[Event]) -> Vec<Violation> {
     files::check(record, &mut findings);
     mail::check(record, &mut findings);
     documents::check(record, &mut findings);
+    rivals::check(record, &mut findings);
     work::check(record, &mut findings);
     // In the order in which they came to light, so that a cause comes before what follows from it.
     findings.0.sort_by_key(|violation| violation.known_at);

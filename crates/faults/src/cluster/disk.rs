@@ -16,6 +16,10 @@ use super::volume::Volume;
 /// What a store says when it gives up a log or a checkpoint, or its whole folder.
 const SETTING_ASIDE: [&str; 2] = ["setting it aside", "setting everything aside"];
 
+/// Small files that say how to read the others. They are damaged only when asked for by name, so that they
+/// take no share from the logs.
+pub const LABELS: [&str; 2] = ["badge", "map"];
+
 pub struct Disk {
     /// Without one, the data is in an ordinary folder.
     pub volume: Option<Volume>,
@@ -92,6 +96,7 @@ impl Disk {
         self.set_damaged(true)?;
         let mut files = Vec::new();
         find_files(&self.data, &mut files)?;
+        files.retain(|path| LABELS.iter().all(|&label| label == part || !path.ends_with(label)));
         files.sort();
         let matching: Vec<_> = files.iter().filter(|path| path.to_string_lossy().contains(part)).collect();
         let path = matching.choose(random).copied().or(files.choose(random)).context("no file to damage")?;
@@ -143,6 +148,22 @@ mod tests {
     use super::*;
     use rand::SeedableRng;
     use std::io::Write;
+
+    #[test]
+    fn a_badge_is_damaged_only_by_name() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let disk = Disk::new(folder.path(), "store", false)?;
+        File::create(&disk.log)?;
+        fs::create_dir_all(disk.data.join("logs/0"))?;
+        for (seed, part) in (0..40).zip(["logs/", "badge"].into_iter().cycle()) {
+            for name in ["badge", "1.raftlog"] {
+                fs::write(disk.data.join("logs/0").join(name), "bytes")?;
+            }
+            let how = disk.damage(part, &mut SmallRng::seed_from_u64(seed))?;
+            assert_eq!(how.contains("/badge at"), part == "badge", "{how}");
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn only_damage_to_the_present_folder_excuses_setting_it_aside() -> Result<()> {

@@ -119,14 +119,27 @@ impl Cluster {
 
     /// When the stores say that they sent patches, if they were told to log that.
     pub fn patches(&self) -> Result<Vec<jiff::Timestamp>> {
-        let mut times = Vec::new();
-        for store in &self.stores {
-            let log = fs::read(self.folder.join(format!("{}.log", store.name)))?;
+        let lines = self.logged("packed a patch")?;
+        Ok(lines.iter().filter_map(|line| line.split(' ').next()?.parse().ok()).collect())
+    }
+
+    /// The lines in which a store found its tables wrong. It mends them by itself, so no client need notice.
+    pub fn divergences(&self) -> Result<Vec<String>> {
+        self.logged("differ from the leader's")
+    }
+
+    /// The lines of all stores' logs that have these words.
+    fn logged(&self, words: &str) -> Result<Vec<String>> {
+        let founders = self.stores.iter().map(|store| store.name.clone());
+        let mut lines = Vec::new();
+        for name in founders.chain((0..self.newcomers.get()).map(newcomer_name)) {
+            let log = fs::read(self.folder.join(format!("{name}.log")))?;
             let log = String::from_utf8_lossy(&log);
-            let lines = log.lines().filter(|line| line.contains("packed a patch"));
-            times.extend(lines.filter_map(|line| line.split(' ').next()?.parse::<jiff::Timestamp>().ok()));
+            lines.extend(
+                log.lines().filter(|line| line.contains(words)).map(|line| format!("{line} ({name})")),
+            );
         }
-        Ok(times)
+        Ok(lines)
     }
 
     /// The lines in which any store set aside what nobody had damaged.

@@ -5,7 +5,7 @@ use rand::Rng;
 use rustix::process::Signal;
 
 use super::Harm;
-use crate::cluster::disk::Disk;
+use crate::cluster::disk::{Disk, LABELS};
 use crate::cluster::node::{Dial, Node};
 use crate::cluster::volume::Volume;
 use crate::trial::sleep_ms;
@@ -72,6 +72,13 @@ impl<'a> Harm<'a> {
         sleep_ms(100).await;
         store.note(&disk.damage(part, &mut self.random)?);
         store.signal(Signal::CONT);
+        store.start()?;
+        // Only after that damage has had its effect, which the loss of a label would hide.
+        if self.random.random() && super::recover(self.trial).await? {
+            store.kill().await;
+            let label = LABELS[self.random.random_range(0..LABELS.len())];
+            store.note(&disk.damage(label, &mut self.random)?);
+        }
         store.start()
     }
 

@@ -6,10 +6,12 @@ mod documents;
 mod files;
 mod functions;
 mod jobs;
+mod lookups;
 mod mail;
 mod probes;
 mod programs;
 mod queries;
+mod rivals;
 
 use std::time::Duration;
 
@@ -31,6 +33,8 @@ pub async fn run(trial: &Trial) -> Result<()> {
         jobs::run(trial),
         probes::run(trial),
         queries::run(trial),
+        lookups::run(trial),
+        rivals::run(trial),
         real_work(trial)
     )?;
     Ok(())

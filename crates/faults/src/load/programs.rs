@@ -2,18 +2,18 @@
 //!
 //! Each attempt draws a mark and puts it into its log and outputs, so the traces tell whose effects took
 //! place. It also leaves a daemon that holds a lock outside the cluster, which the next attempt, or the task
-//! that comes after it, gets only if the whole tree has been killed.
+//! that comes after it, gets only if the whole tree has been killed. And it leaves litter in its
+//! folder, and fails if it finds any there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use tablestack_client::Client;
 
 use super::jobs::Job;
-use crate::cluster::{UNAVAILABLE, describe};
 use crate::record::{Answer, JobOutcome, Reason, TaskLook, What};
 use crate::trial::Trial;
 
@@ -23,6 +23,8 @@ const TAKE_LOCK: &str = r#"exec 9>> "$OUTSIDE.lock"; flock -w 10 9 || touch "$OU
 const MAKE: &str = r#"
     setsid sleep 60 &
     echo >> "$OUTSIDE.runs"
+    [ -z "$(ls -A)" ] || exit 9
+    mkdir -p litter/.deep && touch .litter litter/.deep/file
     mark=$(cat /proc/sys/kernel/random/uuid)
     echo "$mark" | tee a
     sleep "$NAP"
@@ -160,13 +162,7 @@ impl Programs<'_> {
              left join logs l on l.job = t.job and l.id = t.id where t.job = '{}'",
             self.job.name
         );
-        loop {
-            let output = self.job.trial.cluster.command("sql --format json").arg(&query).output().await?;
-            if output.status.code() != UNAVAILABLE {
-                ensure!(output.status.success(), "a query failed: {}", describe(&output));
-                return Ok(serde_json::from_slice(&output.stdout)?);
-            }
-        }
+        super::queries::rows(self.job.trial, &query).await
     }
 
     async fn read(&self, path: &str) -> Result<Option<String>> {

@@ -6,7 +6,8 @@
 
 use std::cell::Cell;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use serde_json::Value;
 use tablestack_client::Client;
 use tablestack_client::files::WriteOptions;
 use tablestack_protocol::path::Path;
@@ -80,6 +81,17 @@ pub async fn ask(trial: &Trial, invariant: &str, query: &str) -> Result<()> {
     trial.recorder.add(began, What::Query { invariant: invariant.into(), answer });
     sleep_ms(400).await;
     Ok(())
+}
+
+/// Repeats a query while the cluster is unavailable.
+pub async fn rows(trial: &Trial, query: &str) -> Result<Vec<Value>> {
+    loop {
+        let output = trial.cluster.command("sql --format json").arg(query).output().await?;
+        if output.status.code() != UNAVAILABLE {
+            ensure!(output.status.success(), "a query failed: {}", describe(&output));
+            return Ok(serde_json::from_slice(&output.stdout)?);
+        }
+    }
 }
 
 async fn wander(trial: &Trial, client: &Client, moves: &Cell<u64>) -> Result<()> {
