@@ -99,3 +99,25 @@ fn a_write_wakes_if_the_seal_comes_back_in_the_entry_that_parked_it() {
     let files = &story.kernels[HOME].files;
     assert!(files.sealed.is_empty() && files.parked.is_empty());
 }
+
+#[test]
+fn a_task_with_more_inputs_than_are_asked_for_at_once_gets_the_latest_of_each() {
+    let paths: Vec<_> = (0..40_000).map(|number| format!("/d/{number}")).collect();
+    for rounds_before_a_change in 0..6 {
+        let mut story = Story::new(3);
+        story.entry(HOME, paths.iter().map(|path| write(path)));
+        let spec = Spec { reads: paths.iter().map(String::as_str).collect(), ..Spec::default() };
+        let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
+        story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() });
+        let worker = Worker { name: "worker".into(), node: "node".into(), slots: 64 };
+        story.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
+        for (from, to) in [(READER, HOME), (HOME, READER)].repeat(rounds_before_a_change) {
+            story.call(to, story.delivery(from, to));
+        }
+        let had_started = story.kernels[READER].scheduler.parts[&JOB].leases > 0;
+        story.call(HOME, write("/d/0"));
+        story.settle(ALL);
+        let expected = if had_started { (TaskState::Running, 2) } else { (TaskState::Done, 1) };
+        assert_eq!(finish(&mut story), expected, "after {rounds_before_a_change} rounds");
+    }
+}
