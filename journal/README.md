@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Shapes from another hand](other-shapes.md)
 - [Batching: two entries in flight, and no timer](batching.md)
 - [How bytes reach the disk](bytes-to-disk.md)
+- [Small tasks beside the bytes run](blocks-beside-tasks.md)
 - [A store's threads and connections](threads-and-connections.md)
 - [Telling a paused leader from a busy one](overdue-requests.md)
 - [A worker that loses a partition is reborn](worker-rebirth.md)

@@ -1,0 +1,37 @@
+# Small tasks beside the bytes run
+
+**Problem.** Beside the bytes run, small tasks went from a p99 of 13 ms to 1.3 s. We suspected the slots that large tasks hold, the workers' buffers,
+the page cache and ext4's journal. But with the stores' folders in memory the p99 stayed at 7 ms, at more than twice the rate, and this ext4 has no journal.
+The block layer's trace showed the cause. The disk serves requests in order, a log's sync is three of them in a row (data, inode, flush),
+and each waited behind batches of up to 16 MiB from nine tapes, and behind any number of reads. A task waits for several syncs.
+
+**Options**, all in `5eb662d`, where `bench/bytes-variants` runs them. A quiet 32-core machine with three stores on one disk, on which `fio` reached 1,485, 1,147 and 1,224 MB/s
+before the three rounds. The bytes run had 4,000 tasks, with 2,000 small tasks a second beside it for 5 s. Alone, their p99 was 10 to 12 ms.
+
+| | MB/s a store | small tasks' p99, ms | work logs' syncs at p99, ms |
+| --- | --- | --- | --- |
+| as it was: direct, unless the tape is being read | 375, 290, 275 | 115, 393, 410 | 32, 50, 55 |
+| always direct | 410, 287, 294 | 213, 188, 279 | 43, 49, 59 |
+| as it was, with I/O priority for work logs, and preallocated segments | 263, 266, 284 | 102, 131, 86 | 34, 43, 28 |
+| direct, and a store writes one piece and reads one at a time: 1 MiB | 290, 282, 330 | 119, 139, 94 | 27, 29, 25 |
+| 512 KiB | 279, 244, 302 | 59, 78, 53 | 18, 20, 15 |
+| 256 KiB | 213, 218, 280 | 47, 37, 28 | 12, 12, 9 |
+| 128 KiB | 184, 164, 222 | 37, 26, 28 | 8, 11, 7 |
+| from 64 KiB up, sized to keep work logs' syncs at 1.5 ms | 178, 160, 207 | 17, 30, 22 | 8, 8, 8 |
+| 512 KiB, reads and writes in one line | 246, 227, 308 | 78, 49, 45 | 14, 15, 12 |
+| 512 KiB, preallocated segments | 249, 237, 319 | 63, 102, 70 | 20, 20, 16 |
+| 512 KiB, nothing ever released | 308, 278, 339 | 70, 61, 47 | 15, 16, 13 |
+| 512 KiB, through the cache where it is read, and written out by the piece | 253, 243, 306 | 66, 55, 39 | 17, 18, 14 |
+
+Only a bound on the bytes in flight does much, and it is a trade: no size gave both the old p99 and half the disk. Part of that is the small tasks' own doing.
+The faster their syncs, the more there are, and in one trace the disk served 14,000 small writes and flushes a second.
+Holding pieces back while a work log syncs was tried once, on a busy machine. Some log nearly always does, so the rate fell to 139 MB/s, at a p99 of 49 ms.
+
+**Choice.** [Direct pieces, one at a time](../crates/store/src/disk/turnstile.rs), whose size follows the work logs' syncs, and has a floor that keeps half the disk.
+The aim for those syncs is relative to their time without blocks, so that a disk which is far away or very fast gets larger pieces. That rests on reasoning: we had only one kind of disk.
+Writing through the cache saved two thirds of the disk's reads when the cache was 1 GiB, but gave 3% more rate and needs an unsafe call. A block is now cached once it has been read.
+Priority needs privileges or such a call too, and cannot overtake what the device already has. Reusing segments was not built: releasing them costs about a tenth of the rate,
+but the bytes run leaves few wholly dead.
+
+**What would move the curve** is fewer requests for a commit: one log for all of a store's work shards, or a file system that does not write the inode at every sync.
+Stores with a disk each have a third of these pieces ahead of them. None of that was measured. [The figures](../docs/shapes.md#the-bytes-run) are of the chosen design.
