@@ -8,7 +8,6 @@ use crate::disk::{Partition, ShardDisk, runs};
 use crate::error::Result;
 use crate::node::Node;
 use crate::shard::Input;
-use crate::tidy;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -70,7 +69,6 @@ impl Scrub<'_> {
         let began = Instant::now();
         while began.elapsed() < time && !self.met_damage {
             thread::sleep(NAP);
-            tidy::if_due();
             self.settle_doubts()?;
         }
         Ok(())

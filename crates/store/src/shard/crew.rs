@@ -211,7 +211,6 @@ fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {
         let before = disk.log.written_bytes();
         for _ in 0..SWEEPS_PER_PURGE {
             thread::sleep(SWEEP_INTERVAL);
-            tidy::if_due();
             let tapes = disk.partitions.values().map(|files| &files.tape);
             tapes
                 .filter(|tape| tape.unsynced_bytes() >= UNSYNCED_TAPE_BYTES)
