@@ -10,8 +10,8 @@
 use parking_lot::{FairMutex, FairMutexGuard, Mutex};
 use std::time::{Duration, Instant};
 
-/// With less, a store that has much other work would hardly move a block.
-const SMALLEST_PIECE_BYTES: usize = 256 << 10;
+/// With less, the bytes run does not always get half of the disk.
+const SMALLEST_PIECE_BYTES: usize = 512 << 10;
 const LARGEST_PIECE_BYTES: usize = 4 << 20;
 /// A sync is slow if it takes twice the usual time, and this much more.
 const SLACK: Duration = Duration::from_millis(1);
