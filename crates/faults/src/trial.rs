@@ -44,6 +44,9 @@ pub struct Settings {
     /// Let each worker process run only so many programs at a time, so that the others wait there
     #[arg(long, requires = "real_work", value_name = "COUNT")]
     pub programs: Option<u32>,
+    /// Also change tasks' inputs under them, compare lookups with scans, litter programs' folders, and damage badges and maps
+    #[arg(long)]
+    pub meddle: bool,
     /// Draw only these faults
     #[arg(long, value_delimiter = ',', value_name = "FAULTS", hide_possible_values = true)]
     pub only: Vec<Fault>,

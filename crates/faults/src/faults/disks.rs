@@ -74,12 +74,13 @@ impl<'a> Harm<'a> {
         store.signal(Signal::CONT);
         store.start()?;
         // Only after that damage has had its effect, which the loss of a label would hide.
-        if self.random.random() && super::recover(self.trial).await? {
+        if self.trial.settings.meddle && self.random.random() && super::recover(self.trial).await? {
             store.kill().await;
             let label = LABELS[self.random.random_range(0..LABELS.len())];
             store.note(&disk.damage(label, &mut self.random)?);
+            store.start()?;
         }
-        store.start()
+        Ok(())
     }
 
     pub(super) async fn power_cut(&mut self) -> Result<()> {

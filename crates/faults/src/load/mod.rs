@@ -33,10 +33,16 @@ pub async fn run(trial: &Trial) -> Result<()> {
         jobs::run(trial),
         probes::run(trial),
         queries::run(trial),
-        lookups::run(trial),
-        rivals::run(trial),
+        meddle(trial),
         real_work(trial)
     )?;
+    Ok(())
+}
+
+async fn meddle(trial: &Trial) -> Result<()> {
+    if trial.settings.meddle {
+        tokio::try_join!(lookups::run(trial), rivals::run(trial))?;
+    }
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Each attempt draws a mark and puts it into its log and outputs, so the traces tell whose effects took
 //! place. It also leaves a daemon that holds a lock outside the cluster, which the next attempt, or the task
-//! that comes after it, gets only if the whole tree has been killed. And it leaves litter in its
+//! that comes after it, gets only if the whole tree has been killed. With `--meddle` it leaves litter in its
 //! folder, and fails if it finds any there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +23,10 @@ const TAKE_LOCK: &str = r#"exec 9>> "$OUTSIDE.lock"; flock -w 10 9 || touch "$OU
 const MAKE: &str = r#"
     setsid sleep 60 &
     echo >> "$OUTSIDE.runs"
-    [ -z "$(ls -A)" ] || exit 9
-    mkdir -p litter/.deep && touch .litter litter/.deep/file
+    if [ "$LITTER" = true ]; then
+        [ -z "$(ls -A)" ] || exit 9
+        mkdir -p litter/.deep && touch .litter litter/.deep/file
+    fi
     mark=$(cat /proc/sys/kernel/random/uuid)
     echo "$mark" | tee a
     sleep "$NAP"
@@ -92,6 +94,7 @@ impl Programs<'_> {
             let env = json!({
                 "OUTSIDE": self.outside.join(number.to_string()),
                 "NAP": format!("{}", (number * 7 % 20) as f64 / 10.0),
+                "LITTER": self.job.trial.settings.meddle.to_string(),
                 "LINES": lines(number).to_string(),
                 "FAILURES": if is_doomed(number) { 1000 } else { retries(number) }.to_string(),
             });
