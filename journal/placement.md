@@ -26,6 +26,8 @@ of several blocks unnecessary. The check for overload matters only when a group'
 home is chosen, as in a file written stage by stage. The bound was chosen on these figures, not on timed
 runs, and the survey does not count names that cross.
 
+Tasks have since come to [follow their outputs](copies-and-seals.md) before their neighbours.
+
 **What failed.** At first a run was 32 tasks that had no neighbour to join. In a file of chains those are
 32 heads, so 32 whole chains went to one partition: 1.38, and 3.91 without the check for overload. Now
 followers count toward the run.
