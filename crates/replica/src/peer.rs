@@ -157,6 +157,8 @@ pub(crate) struct Standing {
     pub applied: u64,
     /// As far as it knows, every replica has the log up to here.
     pub everywhere: u64,
+    /// From a leader: every replica that lives has the log up to here. Whoever leads next must have the rest.
+    pub slowest_alive: u64,
     /// From a leader: followers need not run the entries after this one, since a patch will cover them.
     pub patched_after: Option<u64>,
     pub shortage: Option<Shortage>,

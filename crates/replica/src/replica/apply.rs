@@ -56,6 +56,7 @@ impl Replica {
         if let Some(leader) = &self.leader {
             self.everywhere = leader.followers.everywhere().min(unneeded);
             unneeded = unneeded.min(leader.followers.slowest_alive(cx));
+            self.slowest_alive = unneeded;
         }
         // One entry may be larger than the whole tail, and should not be read back only to be applied.
         let written = self.raft.raft_log.persisted;

@@ -225,13 +225,12 @@ impl Replica {
     }
 
     fn compact_log(&mut self, cx: &Context) {
-        let slowest = self.leader.as_ref().map_or(u64::MAX, |leader| leader.followers.slowest_alive(cx));
         let is_damaged = self.raft.raft_log.first_index() <= self.checkpoints.damaged;
         let Checkpoints { uncompacted, logged, .. } = &mut self.checkpoints;
         while let Some(taken) = uncompacted.pop_front_if(|taken| {
             is_damaged
                 || taken.index <= self.everywhere
-                || taken.index <= slowest && cx.since(taken.at) > cx.config.keep_log
+                || taken.index <= self.slowest_alive && cx.since(taken.at) > cx.config.keep_log
                 || *logged - taken.logged > cx.config.kept_log_bytes
         }) {
             self.raft.mut_store().compact(taken.index);

@@ -59,7 +59,7 @@ impl Replica {
         // Raft's only errors are about proposals, and no peer sends those.
         let _ = self.raft.step(message.into_raft(from));
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.raft.term {
-            self.everywhere = sender.everywhere;
+            (self.everywhere, self.slowest_alive) = (sender.everywhere, sender.slowest_alive);
             self.deferral.hear_leader(cx, term, sender.patched_after);
             self.timer.heard_leader(cx, from);
         }
@@ -142,6 +142,7 @@ impl Replica {
             installing: self.checkpoints.is_installing(),
             applied: self.applied(),
             everywhere: self.everywhere,
+            slowest_alive: self.slowest_alive,
             patched_after: self.leader.as_ref().and_then(|leader| leader.patches.covered_after()),
             shortage: cx.shortage,
             generation: self.members().generation,

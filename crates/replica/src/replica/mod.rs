@@ -38,6 +38,8 @@ pub(crate) struct Replica {
     matched: Position,
     /// As far as this replica knows, all have the log up to here.
     everywhere: u64,
+    /// Likewise, of those that the leader has heard of lately.
+    slowest_alive: u64,
     writes: consensus::Writes,
     timer: elections::Timer,
     replay: apply::Replay,
@@ -76,6 +78,7 @@ impl Replica {
             tape: mark.tape,
             matched: Position::default(),
             everywhere: 0,
+            slowest_alive: 0,
             writes: consensus::Writes::default(),
             timer: elections::Timer::new(cx, partition),
             replay: apply::Replay::default(),

@@ -220,5 +220,18 @@ fn a_follower_catches_up_even_at_a_rate_of_nothing() {
     let early = cluster.kernel(C, HOME).0;
     cluster.run(seconds(12.0));
     assert!(early < missed && cluster.kernel(C, HOME).0 + 3 >= cluster.kernel(A, HOME).0);
+}
+
+#[test]
+fn an_heir_has_kept_the_log_for_a_follower_that_lives_and_lags() {
+    let mut cluster = Cluster::with(3, cramped());
+    cluster.save(A, "early");
+    cluster.store(C).stalled = true;
+    churn(&mut cluster);
+    cluster.run(seconds(4.0));
+    cluster.shard(A).leave();
+    cluster.run_until(|cluster| cluster.leader() == Some(B));
+    cluster.store(C).stalled = false;
+    cluster.converge();
     assert_eq!(cluster.checkpoints_sent, 0);
 }
