@@ -22,12 +22,15 @@ const STAGING_AHEAD: u64 = 256;
 /// How many tasks one entry takes from the queues, and from among the deferred.
 const TASKS_AN_ENTRY: usize = 16 << 10;
 
-/// What a dispatch could not start for lack of slots.
+/// What a dispatch could not start.
 #[derive(Default)]
 pub(crate) struct Shortage {
+    /// Those that lack slots.
     pub(super) queues: Vec<Queue>,
     /// The grants that are kept for wide tasks.
     pub(super) kept: Vec<GrantId>,
+    /// Whether it left slots free for tasks that are fetching their inputs, with more tasks behind those.
+    pub(super) staging: bool,
 }
 
 /// The files that a task's reads name.
@@ -77,6 +80,8 @@ impl Kernel {
         }
         if pool.is_empty() {
             shortage.queues.extend(turns.into_queues());
+        } else {
+            shortage.staging = turns.first().is_some();
         }
         shortage
     }

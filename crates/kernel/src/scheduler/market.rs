@@ -4,6 +4,9 @@
 //! each tick. They send on workers that they have no use for. When all have a backlog, they send on
 //! workers to even out their shares, and so that each gets a turn even if there is only one worker.
 //! A worker is not sent on before it has started something, so moving never takes the place of work.
+//!
+//! A move idles slots, and may cost a handshake. So those that are asked take turns to even out shares:
+//! if all did at once, the asker would have too many, and they would be asking for them back.
 
 use super::dispatch::Shortage;
 use super::grants::Grant;
@@ -18,6 +21,8 @@ use tablestack_protocol::{GrantId, PartitionId};
 
 /// How many partitions are asked at a time. In a larger cluster they are asked in turn.
 const ASKED_AT_ONCE: usize = 16;
+/// For how many of those it is their turn to even out shares.
+const EVENING_AT_ONCE: usize = 2;
 /// What one partition is expected to spare.
 const SLOTS_FROM_EACH: u64 = 32;
 /// A want that has not been repeated for this many ticks is void.
@@ -84,7 +89,9 @@ impl Kernel {
             let mut movable = self.movable_workers(shortage);
             let own = self.wants(shortage).into_iter().find(|want| want.has > 0);
             requests.retain(|request| {
-                self.ticks - request.heard < WANT_TICKS && !self.serve(request, own, &mut movable)
+                let may_wait = shortage.staging && request.want.has > 0;
+                self.ticks - request.heard < WANT_TICKS
+                    && (may_wait || !self.serve(request, own, &mut movable))
             });
         }
         self.scheduler.market.requests = requests;
@@ -185,10 +192,13 @@ impl Kernel {
         let idle: u64 =
             movable.iter().filter(|worker| worker.spare).map(|worker| u64::from(worker.idle)).sum();
         let spare_share = want.slots.div_ceil(4).min(idle.div_ceil(2));
+        let evens_out = self.has_turn_to_even_out(from);
         let fair_share = |worker: &Movable| match own {
             Some(own) if want.priority > own.priority => want.slots.div_ceil(4).min(own.has.div_ceil(4)),
             Some(own) if want.priority < own.priority => 0,
-            Some(own) if want.has == 0 || own.has >= 2 * (want.has + u64::from(worker.capacity)) => {
+            Some(own)
+                if want.has == 0 || evens_out && own.has >= 2 * (want.has + u64::from(worker.capacity)) =>
+            {
                 want.slots.min(own.has - want.has).div_ceil(8)
             }
             _ => 0,
@@ -202,6 +212,12 @@ impl Kernel {
             is_chosen
         });
         chosen.map(|worker| self.send_on(worker.id, from)).count() > 0
+    }
+
+    fn has_turn_to_even_out(&self, asker: PartitionId) -> bool {
+        let asked = self.map.of_kind(PartitionKind::Work).skip(1).take(ASKED_AT_ONCE).count();
+        let turn = self.ticks / WANT_TICKS + u64::from(self.partition.0) + u64::from(asker.0);
+        turn.is_multiple_of(asked.div_ceil(EVENING_AT_ONCE) as u64)
     }
 
     fn send_on(&mut self, id: GrantId, to: PartitionId) {
