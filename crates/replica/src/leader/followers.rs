@@ -68,10 +68,6 @@ impl Follower {
         while self.window.pop_front_if(|(index, _)| *index <= self.acknowledged).is_some() {
             self.moved_at = cx.now;
         }
-        // A full window that does not move was probably lost, and only another append can tell.
-        if self.full && cx.since(self.moved_at) > cx.config.election / 2 {
-            progress.become_probe();
-        }
         let bytes: usize = self.window.iter().map(|(_, bytes)| bytes).sum();
         let full = bytes >= cx.config.follower_window_bytes && progress.state == ProgressState::Replicate;
         if full != self.full {
@@ -83,6 +79,17 @@ impl Follower {
 
 fn progress(raft: &mut Raft, node: NodeId) -> &mut Progress {
     raft.mut_prs().get_mut(node.0.into()).expect("Raft tracks every member")
+}
+
+/// A full window that does not move may have been lost, or may be queued on a slow link, which sending it
+/// again would clog for good. So an empty append goes after it, and the follower refuses that if it has a gap.
+fn check_for_loss(raft: &mut Raft, node: NodeId) {
+    let index = progress(raft, node).next_idx - 1;
+    let Some(log_term) = raft.store().state.term_at(index) else {
+        return progress(raft, node).become_probe();
+    };
+    let (msg_type, to, term) = (MessageType::MsgAppend, node.0.into(), raft.term);
+    raft.msgs.push(Message { msg_type, to, from: raft.id, term, index, log_term, ..Default::default() });
 }
 
 impl Followers {
@@ -252,6 +259,10 @@ impl Followers {
         }
         let on_disk = raft.raft_log.first_index()..raft.store().tail_start();
         for (&node, follower) in &mut self.all {
+            if follower.full && cx.since(follower.moved_at) > cx.config.election / 2 {
+                follower.moved_at = cx.now;
+                check_for_loss(raft, node);
+            }
             let progress = progress(raft, node);
             // Raft believes a late refusal, and goes back before what the follower has since
             // acknowledged. Answers to those appends say nothing new, so it would send them for ever.
