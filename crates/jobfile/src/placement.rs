@@ -12,6 +12,8 @@
 //!    So chains stay, and fan-outs spread.
 //! 5. The rest go to the partition that has the least, in short runs.
 //!
+//! A partition that is behind with its work may be *spared* a block. It is charged its share all the same.
+//!
 //! Groups are only a hint, and are ignored in a block whose ties plainly cut across them. An overloaded
 //! partition gets nothing by the first four rules. `journal/placement.md` has the figures.
 
@@ -19,6 +21,7 @@ use crate::block::{Block, Local, Mentioned, Output, Ties};
 use crate::graph::Index;
 use crate::names::{Key, Names};
 use tablestack_protocol::files::Spread;
+use tablestack_protocol::limits::MAX_TASK_NUMBER;
 
 const GROUP_TASKS: u32 = 2048;
 const DIRECTORY_TASKS: u32 = 512;
@@ -60,6 +63,8 @@ pub(crate) struct Placement {
     groups: Names<Group>,
     directories: Vec<Option<Directory>>,
     /// How many tasks each partition has, which is also its next task's number.
+    numbers: Vec<u32>,
+    /// The same, with those that it was spared; and the sum of that.
     loads: Vec<u32>,
     placed: u64,
     /// Ties go to the first partition from here on, so that small jobs do not all meet on one.
@@ -75,6 +80,7 @@ impl Placement {
             places: Vec::new(),
             groups: Names::default(),
             directories: vec![None; DIRECTORIES],
+            numbers: vec![0; partitions],
             loads: vec![0; partitions],
             placed: 0,
             start: rotation % partitions,
@@ -100,8 +106,18 @@ impl Placement {
         block.names.iter().zip(indexes).map(place).collect()
     }
 
-    pub fn heaviest_load(&self) -> u32 {
-        self.loads.iter().copied().max().unwrap_or(0)
+    /// Charges partitions their share of so many `tasks`, as if they had been given them.
+    pub fn spare(&mut self, spared: &[Position], tasks: usize) {
+        let share = tasks.div_ceil(self.loads.len().saturating_sub(spared.len()).max(1)) as u32;
+        for &position in spared {
+            if let Some(load) = self.loads.get_mut(usize::from(position)) {
+                (*load, self.placed) = ((*load + share).min(MAX_TASK_NUMBER), self.placed + u64::from(share));
+            }
+        }
+    }
+
+    pub fn most_tasks(&self) -> u32 {
+        self.numbers.iter().copied().max().unwrap_or(0)
     }
 
     fn place_defined<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) {
@@ -196,9 +212,9 @@ impl Placement {
     }
 
     fn put(&mut self, index: Index, position: Position) -> Place {
-        let load = &mut self.loads[position as usize];
-        let place = Place { position, number: *load, followers: 0 };
-        *load += 1;
+        let place = Place { position, number: self.numbers[position as usize], followers: 0 };
+        self.numbers[position as usize] += 1;
+        self.loads[position as usize] += 1;
         self.placed += 1;
         *self.places[index as usize].insert(place)
     }

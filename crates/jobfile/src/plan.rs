@@ -1,7 +1,8 @@
 //! Turns a job file into the calls that submit it.
 //!
-//! A plan depends on nothing but the file and its [`Layout`]. A resumed submission therefore makes the
-//! very same chunks again, and the partitions drop those that they have.
+//! A plan depends on nothing but the file, its [`Layout`], and who is spared in each block, which is pinned
+//! with the block's hash. A resumed submission therefore makes the very same chunks again, and the
+//! partitions drop those that they have.
 
 use crate::block::Block;
 use crate::flaw::{Flaw, Problem};
@@ -47,8 +48,6 @@ pub enum Planned {
     Block {
         hash: BlockHash,
         tasks: u32,
-        /// How much of the file it is.
-        bytes: usize,
         chunks: Vec<Chunk>,
     },
     End {
@@ -70,9 +69,35 @@ pub struct Chunk {
     pub call: Submit,
 }
 
-/// Plans on the calling thread alone.
+/// A block whose tasks have no places yet.
+pub struct Parsed {
+    pub hash: BlockHash,
+    pub bytes: usize,
+    block: Block<NewTask>,
+}
+
+impl Parsed {
+    pub fn tasks(&self) -> u32 {
+        self.block.tasks.len() as u32
+    }
+}
+
+/// Parses on the calling thread alone.
+pub fn parse(input: impl BufRead, block_lines: u32) -> impl Iterator<Item = io::Result<Parsed>> {
+    source::texts(input, block_lines).map(|text| text.map(|text| prepare(&text)))
+}
+
+/// Makes the same blocks as [`parse`], on all cores.
+pub fn parse_in_parallel(
+    input: impl BufRead + Send + 'static,
+    block_lines: u32,
+) -> impl Iterator<Item = io::Result<Parsed>> {
+    source::in_parallel(input, block_lines, prepare)
+}
+
+/// The whole plan, for a cluster in which nobody is ever spared.
 pub fn plan(input: impl BufRead, layout: Layout) -> impl Iterator<Item = Planned> {
-    let blocks = source::texts(input, layout.block_lines).map(|text| text.map(|text| prepare(&text)));
+    let blocks = parse(input, layout.block_lines);
     Planner::new(layout).run(blocks)
 }
 
@@ -81,18 +106,12 @@ pub fn plan_in_parallel(
     input: impl BufRead + Send + 'static,
     layout: Layout,
 ) -> impl Iterator<Item = Planned> {
-    let blocks = source::in_parallel(input, layout.block_lines, prepare);
+    let blocks = parse_in_parallel(input, layout.block_lines);
     Planner::new(layout).run(blocks)
 }
 
-/// A block whose tasks are complete but for their own places and their receivers'.
-struct Prepared {
-    hash: BlockHash,
-    bytes: usize,
-    block: Block<NewTask>,
-}
-
-fn prepare(text: &Text) -> Prepared {
+/// Makes a block's tasks, complete but for their own places and their receivers'.
+fn prepare(text: &Text) -> Parsed {
     let (mut works, mut ends) = (Vec::new(), Vec::new());
     let mut block = Block::parse(text, |task| {
         codec::encode_into(&task.work, &mut works);
@@ -107,10 +126,10 @@ fn prepare(text: &Text) -> Prepared {
     for (task, end) in block.payloads.iter_mut().zip(ends) {
         task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));
     }
-    Prepared { hash: text.hash(), bytes: text.len(), block }
+    Parsed { hash: text.hash(), bytes: text.len(), block }
 }
 
-struct Planner {
+pub struct Planner {
     graph: Graph,
     placement: Placement,
     /// The chunk that is being filled for each partition.
@@ -119,7 +138,7 @@ struct Planner {
 }
 
 impl Planner {
-    fn new(Layout { job, partitions, .. }: Layout) -> Planner {
+    pub fn new(Layout { job, partitions, .. }: Layout) -> Planner {
         Planner {
             graph: Graph::default(),
             placement: Placement::new(partitions.len(), job.0 as usize),
@@ -128,22 +147,19 @@ impl Planner {
         }
     }
 
-    fn run(
-        mut self,
-        mut blocks: impl Iterator<Item = io::Result<Prepared>>,
-    ) -> impl Iterator<Item = Planned> {
+    fn run(mut self, mut blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator<Item = Planned> {
         let mut ended = false;
         iter::from_fn(move || {
             let planned = match (!ended).then(|| blocks.next())? {
-                Some(Ok(Prepared { hash, bytes, block })) => {
-                    let tasks = block.tasks.len() as u32;
-                    match self.add(block) {
-                        Ok(chunks) => Planned::Block { hash, tasks, bytes, chunks },
+                Some(Ok(parsed)) => {
+                    let (hash, tasks) = (parsed.hash, parsed.tasks());
+                    match self.add(parsed, &[]) {
+                        Ok(chunks) => Planned::Block { hash, tasks, chunks },
                         Err(flaw) => Planned::Invalid { hash: Some(hash), flaw },
                     }
                 }
                 Some(Err(error)) => Planned::Unreadable(error),
-                None => match self.graph.finish() {
+                None => match self.finish() {
                     Ok(tasks) => Planned::End { tasks },
                     Err(flaw) => Planned::Invalid { hash: None, flaw },
                 },
@@ -153,10 +169,16 @@ impl Planner {
         })
     }
 
-    fn add(&mut self, mut block: Block<NewTask>) -> Result<Vec<Chunk>, Flaw> {
+    /// Checks what only the whole file can show, and returns the number of its tasks.
+    pub fn finish(&mut self) -> Result<u64, Flaw> {
+        self.graph.finish()
+    }
+
+    pub fn add(&mut self, Parsed { mut block, .. }: Parsed, spared: &[u16]) -> Result<Vec<Chunk>, Flaw> {
         let indexes = self.graph.add(&block)?;
+        self.placement.spare(spared, block.tasks.len());
         let places = self.placement.place(&block, &indexes, self.graph.len());
-        if let Some(last) = block.tasks.last().filter(|_| self.placement.heaviest_load() >= MAX_TASK_NUMBER) {
+        if let Some(last) = block.tasks.last().filter(|_| self.placement.most_tasks() >= MAX_TASK_NUMBER) {
             return Err(Flaw::new(last.line, block.name(last.name), Problem::TooManyTasks));
         }
         for (mut task, ties) in mem::take(&mut block.payloads).into_iter().zip(&block.tasks) {

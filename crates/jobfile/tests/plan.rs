@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
 use tablestack_jobfile::generate::{Recipe, Shape};
-use tablestack_jobfile::plan::{Chunk, Layout, PLAN_VERSION, Planned, plan, plan_in_parallel};
+use tablestack_jobfile::plan::{
+    Chunk, Layout, PLAN_VERSION, Planned, Planner, parse, plan, plan_in_parallel,
+};
 use tablestack_protocol::files::Spread;
 use tablestack_protocol::limits::CALL_BYTES;
 use tablestack_protocol::{Inode, JobId, PartitionId, TaskRef, codec};
@@ -181,4 +183,18 @@ fn placement_is_local_and_even() {
         let (crossing, busiest) = quality(&file);
         assert!(crossing < most_crossing && busiest < 1.25, "{name}: {crossing} crossing, busiest {busiest}");
     }
+}
+
+#[test]
+fn a_partition_is_given_little_while_it_is_spared_and_does_not_make_up_for_it() {
+    let file = Recipe::new(Shape::Night, 200_000, 1).to_vec();
+    let (mut planner, mut given) = (Planner::new(layout(4, 4096)), [[0; 4]; 2]);
+    for (number, block) in parse(&file[..], 4096).enumerate() {
+        let half = usize::from(number >= 26);
+        for chunk in planner.add(block.unwrap(), if half == 0 { &[0] } else { &[] }).unwrap() {
+            given[half][usize::from(chunk.partition.0 - 1)] += chunk.call.tasks.len();
+        }
+    }
+    assert!(given[0][0] < given[0][1] / 10, "{given:?}");
+    assert!((given[1][1] / 4..given[1][1] * 5 / 4).contains(&given[1][0]), "{given:?}");
 }

@@ -15,9 +15,10 @@ use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
     BlockHash, GetJob, Job, JobState, ListJobs, OpenJob, PinBlocks, Progress, RemoveJob, RetryJob, SealJob,
-    StopJob,
+    Spared, StopJob,
 };
 use tablestack_protocol::limits::MAX_HOMES;
+use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal};
 use tablestack_tables::Tree;
 
@@ -27,7 +28,7 @@ const JOBS_A_PAGE: usize = 256;
 pub struct Jobs {
     pub rows: Tree<JobId, JobRow>,
     pub by_name: Tree<Name, JobId>,
-    pins: Tree<(JobId, u32), BlockHash>,
+    pins: Tree<(JobId, u32), (BlockHash, Spared)>,
     reports: Tree<(JobId, PartitionId), PartReport>,
     newest: JobId,
 }
@@ -133,31 +134,34 @@ impl Run for CloseJob {
 }
 
 impl Run for PinBlocks {
-    fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
+    fn run(self, kernel: &mut Kernel) -> Result<Vec<Spared>, Refusal> {
         let Jobs { rows, pins, .. } = &mut kernel.jobs;
         let row = rows.get_mut(&self.job).ok_or(Refusal::NoSuchJob)?;
         require(!row.job.grows, "a growing job takes no file")?;
+        let fits = self.hashes.len() <= PAGE_ROWS && self.spared.len() <= row.job.partitions.len();
+        require(fits, "too many blocks are pinned at once, or too many partitions spared")?;
         if self.from > row.blocks_pinned {
             // It has overtaken the call before it.
             return Err(Refusal::Busy);
         }
         let end = self.from + self.hashes.len() as u32;
         let blocks = || (self.from..).map(|block| (self.job, block)).zip(self.hashes.iter().copied());
-        let differs = blocks().any(|(key, hash)| pins.get(&key).is_some_and(|pinned| *pinned != hash));
+        let differs = blocks().any(|(key, hash)| pins.get(&key).is_some_and(|(pinned, _)| *pinned != hash));
         if differs || (row.file_ended && end > row.blocks_pinned) || (self.last && end < row.blocks_pinned) {
             return Err(Refusal::DifferentFile(row.job.name.clone()));
         }
         if end > row.blocks_pinned && row.job.state != JobState::Running {
             return Err(Refusal::JobIs(row.job.state));
         }
-        blocks().for_each(|(key, hash)| _ = pins.insert(key, hash));
+        let new = blocks().skip((row.blocks_pinned - self.from) as usize);
+        new.for_each(|(key, hash)| _ = pins.insert(key, (hash, self.spared.clone())));
         // A resumed submission knows less than the first, until it has read as far.
         if end >= row.blocks_pinned && !row.file_ended {
             row.job.estimate = self.estimate.or(row.job.estimate);
         }
         row.blocks_pinned = row.blocks_pinned.max(end);
         row.file_ended |= self.last;
-        Ok(())
+        Ok(blocks().filter_map(|(key, _)| Some(pins.get(&key)?.1.clone())).collect())
     }
 }
 

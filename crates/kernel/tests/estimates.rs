@@ -39,7 +39,7 @@ impl MapPartition {
 }
 
 fn pin(block: u32, estimate: Option<u64>) -> PinBlocks {
-    PinBlocks { job: JOB, from: block, hashes: vec![[1; 16]], last: false, estimate }
+    PinBlocks { job: JOB, from: block, hashes: vec![[1; 16]], spared: Vec::new(), last: false, estimate }
 }
 
 #[test]

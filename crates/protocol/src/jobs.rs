@@ -19,12 +19,17 @@ pub struct OpenJob {
 
 pub type BlockHash = [u8; 16];
 
-/// Pins the hashes of blocks `from..`, or checks them against those pinned before.
+/// Partitions that are behind, and are spared their share of a block: positions in the job's list.
+pub type Spared = Vec<u16>;
+
+/// Pins the hashes of blocks `from..`, or checks them against those pinned before. The answer says who
+/// is spared in each, which is for whoever pinned it first to say.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinBlocks {
     pub job: JobId,
     pub from: u32,
     pub hashes: Vec<BlockHash>,
+    pub spared: Spared,
     /// Whether the file ends here.
     pub last: bool,
     /// How many tasks the whole file seems to have, judging by the blocks up to here.

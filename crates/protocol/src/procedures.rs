@@ -11,7 +11,7 @@ use crate::files::{FileOp, List, Listing, Node, Transact};
 use crate::growing::{
     BeginJob, CloseJob, Ending, Endings, FindEnding, Grow, ReadEndings, ReadHomes, ReadValues,
 };
-use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
+use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, Spared, StopJob};
 use crate::mail::{Body, Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use crate::membership::{Abandon, AddStore, SetStoreState, TendMap};
 use crate::programs::{Log, ReadLog};
@@ -40,7 +40,7 @@ macro_rules! with_calls {
             Trim -> () [Replicate],
             Submit -> Backlog [Submit],
             OpenJob -> Job [Submit],
-            PinBlocks -> () [Submit],
+            PinBlocks -> Vec<Spared> [Submit],
             SealJob -> () [Submit],
             StopJob -> () [Submit],
             RetryJob -> () [Submit],

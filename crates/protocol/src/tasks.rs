@@ -28,6 +28,9 @@ pub struct Backlog {
     pub ready: u32,
     pub running: u32,
     pub ended: u64,
+    /// How many jobs are active there, and how many of their tasks have yet to end.
+    pub jobs: u32,
+    pub unfinished: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
-//! Submitting a job: from a plan of its file to a sealed job.
+//! Submitting a job: from the blocks of its file to a sealed job.
 //!
-//! Two stages run side by side. The first pins each block's hash on the map partition, and the second
-//! sends the chunks of pinned blocks. Nothing is said about a block before it is pinned, not even that
-//! it is invalid, so a different file under the name of an existing job can never harm that job.
+//! Two stages run side by side. The first pins each block's hash on the map partition, and then places
+//! its tasks. The second sends the chunks, and tells the first which partitions are behind.
+//!
+//! Nothing is said about a block before it is pinned, not even that it is invalid, so a
+//! different file under the name of an existing job can never harm that job.
 
 mod estimate;
 mod pacing;
@@ -20,15 +22,15 @@ use std::io::{self, BufReader};
 use std::pin::pin;
 use std::thread;
 use tablestack_jobfile::Flaw;
-use tablestack_jobfile::plan::{self, Chunk, Layout, Planned};
-use tablestack_protocol::jobs::{GetJob, Job, JobState, OpenJob, PinBlocks, SealJob, StopJob};
+use tablestack_jobfile::plan::{self, Chunk, Layout, Parsed, Planner};
+use tablestack_protocol::jobs::{GetJob, Job, JobState, OpenJob, PinBlocks, SealJob, Spared, StopJob};
 use tablestack_protocol::{PartitionId, Refusal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep_until;
 use window::Window;
 
-/// Blocks that are planned, and wait to be pinned.
-const PLANNED_AHEAD: usize = 8;
+/// Blocks that are parsed, and wait to be pinned.
+const PARSED_AHEAD: usize = 8;
 /// Blocks that are pinned by one call, and pinned blocks that wait to be sent.
 const PINNED_AHEAD: usize = 8;
 
@@ -38,6 +40,9 @@ pub struct Submission<'a> {
     job: Job,
     pace: Pace,
 }
+
+/// A block, or the end of the file.
+type Reading = Option<io::Result<Parsed>>;
 
 struct Pinned {
     tasks: u32,
@@ -61,11 +66,22 @@ impl From<Error> for Halt {
     }
 }
 
-/// Submits a file that is in memory, planning it on this thread. See [`Submission::send`].
+impl From<Flaw> for Halt {
+    fn from(flaw: Flaw) -> Halt {
+        Halt::Flawed(flaw)
+    }
+}
+
+/// Submits a file that is in memory, parsing it on this thread. See [`Submission::send`].
 pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Result<Job> {
     let submission = Submission::open(client, name, pace).await?;
-    let plan = plan::plan(file, Layout::from(&submission.job));
-    submission.follow(stream::iter(plan), Some(file.len() as u64)).await
+    let blocks = plan::parse(file, submission.job.block_lines);
+    submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64)).await
+}
+
+/// The end is said outright, so that a reader which dies is not taken for a shorter file.
+fn to_the_end(blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator<Item = Reading> {
+    blocks.map(Some).chain([None])
 }
 
 impl<'a> Submission<'a> {
@@ -83,22 +99,28 @@ impl<'a> Submission<'a> {
     /// Returns the job once every line is saved, or once it has ended `invalid` or `cancelled`.
     /// After an error, the same file may be submitted again, and goes on from where this stopped.
     ///
-    /// The file may be a pipe. It is read and planned on other threads.
+    /// The file may be a pipe. It is read and parsed on other threads.
     pub async fn send(self, file: BufReader<File>) -> Result<Job> {
         let file_bytes = file.get_ref().metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
-        let (layout, (planned, mut plan)) = (Layout::from(&self.job), mpsc::channel(PLANNED_AHEAD));
+        let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(PARSED_AHEAD));
         thread::spawn(move || {
-            plan::plan_in_parallel(file, layout).try_for_each(|next| planned.blocking_send(next).ok())
+            to_the_end(plan::parse_in_parallel(file, block_lines))
+                .try_for_each(|next| parsed.blocking_send(next).ok())
         });
-        self.follow(stream::poll_fn(|context| plan.poll_recv(context)), file_bytes).await
+        self.follow(stream::poll_fn(|context| blocks.poll_recv(context)), file_bytes).await
     }
 
-    async fn follow(self, plan: impl Stream<Item = Planned>, file_bytes: Option<u64>) -> Result<Job> {
+    async fn follow(self, blocks: impl Stream<Item = Reading>, file_bytes: Option<u64>) -> Result<Job> {
         let job = self.job.id;
         let (pinned, to_send) = mpsc::channel(PINNED_AHEAD);
+        let (tell_behind, behind) = watch::channel(Spared::new());
+        let stages = try_join(
+            self.pin_blocks(blocks, Estimator::new(file_bytes), behind, pinned),
+            self.send_blocks(to_send, tell_behind),
+        );
         let outcome = tokio::select! {
             biased;
-            sent = try_join(self.pin_blocks(plan, Estimator::new(file_bytes), pinned), self.send_blocks(to_send)) => sent,
+            sent = stages => sent,
             () = self.stopped(), if self.takes_tasks() => Err(Halt::Stopped),
         };
         let ended = match outcome {
@@ -127,46 +149,47 @@ impl<'a> Submission<'a> {
     /// Returns the number of tasks in the file.
     async fn pin_blocks(
         &self,
-        plan: impl Stream<Item = Planned>,
+        blocks: impl Stream<Item = Reading>,
         mut estimator: Estimator,
+        behind: watch::Receiver<Spared>,
         pinned: mpsc::Sender<Pinned>,
     ) -> Result<u64, Halt> {
-        let (mut batches, mut from) = (pin!(plan.ready_chunks(PINNED_AHEAD)), 0);
+        let mut batches = pin!(blocks.ready_chunks(PINNED_AHEAD));
+        let (mut planner, mut from) = (Planner::new(Layout::from(&self.job)), 0);
+        let (mut read, mut estimate) = (0, None);
         while let Some(batch) = batches.next().await {
-            let mut pins =
-                PinBlocks { job: self.job.id, from, hashes: Vec::new(), last: false, estimate: None };
-            let (mut blocks, mut ending) = (Vec::new(), None);
-            for planned in batch {
-                match planned {
-                    Planned::Block { hash, tasks, bytes, chunks } => {
-                        pins.hashes.push(hash);
-                        pins.estimate = estimator.after_block(tasks, bytes);
-                        blocks.push(Pinned { tasks, chunks });
-                    }
-                    Planned::End { tasks } => {
-                        (pins.last, pins.estimate, ending) = (true, Some(tasks), Some(Ok(tasks)))
-                    }
-                    Planned::Invalid { hash, flaw } => {
-                        pins.hashes.extend(hash);
-                        (pins.last, ending) = (hash.is_none(), Some(Err(Halt::Flawed(flaw))));
-                    }
-                    Planned::Unreadable(error) => return Err(Halt::Failed(error.into())),
-                }
+            let last = batch.last().is_some_and(Option::is_none);
+            let blocks = batch.into_iter().flatten().collect::<io::Result<Vec<_>>>().map_err(Error::from)?;
+            let (hashes, spared) = (blocks.iter().map(|block| block.hash).collect(), behind.borrow().clone());
+            for block in &blocks {
+                read += u64::from(block.tasks());
+                estimate = estimator.after_block(block.tasks(), block.bytes);
             }
-            from += pins.hashes.len() as u32;
-            self.client.call(PartitionId::MAP, pins).await?;
-            let tasks = ending.transpose()?;
-            for block in blocks.into_iter().filter(|_| self.takes_tasks()) {
+            let estimate = if last { Some(read) } else { estimate };
+            let pins = PinBlocks { job: self.job.id, from, hashes, spared, last, estimate };
+            from += blocks.len() as u32;
+            let mut planned = Vec::new();
+            for (block, spared) in blocks.into_iter().zip(self.client.call(PartitionId::MAP, pins).await?) {
+                planned.push(Pinned { tasks: block.tasks(), chunks: planner.add(block, &spared)? });
+                // Earlier blocks are being sent meanwhile.
+                tokio::task::yield_now().await;
+            }
+            let tasks = last.then(|| planner.finish()).transpose()?;
+            for block in planned.into_iter().filter(|_| self.takes_tasks()) {
                 pinned.send(block).await.map_err(|_| Halt::Stopped)?;
             }
             if let Some(tasks) = tasks {
                 return Ok(tasks);
             }
         }
-        Err(Halt::Failed(io::Error::other("the planning of the job file stopped halfway").into()))
+        Err(Halt::Failed(io::Error::other("the reading of the job file stopped halfway").into()))
     }
 
-    async fn send_blocks(&self, mut blocks: mpsc::Receiver<Pinned>) -> Result<(), Halt> {
+    async fn send_blocks(
+        &self,
+        mut blocks: mpsc::Receiver<Pinned>,
+        behind: watch::Sender<Spared>,
+    ) -> Result<(), Halt> {
         let mut window = Window::new(self.client, &self.job);
         let mut pacer = Pacer::new(self.pace, self.job.progress.tasks);
         while let Some(block) = window.during(blocks.recv()).await? {
@@ -178,6 +201,7 @@ impl<'a> Submission<'a> {
                 window.during(sleep_until(next_look)).await?;
             }
             window.add(block.chunks).await?;
+            behind.send_replace(pacing::behind(window.backlogs(), self.job.block_lines));
         }
         Ok(window.drain().await?)
     }

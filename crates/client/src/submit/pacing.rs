@@ -4,10 +4,13 @@
 //! submitter that is going to wait for its job anyway stays just ahead of the workers. It holds back
 //! only while plenty of tasks are ready and others are seen to be ending, so it can starve no slot, and
 //! cannot end up waiting for tasks that it has not sent.
+//!
+//! That also leaves it time to see which partitions are slow, and to give those less.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
 use tablestack_jobfile::BLOCK_LINES;
+use tablestack_protocol::jobs::Spared;
 use tablestack_protocol::tasks::Backlog;
 use tokio::time::Instant;
 
@@ -15,8 +18,10 @@ use tokio::time::Instant;
 const PACED_BLOCKS: u32 = 64;
 /// A paced submission that was held up makes up for no more than this.
 const CATCH_UP: Duration = Duration::from_millis(500);
-/// A backlog is ample with this many ready tasks, and a quarter as many as are running.
+/// A backlog is ample with its job's share of this many ready tasks, and a quarter as many as are running.
 const AMPLE_TASKS: u32 = 1024;
+/// Jobs that run side by side share that, and the looks, which are calls. There are at most so many shares.
+const MOST_SHARES: u32 = 12;
 const LOOK_EVERY: Duration = Duration::from_millis(15);
 /// A backlog is not being worked off if no task has ended for this long. Its size does not tell: it grows by
 /// itself, as the tasks that end release others.
@@ -69,17 +74,30 @@ impl Pacer {
     /// it is enough that most partitions have one.
     pub fn hold(&mut self, backlogs: impl Iterator<Item = Backlog>) -> Option<Instant> {
         let (now, mut partitions, mut ample, mut ended) = (Instant::now(), 0, 0, 0);
+        let mut jobs = 1;
         for backlog in backlogs {
+            jobs = backlog.jobs.clamp(1, MOST_SHARES);
             partitions += 1;
-            ample += u32::from(backlog.ready >= AMPLE_TASKS.max(backlog.running / 4));
+            ample += u32::from(backlog.ready >= (AMPLE_TASKS / jobs).max(backlog.running / 4));
             ended += backlog.ended;
         }
         if ended != self.ended.0 {
             self.ended = (ended, now);
         }
         let is_worked_off = now < self.ended.1 + STALLED_AFTER;
-        (self.pace.follow_workers && 2 * ample > partitions && is_worked_off).then_some(now + LOOK_EVERY)
+        (self.pace.follow_workers && 2 * ample > partitions && is_worked_off)
+            .then_some(now + LOOK_EVERY * jobs)
     }
+}
+
+/// The partitions that have more to do than most: by a quarter, and by what one block may bring them.
+pub(super) fn behind(backlogs: impl Iterator<Item = Backlog>, block_lines: u32) -> Spared {
+    let unfinished: Vec<_> = backlogs.map(|backlog| backlog.unfinished).collect();
+    let mut sorted = unfinished.clone();
+    sorted.sort_unstable();
+    let usual = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    let limit = usual + usual / 4 + u64::from(block_lines);
+    (0..=u16::MAX).zip(unfinished).filter(|&(_, tasks)| tasks > limit).map(|(position, _)| position).collect()
 }
 
 #[cfg(test)]
@@ -88,7 +106,19 @@ mod tests {
     use tokio::time::sleep_until;
 
     fn backlogs(ready: [u32; 3], ended: u64) -> impl Iterator<Item = Backlog> {
-        ready.into_iter().map(move |ready| Backlog { ready, running: 64, ended })
+        ready.into_iter().map(move |ready| Backlog {
+            ready,
+            running: 64,
+            ended,
+            jobs: 1,
+            unfinished: ready.into(),
+        })
+    }
+
+    #[test]
+    fn only_a_partition_that_is_well_behind_most_is_spared() {
+        assert!(behind(backlogs([8000, 9000, 12_000], 0), 1000).is_empty());
+        assert_eq!(behind(backlogs([0, 13_000, 9000], 0), 1000), [1]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! Saving a chunk of a job.
 
+use super::Scheduler;
 use super::task::Task;
 use crate::Kernel;
 use crate::mail::require_name;
@@ -9,6 +10,9 @@ use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
 use tablestack_protocol::tasks::{Backlog, NewTask, Submit, TaskState};
 use tablestack_protocol::{JobId, Refusal, TaskNumber, TaskRef};
+
+/// A backlog counts no more jobs than this, so that a crowd of them does not slow each call.
+const JOBS_COUNTED: usize = 64;
 
 impl Run for Submit {
     fn run(self, kernel: &mut Kernel) -> Result<Backlog, Refusal> {
@@ -25,10 +29,16 @@ impl Run for Submit {
             require(earlier < MAX_TASK_NUMBER, "a task's number is out of range")?;
             kernel.require_task_ref(later)?;
         }
+        let (jobs, unfinished) = kernel.scheduler.load();
         let part = kernel.scheduler.part(self.job).filter(|part| !part.removed).ok_or(Refusal::NoSuchJob)?;
         require(!part.growth.is_in_use(), "a growing job takes no file")?;
-        let backlog =
-            Backlog { ready: part.ready.len() as u32, running: part.leases, ended: part.progress.ended() };
+        let backlog = Backlog {
+            ready: part.ready.len() as u32,
+            running: part.leases,
+            ended: part.progress.ended(),
+            jobs,
+            unfinished,
+        };
         if part.chunks.contains(&self.chunk) {
             return Ok(backlog);
         }
@@ -40,6 +50,15 @@ impl Run for Submit {
         self.edges.into_iter().for_each(|(earlier, later)| kernel.add_follower(self.job, earlier, later));
         self.tasks.into_iter().for_each(|task| kernel.define(self.job, task));
         Ok(backlog)
+    }
+}
+
+impl Scheduler {
+    /// The active jobs, and their tasks that have not ended.
+    fn load(&self) -> (u32, u64) {
+        let parts = self.active.iter().take(JOBS_COUNTED).filter_map(|job| self.parts.get(job));
+        let unfinished = parts.map(|part| part.progress.tasks.saturating_sub(part.progress.ended()));
+        unfinished.fold((0, 0), |(jobs, tasks), more| (jobs + 1, tasks + more))
     }
 }
 
