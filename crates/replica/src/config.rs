@@ -16,7 +16,7 @@ pub struct Config {
     pub hand_back: Duration,
     /// A leader is slow if a commit would take it three times as long as a follower, and this much more.
     pub slow_margin: Duration,
-    /// How long a leader may be slow before it hands over.
+    /// How long a leader may be slow before it hands over. One that is very slow has less time.
     pub slow_patience: Duration,
 
     /// How often each store tells the map partition that it lives.

@@ -14,13 +14,20 @@ use crate::peer::Readiness;
 use std::time::Duration;
 use tablestack_protocol::NodeId;
 
+/// About how many beats go into an heir's usual delay.
+const USUAL_BEATS: u32 = 64;
+/// No beat of slowness counts as more than this many, so that one hiccup hands nothing over.
+const HEAVIEST: f64 = 4.0;
+
 pub(super) struct Handover {
     /// Since when the preferred replica has kept up.
     keeping_up_since: Duration,
     /// The last entry on the leader's own disk, and for how long a follower has been ahead of it.
     own_disk: (u64, Duration),
-    /// It grows while this store is much slower than its heir, and shrinks while it is not.
+    /// It grows while this store is much slower than its heir, the faster the worse that is, and else shrinks.
     slow_for: Duration,
+    /// The heir's delay, as a running mean.
+    heirs_usual: Duration,
     attempt: Option<Attempt>,
     /// An attempt holds up all calls, so after one that failed they are let through for a while.
     not_before: Duration,
@@ -37,10 +44,6 @@ struct Attempt {
     invited: bool,
 }
 
-fn is_much_slower(cx: &Context, delay: Duration, than: Duration) -> bool {
-    delay > 3 * than + cx.config.slow_margin
-}
-
 fn is_about_as_fast(cx: &Context, delay: Duration, as_this: Duration) -> bool {
     delay <= 2 * as_this + cx.config.slow_margin * 2 / 3
 }
@@ -51,6 +54,7 @@ impl Handover {
             keeping_up_since: cx.now,
             own_disk: (0, Duration::ZERO),
             slow_for: Duration::ZERO,
+            heirs_usual: Duration::ZERO,
             attempt: None,
             not_before: cx.now,
             must_resign: false,
@@ -130,16 +134,23 @@ impl Handover {
         if cx.leaving || raft.store().members.leaver() == Some(cx.node) {
             return Some((heir, true));
         }
-        self.slow_for = match is_much_slower(cx, cx.pace.delay, its.standing.delay()) {
-            true => self.slow_for + cx.config.beat,
-            false => self.slow_for.saturating_sub(cx.config.beat),
-        };
+        self.weigh_slowness(cx, its.standing.delay());
         if self.slow_for >= cx.config.slow_patience {
             tracing::info!(delay = ?cx.pace.delay, "this store is slow; handing a partition to store {heir}");
             cx.pace.shun(cx.now);
             return Some((heir, false));
         }
         deserving.map(|preferred| (preferred, true))
+    }
+
+    /// Busy stores' delays leap about, so an heir is not believed to be faster than it usually is.
+    fn weigh_slowness(&mut self, cx: &Context, heirs: Duration) {
+        self.heirs_usual = (self.heirs_usual * (USUAL_BEATS - 1) + heirs) / USUAL_BEATS;
+        let bearable = 3 * heirs.max(self.heirs_usual) + cx.config.slow_margin;
+        self.slow_for = match cx.pace.delay.div_duration_f64(bearable.max(Duration::from_millis(1))) {
+            ..=1.0 => self.slow_for.saturating_sub(cx.config.beat),
+            times => self.slow_for + cx.config.beat.mul_f64((times - 1.0).clamp(1.0, HEAVIEST)),
+        };
     }
 
     /// The preferred replica, if it has kept up for long enough.
