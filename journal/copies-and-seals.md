@@ -50,6 +50,9 @@ last 30 s. So one that is down holds up more than it did. New names never wait. 
 when a sender first mentions it, 100,000 lines before its own line tells its group or its outputs. That is still so, and its two new names
 still cost two loans. A task could be moved when it is defined, leaving a row that forwards its mail. That was not built.
 
+We also suspected that a partition gives its workers away while its tasks fetch their inputs. Keeping them, a change of two lines, gained nothing
+in three pairs of runs on the busy machine, and was not committed. A query showed the workers evenly shared as it was.
+
 **A commit of a million writes** is still one piece. Its plan finds rows by hash, and it copies its effects once. With 300,000 writes and as many
 messages, the longest entry went from 535 to 244 ms in one pair of runs, and from 382 to 243 in another. To bound it, its rows would have to be
 put in place over many entries and hidden until the last, from listings and snapshots too. That was not built either.
