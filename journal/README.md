@@ -14,6 +14,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Batching: two entries in flight, and no timer](batching.md)
 - [How bytes reach the disk](bytes-to-disk.md)
 - [Small tasks beside the bytes run](blocks-beside-tasks.md)
+- [What removed nights leave in memory](memory-after-nights.md)
 - [A store's threads and connections](threads-and-connections.md)
 - [Telling a paused leader from a busy one](overdue-requests.md)
 - [A worker that loses a partition is reborn](worker-rebirth.md)

@@ -2,7 +2,7 @@
 
 **Problem.** Beside the bytes run, small tasks went from a p99 of 13 ms to 1.3 s. We suspected the slots that large tasks hold, the workers' buffers,
 the page cache and ext4's journal. But with the stores' folders in memory the p99 stayed at 7 ms, at more than twice the rate, and this ext4 has no journal.
-The block layer's trace showed the cause. The disk serves requests in order, a log's sync is three of them in a row (data, inode, flush),
+The times of the syncs, and the block layer's trace, showed the cause. The disk serves requests in order, a log's sync is three of them in a row (data, inode, flush),
 and each waited behind batches of up to 16 MiB from nine tapes, and behind any number of reads. A task waits for several syncs.
 
 **Options**, all in `5eb662d`, where `bench/bytes-variants` runs them. A quiet 32-core machine with three stores on one disk, on which `fio` reached 1,485, 1,147 and 1,224 MB/s
@@ -27,11 +27,12 @@ Only a bound on the bytes in flight does much, and it is a trade: no size gave b
 The faster their syncs, the more there are, and in one trace the disk served 14,000 small writes and flushes a second.
 Holding pieces back while a work log syncs was tried once, on a busy machine. Some log nearly always does, so the rate fell to 139 MB/s, at a p99 of 49 ms.
 
-**Choice.** [Direct pieces, one at a time](../crates/store/src/disk/turnstile.rs), whose size follows the work logs' syncs, and has a floor that keeps half the disk.
+**Choice.** [Direct pieces, one at a time](../crates/store/src/disk/turnstile.rs), whose size follows the work logs' syncs, and has a floor of 512 KiB,
+the least that kept half the disk in all three rounds. The first floor was 256 KiB: at a load of 90 to 130 it gave 164, 266 and 181 MB/s against 220, 282 and 270 before, and a p99 of 139, 66 and 229 ms against 188, 188 and 172.
 The aim for those syncs is relative to their time without blocks, so that a disk which is far away or very fast gets larger pieces. That rests on reasoning: we had only one kind of disk.
 Writing through the cache saved two thirds of the disk's reads when the cache was 1 GiB, but gave 3% more rate and needs an unsafe call. A block is now cached once it has been read.
 Priority needs privileges or such a call too, and cannot overtake what the device already has. Reusing segments was not built: releasing them costs about a tenth of the rate,
 but the bytes run leaves few wholly dead.
 
 **What would move the curve** is fewer requests for a commit: one log for all of a store's work shards, or a file system that does not write the inode at every sync.
-Stores with a disk each have a third of these pieces ahead of them. None of that was measured. [The figures](../docs/shapes.md#the-bytes-run) are of the chosen design.
+Stores with a disk each have a third of these pieces ahead of them. None of that was measured. [The figures](../docs/shapes.md#the-bytes-run) have the chosen design too.

@@ -60,7 +60,7 @@ one run each, at a load of 165 to 180:
 | around it (`227def7`) | 214 | 282 | 10.2, 9.1 |
 | around it, unless the tape is being read | 271 | 288 | 9.8, 8.9 |
 
-Bulk partitions now have four in flight, and take the last way, for its CPU; the rates do not settle it.
+Bulk partitions now have four in flight. They took the last way, for its CPU, until blocks came to [take turns](blocks-beside-tasks.md).
 
 **What removing a night left behind.** Three nights of 1M tasks left 1.9, 3.8 and 5.6 GB of logs, which were
 purged only from 512 MiB a shard; an idle log is now purged from 64 MiB. Memory did not fall at all, so a store at

@@ -1,0 +1,19 @@
+# What removed nights leave in memory
+
+**Problem.** A store's memory ended a fifth higher after the third night than after the first. A leak, or fragmentation?
+
+**Fragmentation.** We counted the bytes in use, around the allocator, through eight nights of 400,000 tasks on 2,000 workers. After each removal one store had
+124, 137, 137, 138, 142, 139, 146 and 134 MiB in use, while its anonymous memory went from 377 to 462 MiB. By the allocator's own figures, some 45,000 lasting objects
+are spread over 2,600 pages, since each of 112 threads has its own for every size. Those of 12 to 80 KiB are the worst: about 700 of them, leaving out the commonest size, held 200 pages of 512 KiB.
+Besides, the system fills purged holes again when it makes huge pages, which added tens of MiB at rest.
+
+| on a busy machine, one run each | three stores' memory after each night, GB |
+| --- | --- |
+| as it is | 1.37, 1.37, 1.43, 1.46, 1.48, 1.53, 1.58, 1.55 |
+| without huge pages (`MIMALLOC_ALLOW_THP=0`) | 1.02, 1.01, 1.13, 1.12, 1.17 |
+| every thread forces a collection every 16 s (`112469e`) | 1.18, 1.24, 1.29, 1.33, 1.41, 1.41, 1.51, 1.47 |
+
+The last is of later code, which had some 15 MiB less in use on a store, and without the forcing left 1.2 GB after one night of 300,000. So the guess that empty pages were to blame was wrong.
+
+**Choice.** Neither, since both grow as fast as before. Doing without huge pages lowers the level by a quarter, but what it costs in CPU has not been measured on a quiet machine.
+Fewer threads, or a source of their own for the buffers that last, would be the next things to try. Eight nights do not show where it levels off.
