@@ -97,6 +97,8 @@ impl Disk {
         let mut files = Vec::new();
         find_files(&self.data, &mut files)?;
         files.retain(|path| LABELS.iter().all(|&label| label == part || !path.ends_with(label)));
+        // What has been set aside is never read again.
+        files.retain(|path| !path.starts_with(self.data.join("damaged")));
         files.sort();
         let matching: Vec<_> = files.iter().filter(|path| path.to_string_lossy().contains(part)).collect();
         let path = matching.choose(random).copied().or(files.choose(random)).context("no file to damage")?;
@@ -150,17 +152,18 @@ mod tests {
     use std::io::Write;
 
     #[test]
-    fn a_badge_is_damaged_only_by_name() -> Result<()> {
+    fn a_badge_is_damaged_only_by_name_and_what_is_set_aside_never() -> Result<()> {
         let folder = tempfile::tempdir()?;
         let disk = Disk::new(folder.path(), "store", false)?;
         File::create(&disk.log)?;
         fs::create_dir_all(disk.data.join("logs/0"))?;
+        fs::create_dir_all(disk.data.join("damaged"))?;
         for (seed, part) in (0..40).zip(["logs/", "badge"].into_iter().cycle()) {
-            for name in ["badge", "1.raftlog"] {
-                fs::write(disk.data.join("logs/0").join(name), "bytes")?;
+            for name in ["logs/0/badge", "logs/0/1.raftlog", "damaged/badge"] {
+                fs::write(disk.data.join(name), "bytes")?;
             }
             let how = disk.damage(part, &mut SmallRng::seed_from_u64(seed))?;
-            assert_eq!(how.contains("/badge at"), part == "badge", "{how}");
+            assert_eq!(how.contains("/0/badge at"), part == "badge", "{how}");
         }
         Ok(())
     }
