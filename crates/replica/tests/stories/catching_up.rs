@@ -220,6 +220,7 @@ fn a_follower_catches_up_even_at_a_rate_of_nothing() {
     let early = cluster.kernel(C, HOME).0;
     cluster.run(seconds(12.0));
     assert!(early < missed && cluster.kernel(C, HOME).0 + 3 >= cluster.kernel(A, HOME).0);
+    assert_eq!(cluster.checkpoints_sent, 0);
 }
 
 #[test]
