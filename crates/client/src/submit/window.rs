@@ -27,6 +27,9 @@ const STUCK_BYTES: usize = 1 << 30;
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// Enough to hide a round trip and a sync, and few enough not to crowd a partition's running work.
 const CALLS_IN_FLIGHT: usize = 4;
+/// The more partitions a block is cut for, the smaller its chunks. Up to so many of those count as one call.
+const SMALL_CHUNKS: usize = 8;
+const SMALL_CHUNKS_BYTES: usize = 256 << 10;
 
 pub(super) struct Window<'a> {
     client: &'a Client,
@@ -41,6 +44,7 @@ struct Lane {
     in_flight: usize,
     /// Of the queue and the calls together.
     bytes: usize,
+    tasks: usize,
     /// Since when it has waited for an answer.
     waiting_since: Option<Instant>,
     /// The latest answer.
@@ -87,8 +91,12 @@ impl<'a> Window<'a> {
         Ok(())
     }
 
+    /// The tasks that are on their way to a partition count as its own.
     pub fn backlogs(&self) -> impl Iterator<Item = Backlog> {
-        self.lanes.values().map(|lane| lane.backlog.unwrap_or_default())
+        self.lanes.values().map(|lane| {
+            let saved = lane.backlog.unwrap_or_default();
+            Backlog { unfinished: saved.unfinished + lane.tasks as u64, ..saved }
+        })
     }
 
     /// Sends each idle partition a repeat of its first chunk, which it drops unread, and answers.
@@ -114,6 +122,7 @@ impl<'a> Window<'a> {
     fn enqueue(&mut self, chunk: Chunk) {
         let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
         lane.bytes += chunk.bytes;
+        lane.tasks += chunk.call.tasks.len();
         lane.queue.push_back(chunk);
         self.launch(partition);
     }
@@ -124,6 +133,7 @@ impl<'a> Window<'a> {
         match answer {
             Ok(backlog) => {
                 (lane.backlog, lane.bytes) = (Some(backlog), lane.bytes - chunk.bytes);
+                lane.tasks -= chunk.call.tasks.len();
                 lane.waiting_since = (lane.in_flight > 0).then(Instant::now);
             }
             Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => {
@@ -137,9 +147,9 @@ impl<'a> Window<'a> {
 
     fn launch(&mut self, partition: PartitionId) {
         let lane = self.lanes.entry(partition).or_default();
-        if lane.in_flight < CALLS_IN_FLIGHT
-            && let Some(chunk) = lane.queue.pop_front()
-        {
+        let limit =
+            |next: &Chunk| CALLS_IN_FLIGHT * (SMALL_CHUNKS_BYTES / next.bytes.max(1)).clamp(1, SMALL_CHUNKS);
+        while let Some(chunk) = lane.queue.pop_front_if(|next| lane.in_flight < limit(next)) {
             lane.in_flight += 1;
             lane.waiting_since.get_or_insert_with(Instant::now);
             let client = self.client.clone();
