@@ -24,6 +24,8 @@ pub(crate) struct Patches {
     /// The size of the calls that have been run in this interval.
     calls_bytes: u64,
     interval_ends: Duration,
+    /// Whether it has had a reason to stop in this interval.
+    stopped: bool,
     /// Whether the host is still making the last one.
     making: bool,
 }
@@ -31,7 +33,14 @@ pub(crate) struct Patches {
 impl Patches {
     pub fn new(cx: &Context) -> Patches {
         let interval_ends = cx.now + cx.config.patch_interval;
-        Patches { base: None, covered_after: None, calls_bytes: 0, interval_ends, making: false }
+        Patches {
+            base: None,
+            covered_after: None,
+            calls_bytes: 0,
+            interval_ends,
+            stopped: false,
+            making: false,
+        }
     }
 
     /// Followers need not run the entries after this one.
@@ -55,11 +64,13 @@ impl Patches {
 
     /// Whether it is time to [`offer`](Self::offer) an image.
     pub fn wants_image(&mut self, cx: &Context) -> bool {
-        if cx.now < self.interval_ends {
+        let is_busy = self.calls_bytes > cx.config.patch_from_bytes;
+        let has_become_busy = is_busy && self.base.is_none() && !self.stopped;
+        if cx.now < self.interval_ends && !has_become_busy {
             return false;
         }
-        self.interval_ends = cx.now + cx.config.patch_interval;
-        if self.calls_bytes <= cx.config.patch_from_bytes {
+        (self.interval_ends, self.stopped) = (cx.now + cx.config.patch_interval, false);
+        if !is_busy {
             self.rest(cx, 1);
             return false;
         }
@@ -98,6 +109,7 @@ impl Patches {
     /// Has the followers run every entry, for a while.
     pub fn stop(&mut self, cx: &Context) {
         self.rest(cx, REST_INTERVALS);
+        self.stopped = true;
     }
 
     fn rest(&mut self, cx: &Context, intervals: u32) {
