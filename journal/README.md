@@ -36,6 +36,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Python functions, beside Dask and Ray](python-functions.md)
 - [A thousand nodes](thousand-nodes.md)
 - [What stops the night on separate machines](separate-machines.md)
+- [Less of a job for partitions that are behind](sparing.md)
+- [The first runs on separate machines](first-runs.md)
 - [The simulator's shape](simulator.md)
 - [Roles: check at the socket, revoke through the map](roles.md)
 - [Who starts a program](keepers.md)

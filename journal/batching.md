@@ -32,3 +32,4 @@ partitions that it leads. One that is stuck for an election timeout loses them.
 **A wrong guess.** `raft` counts messages in flight, so the bound in bytes works by shrinking its window to one.
 Its own way out of a full window is to free one message for each heartbeat. After a cut that lost a whole window,
 a follower was still behind 20 s later. A full window that does not move for half a second is now sent again.
+That could [clog a slow link](separate-machines.md), so the follower is first asked whether it has a gap.

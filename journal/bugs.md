@@ -65,3 +65,5 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | Of two workers with one name, a lookup of `tasks` by that name found only the first's. | reading | `sql`: `a_lookup_by_worker_reads_only_the_tasks_that_it_was_given` |
 | Had its workers had no connection, `bench/reconnect` would have run `ss -K` without a filter, which closes every connection of the machine. | reading | none |
 | With `--catch-up-rate=0`, a follower that was fed from the log never gained on it. It now gets at least one read a second. | reading | `replica`: `a_follower_catches_up_even_at_a_rate_of_nothing` |
+| An heir had dropped the log that a new replica needed after its checkpoint, so a rebuild under load sent partitions twice. | the logs of [a run on separate machines](separate-machines.md) | `replica`: `an_heir_has_kept_the_log_for_a_follower_that_lives_and_lags` |
+| A window that was only queued on a slow link was sent again every half second, until leases expired. | nights of 4,000 workers on separate machines | none |

@@ -1,39 +1,55 @@
 # What stops the night on separate machines
 
-**Problem.** 40M tasks should take 267 s on 64 store cores, and the goal is 1,050,000 a second. Eight machines of 8 cores, which also ran the
-workers, took 181, 214 and 215 s. [The runs](../docs/separate-machines.md) changed no code; this is what they met.
+**Problem.** The goal is 1,050,000 tasks a second. [Eight machines](first-runs.md) did 187,000 to 221,000 and looked a third idle, and we did not know why.
+These trials had 16 stores of 4 cores and six machines for 2,000 workers. Each is one run of 12M to 18M tasks, most not verified, on hosts with
+other tenants: two like runs differ by a tenth. *Plateau* is the rate without the start and the tail.
 
-**The disk's size** had stopped four stores at 16M tasks. Eight hold 40M, in about 17 GB each.
+**0. The disks' size** had stopped four stores at 16M tasks.
 
-**The processors were not full.** Six seconds of one machine, in the middle of the first night:
+**1. The machines were not idle.** Three stores that saw 13 to 18% of their time idle were at 96 to 99% as their hosts measured them. A virtual machine pays
+for its host's work on packets and writes. Its link is not the limit: a store sent 100 to 150 MB/s, and could send 350 to 650.
 
-| | share of the machine |
-| --- | --- |
-| idle | 32% |
-| shards | 16% |
-| workers | 13% |
-| the network's tunnel | 9% |
-| sockets | 7% |
-| the kernel's own threads | 5% |
-| making patches | 5% |
-| log writers | 5% |
-| checkpoints | 2% |
+**2. Workers never settled.** A profile led with TLS handshakes. Every partition had a backlog, yet half of the workers were on the move at any time, and
+a worker keeps only eight connections. A partition with few workers asked sixteen others, and each gave an eighth of the difference, so it ended with too many.
+It was set off when a partition whose tasks were fetching names took its workers for spare. Now two of the sixteen even out at a time, and such a partition keeps its workers (`0110a95`).
+The two changes were measured only together.
 
-The largest function, a lookup in a tree, had 2%. So the tables are no longer most of a store: the shards have less than the threads that move
-their bytes. A task costs 98 to 106 µs here, against 55 on [one machine](patches.md). Four stores had cost 108 before patches, and sent 3.9 kB a task; six now sent 6.
+| | tasks a second | store µs a task | worker µs | workers that one store sent on | its handshakes a second |
+| --- | --- | --- | --- | --- | --- |
+| before | 216,724 | 116 | 61 | 11,800 | 174 |
+| after | 308,642 | 77 | 34 | 650 | 30 |
 
-**The slowest machine is the first suspect.** Every partition gets an even share of a job, and holds it to the end, so the night cannot be faster than the replicas
-of its slowest partition. In the run with eight pinned stores, the one whose host withheld 38% was 12% idle, and the others 28 to 37%. That fits, but proves nothing.
+**3. A slow link was clogged for good.** At the end of a night most workers go to the last busy store. With 4,000 workers, two runs of two then crawled for
+half a minute, and leases expired: that store sent 100 MB/s and committed almost nothing. A leader sent a follower's whole window again when it had not moved for half a second, and
+the copies then kept it from moving. Now it sends an empty append, which only a follower with a gap refuses (`95c006f`). Two runs since did not crawl, though windows stood still
+twelve times. The copies themselves were not counted.
 
-**A busy store takes itself for a slow one.** With no fault, the first night had 67 handovers [for slowness](slow-stores.md), and three saturated stores had 27 in 73 s.
-The delay that a store measures includes its wait for a processor. Each handover makes an heir run its log and unpack pages. Whether that costs more than
-it gains, by taking work off a starved machine, was not measured, so the rule stays.
+**4. The slowest machine held an even share to the end.** The plateau was now 410,000 to 440,000, but nights averaged 250,000 to 300,000: two stores had done half as much as the others.
+One's host withheld a third of its time, and the other had a thin link. Replacing them made two others the slowest. So [a partition that is behind gets less](sparing.md), which gave 315,000 against 371,000.
 
-**A rebuild under load can lose the race.** Three of twelve partitions, all from one sender, took 40 to 46 s to arrive, and were sent a second time 45 s later.
-Probably the log that follows a checkpoint had been dropped before the newcomer had read it. That was not traced.
+**5. The submitter fell behind on one partition.** With 24 partitions a chunk is small, and four in flight to a slow store carried 5,000 tasks a second. Two million tasks elsewhere waited for
+those, and the rate fell to a fifth for 10 s, in two runs of two. Now 32 small chunks may be in flight, and those that wait count as backlog (`6cf4eeb`). It has not come back.
 
-**The network is the other suspect.** In the first night a machine sent up to 267 MB/s, and one connection through the tunnel was later seen to carry only 55 to 114.
-In the bytes run, disks ran at a tenth of their speed and processors were half idle. Both need a real network to go further.
+**6. What stops it now is the stores' processors,** with the slots close behind. In a night of 40M the hosts saw the stores at about 90%, and the busiest at 98%. Of a store's four cores its own threads get 1.7,
+half of that for the shards, and the tunnel 0.4. Queues there stretch a slot's turn from the 110 ms of sleep to about 290, and 128,000 slots over 290 ms are 440,000 a second.
+Twice the workers raised the plateau only to 500,000. The goal needs a turn of 122 ms, so stores that are far from full: by arithmetic, well over 40 of these.
 
-**Wrong guesses.** We feared that a failover would be much slower now that the heir must run a second or two of log. At 150,000 tasks a second the stalls were
-1.0 to 1.4 s, of which 1 s is the election's timeout; the longest calls had been 1.2 to 1.4 s at 12,000 without patches.
+**Tried, with no gain.**
+
+| | tasks a second | against |
+| --- | --- | --- |
+| shards that rest 8 ms between polls, and reports that linger for 16 | 297,000 | 309,000 |
+| four entries in flight, on four shards | 302,000 | 309,000 |
+| four partitions a store, not two | 269,000 | 357,000 |
+| no handovers for slowness, and more connections of each kind | 275,000 | 297,000 |
+| a saturated partition asks for no more workers | 293,000 | 303,000 |
+| the bytes run on 12 stores, with 32 connections for a worker's blocks, not 8 | 147 MB/s a store | 155 |
+
+**A rebuild sent three partitions twice,** and the old logs show why. Their leader, busy with sending, handed them over for slowness just as they arrived. Only a leader kept the log for a replica that
+was catching up, and the heir had dropped it after 30 s. Now a leader tells its followers what to keep (`adf629b`).
+
+**Still open.** Three saturated stores hand partitions over 50 to 75 times in 70 s, and twelve 11 to 19 times. One of the first runs had a tail of 17 s; its logs show one task that took 9 s on a store whose host withheld
+a third, and no more. The bytes run gets a third of the link on 12 stores, and why is not known.
+
+**Wrong guesses.** We suspected the network's bandwidth first, and then too few slots: before the workers settled, twice as many made it *slower*.
+We took the handovers for pure waste, but the night was no faster without them. And we feared that a failover would be much slower now that an heir must run its log; it is not.

@@ -23,5 +23,10 @@ left within 4 s, the rate was back, and none returned in the 12 s that the disk 
 store, though, because the founding map always put the next store second in line. The planner now shares out the
 second places too, which helps after a crash as well.
 
+**The worse, the sooner.** On 16 machines at 150,000 tasks a second, a store with a slow disk and link had handed everything over after 2.7 s, and the rate was under 90% for four seconds.
+Most of that was the 1.5 s of patience. Now a beat counts up to four times if the delay is far over the limit, and an heir is not believed to be faster than its running mean (`dc3c87f`).
+With a first form of that rule it took 1.5 s, and one second was under 90%; one run each. That form also counted a mild excess for less, and failed the first story, so it was not kept.
+Followers could instead depose a leader whose entries stay uncommitted, which needs nothing of its link. That was not built.
+
 **A wrong guess.** The first story let a stalled disk through every 100 ms, in step with the ticks. Every write then
 took 5 ms, and the store was rightly thought fast.

@@ -1,0 +1,21 @@
+# Less of a job for partitions that are behind
+
+**Problem.** Every partition got an even share of a job, so a night lasted as long as its slowest store needed. On [16 machines](separate-machines.md) the last third of the time ran at a sixth of the rate.
+But a task's place is part of other tasks' rows, and a resumed submission must choose every place alike.
+
+**Options.**
+
+1. *Move leadership sooner.* A leader does about three quarters of a partition's work. Handing over at twice an heir's delay, not three times, gave 265,000 tasks a second against 250,000, one run each.
+   A store's delay does not show a thin link, and the heirs are the next to be slow.
+2. *Move tasks.* Every reference to one would need forwarding. Not built.
+3. *Let the submitter choose by the backlogs, and save its choice.* Chosen.
+
+**Choice.** A partition is *spared* a block if it has a quarter more unfinished tasks than the median one, and a block more. Who is spared is pinned on the map partition with the block's hash, and
+the first pin wins. So a block is placed only after it is pinned, and two submitters of one file cannot disagree. A spared partition is charged its share as if it had got it, or it would be the lightest afterwards, and get it all back.
+
+It works only while the submitter stays just ahead of the workers, as `run` does. Each job used to keep 1,024 ready tasks on each partition, which for twelve jobs was all their tasks. Now they share that number.
+
+**Measured.** 18M tasks as twelve jobs, one run each: 371,211 tasks a second, against 314,906 with nobody spared. The tail fell from 18 s to 6.
+
+**The price.** Tasks are placed on the submitter's main thread, where they had one of their own; what that costs a single large job was not measured. A fast store ends up holding more. A file that is
+submitted all at once, as by `submit`, gains nothing.
