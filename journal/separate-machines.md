@@ -32,7 +32,8 @@ those, and the rate fell to a fifth for 10 s, in two runs of two. Now 32 small c
 
 **6. What stops it now is the stores' processors,** with the slots close behind. In a night of 40M the hosts saw the stores at about 90%, and the busiest at 98%. Of a store's four cores its own threads get 1.7,
 half of that for the shards, and the tunnel 0.4. Queues there stretch a slot's turn from the 110 ms of sleep to about 290, and 128,000 slots over 290 ms are 440,000 a second.
-Twice the workers raised the plateau only to 500,000. The goal needs a turn of 122 ms, so stores that are far from full: by arithmetic, well over 40 of these.
+Twice the workers raised the plateau only to 500,000. The hosts' figure alone proves little, since smaller batches keep it above 80% at 150,000 a second too; but the rate follows the number of stores.
+The goal needs a turn of 122 ms, so stores that are far from full: by arithmetic, well over 40 of these.
 
 **Tried, with no gain.**
 
@@ -48,7 +49,7 @@ Twice the workers raised the plateau only to 500,000. The goal needs a turn of 1
 **A rebuild sent three partitions twice,** and the old logs show why. Their leader, busy with sending, handed them over for slowness just as they arrived. Only a leader kept the log for a replica that
 was catching up, and the heir had dropped it after 30 s. Now a leader tells its followers what to keep (`adf629b`).
 
-**Still open.** Three saturated stores hand partitions over 50 to 75 times in 70 s, and twelve 11 to 19 times. One of the first runs had a tail of 17 s; its logs show one task that took 9 s on a store whose host withheld
+**Still open.** Three saturated stores hand partitions over 50 to 75 times in 70 s, and twelve 7 to 19 times. One of the first runs had a tail of 17 s; its logs show one task that took 9 s on a store whose host withheld
 a third, and no more. The bytes run gets a third of the link on 12 stores, and why is not known.
 
 **Wrong guesses.** We suspected the network's bandwidth first, and then too few slots: before the workers settled, twice as many made it *slower*.
