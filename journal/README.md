@@ -6,6 +6,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Tables: rows in sorted copy-on-write pages, and no indexes](tables.md)
 - [What the kernel costs](kernel-cost.md)
 - [Followers take the leader's pages, and do not run its calls](patches.md)
+- [The last fifth of a store's time](store-cost.md)
 - [Names across partitions: borrow the row, instead of two-phase commit](borrowing-names.md)
 - [Foreign files: copies under a seal, and writers placed by their outputs](copies-and-seals.md)
 - [Slots: a whole worker stays at one partition at a time](moving-workers.md)

@@ -44,3 +44,5 @@ lags by design.
 **Wrong guesses.** We had written this option off as needing a replay that grows with the state; keeping the pages packed removes that.
 We then expected the allocator to be next, since it led the profile. In the one calm pair of runs `jemalloc` cost 55.3 µs against `mimalloc`'s 54.5, and was dropped: the
 time is the cache miss on fresh memory, whoever takes it. Keeping freed memory for some seconds gave 2 to 7% in four pairs of runs.
+
+Patches have since come [every two seconds, and in parts](store-cost.md).
