@@ -197,11 +197,15 @@ impl<'a> Submission<'a> {
                 window.during(sleep_until(turn)).await?;
             }
             while let Some(next_look) = pacer.hold(window.backlogs()) {
-                window.ask_for_backlogs();
+                window.ask_for_backlogs(&self.job.partitions);
                 window.during(sleep_until(next_look)).await?;
             }
             window.add(block.chunks).await?;
-            behind.send_replace(pacing::behind(window.backlogs(), self.job.block_lines));
+            let spared = pacing::behind(window.backlogs(), self.job.block_lines);
+            // One that is spared gets no chunks, whose answers would show that it has caught up.
+            let wanted: Vec<_> = spared.iter().map(|&at| self.job.partitions[usize::from(at)]).collect();
+            window.ask_for_backlogs(&wanted);
+            behind.send_replace(spared);
         }
         Ok(window.drain().await?)
     }

@@ -99,9 +99,10 @@ impl<'a> Window<'a> {
         })
     }
 
-    /// Sends each idle partition a repeat of its first chunk, which it drops unread, and answers.
-    pub fn ask_for_backlogs(&mut self) {
-        let idle = self.lanes.iter().filter(|(_, lane)| lane.in_flight == 0 && lane.backlog.is_some());
+    /// Sends each of the `wanted` that is idle a repeat of its first chunk, which it drops unread, and answers.
+    pub fn ask_for_backlogs(&mut self, wanted: &[PartitionId]) {
+        let lanes = self.lanes.iter().filter(|&(partition, _)| wanted.contains(partition));
+        let idle = lanes.filter(|(_, lane)| lane.in_flight == 0 && lane.backlog.is_some());
         for partition in idle.map(|(&partition, _)| partition).collect::<Vec<_>>() {
             let call = Submit { job: self.job, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
             self.enqueue(Chunk { partition, bytes: 0, call });
