@@ -20,4 +20,4 @@ It works only while the submitter stays just ahead of the workers, as `run` does
 **The price.** Tasks are placed on the submitter's main thread, where they had one of their own; what that costs a single large job was not measured. A fast store ends up holding more. A file that is
 submitted all at once, as by `submit`, gains nothing.
 
-**What failed.** A paced submitter hears a backlog only in the answer to a chunk, so a spared partition [can stay spared](../docs/separate-machines.md#a-known-flaw).
+**What failed.** A paced submitter heard a backlog only in the answer to a chunk, so a spared partition [could stay spared](../docs/separate-machines.md#partitions-that-stayed-spared). It now asks those.

@@ -40,7 +40,7 @@ until their turn came. It now asks whether tasks are *ending*.
 
 ## Ready to started is the disk's
 
-Paced at 170,000 tasks a second, the p99 was 34 to 38 ms in five runs on an idle machine: with 4, 10 or 16 shards, and with one entry in flight or two.
+Paced at 170,000 tasks a second, the p99 was 34 to 38 ms in five watched runs on an idle machine: with 4 shards, the default, or 16, and with one entry in flight or two.
 The disk was 98 to 100% busy in each, with 24,000 to 41,000 writes a second. With the stores on `tmpfs`, the p99 was 12 ms. Only tasks that hear from another partition wait at all.
 Other runs of that hour, in which the machine was not watched, gave 55, 84, 124 and 147.
 
