@@ -17,8 +17,7 @@ use tablestack_protocol::jobs::{
     BlockHash, GetJob, Job, JobState, ListJobs, OpenJob, PinBlocks, Progress, RemoveJob, RetryJob, SealJob,
     Spared, StopJob,
 };
-use tablestack_protocol::limits::MAX_HOMES;
-use tablestack_protocol::limits::PAGE_ROWS;
+use tablestack_protocol::limits::{MAX_HOMES, PAGE_ROWS};
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal};
 use tablestack_tables::Tree;
 

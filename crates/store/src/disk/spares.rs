@@ -73,22 +73,30 @@ mod tests {
         super::super::list(folder, |name| name.ends_with(EXTENSION).then_some(())).unwrap().len()
     }
 
-    fn write(engine: &Engine<EngineFiles>, round: u8) {
+    fn write(engine: &Engine<EngineFiles>, round: u8, serial: u64) {
         let (mut batch, badge) = (LogBatch::default(), Badge::of_log(engine.path().as_ref()).unwrap());
         batch.put(1, b"round".to_vec(), vec![round; 3000]).unwrap();
-        // Always the same, since serials differ in length.
-        batch.put(1, b"serial".to_vec(), codec::encode(&badge.serial(1)).into()).unwrap();
+        batch.put(1, b"serial".to_vec(), codec::encode(&badge.serial(serial)).into()).unwrap();
         engine.write(&mut batch, true).unwrap();
     }
 
-    /// Records are of one size, so old ones lie exactly where a new one would follow.
+    /// With one serial, records are of one size, so old ones lie exactly where a new one would follow.
     #[test]
     fn what_is_left_in_a_spare_is_not_recovered_after_a_crash() {
+        crash_after_each_reuse(|_| 1);
+    }
+
+    #[test]
+    fn older_serials_in_a_spare_are_not_taken_for_saved_batches() {
+        crash_after_each_reuse(|round| 1000 + u64::from(round));
+    }
+
+    fn crash_after_each_reuse(serial: fn(u8) -> u64) {
         let folder = tempfile::tempdir().unwrap();
         let (engine, mut reused) = (open(folder.path()), 0);
         for round in 0..=255 {
             let before = count_spares(folder.path());
-            write(&engine, round);
+            write(&engine, round, serial(round));
             if count_spares(folder.path()) < before {
                 reused += 1;
                 let crashed = tempfile::tempdir().unwrap();
@@ -114,7 +122,7 @@ mod tests {
         // A power cut has dropped the first file's header.
         fs::write(path(1), []).unwrap();
         let engine = open(folder.path());
-        (0..64).for_each(|round| write(&engine, round));
+        (0..64).for_each(|round| write(&engine, round, 1));
         engine.purge_expired_files().unwrap();
         let (_, newest) = engine.file_span(raft_engine::internals::LogQueue::Append);
         drop(engine);
