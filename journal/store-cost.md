@@ -28,6 +28,8 @@ Then, on 32 idle cores with 3M tasks, one run each. These are changes of one num
 
 One entry in flight may save a few percent here, and would add half a commit to every hop on a real network, so two stay.
 
+Together with that round's other changes, [three alternating pairs](../docs/benchmarks.md#against-the-baseline) went from 86, 69 and 64 µs to 58, 58 and 54.
+
 **What is left** is 53 to 59 µs, and a miss. Half is the leaders' shards, where lookups in trees are the most, at 9% of the whole, and
 [better searches have changed nothing](kernel-cost.md). Nearly a third is sockets, half of that in the operating system; TLS copies each byte that arrives four times on its way.
 An eighth is the log's writers. Nearly every large entry of the profile is the first touch of memory that has gone cold, in the 110 ms that a task sleeps.
