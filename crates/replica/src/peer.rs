@@ -30,19 +30,6 @@ pub struct Heading {
     pub(crate) map_version: u64,
 }
 
-impl PeerMessage {
-    /// About how long its encoding is, for bounding queues.
-    pub fn size(&self) -> usize {
-        64 + match &self.says {
-            Says::Raft(message) => message.entries.iter().map(|entry| entry.size() + 16).sum(),
-            Says::Stream { news: StreamNews::Parcels(parcels), .. }
-            | Says::PassOn { news: StreamNews::Parcels(parcels), .. } => parcels.deliver.len(),
-            Says::Patch(leap) => leap.patch.bytes(),
-            _ => 0,
-        }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Says {
     Raft(RaftMessage),

@@ -19,6 +19,10 @@ impl Estimator {
         Estimator { file_bytes, bytes_read: 0, tasks_read: 0 }
     }
 
+    pub fn tasks_read(&self) -> u64 {
+        self.tasks_read
+    }
+
     /// Counts one more block, and returns the estimate for the whole file.
     pub fn after_block(&mut self, tasks: u32, bytes: usize) -> Option<u64> {
         self.tasks_read += u64::from(tasks);

@@ -156,16 +156,15 @@ impl<'a> Submission<'a> {
     ) -> Result<u64, Halt> {
         let mut batches = pin!(blocks.ready_chunks(PINNED_AHEAD));
         let (mut planner, mut from) = (Planner::new(Layout::from(&self.job)), 0);
-        let (mut read, mut estimate) = (0, None);
         while let Some(batch) = batches.next().await {
             let last = batch.last().is_some_and(Option::is_none);
             let blocks = batch.into_iter().flatten().collect::<io::Result<Vec<_>>>().map_err(Error::from)?;
             let (hashes, spared) = (blocks.iter().map(|block| block.hash).collect(), behind.borrow().clone());
+            let mut estimate = None;
             for block in &blocks {
-                read += u64::from(block.tasks());
                 estimate = estimator.after_block(block.tasks(), block.bytes);
             }
-            let estimate = if last { Some(read) } else { estimate };
+            let estimate = if last { Some(estimator.tasks_read()) } else { estimate };
             let pins = PinBlocks { job: self.job.id, from, hashes, spared, last, estimate };
             from += blocks.len() as u32;
             let mut planned = Vec::new();

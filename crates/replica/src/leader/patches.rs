@@ -71,7 +71,7 @@ impl Patches {
         }
         (self.interval_ends, self.stopped) = (cx.now + cx.config.patch_interval, false);
         if !is_busy {
-            self.rest(cx, 1);
+            self.forget();
             return false;
         }
         if self.making {
@@ -108,12 +108,11 @@ impl Patches {
 
     /// Has the followers run every entry, for a while.
     pub fn stop(&mut self, cx: &Context) {
-        self.rest(cx, REST_INTERVALS);
-        self.stopped = true;
+        self.forget();
+        (self.interval_ends, self.stopped) = (cx.now + cx.config.patch_interval * REST_INTERVALS, true);
     }
 
-    fn rest(&mut self, cx: &Context, intervals: u32) {
+    fn forget(&mut self) {
         (self.base, self.covered_after, self.calls_bytes) = (None, None, 0);
-        self.interval_ends = cx.now + cx.config.patch_interval * intervals;
     }
 }
