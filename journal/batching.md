@@ -1,5 +1,8 @@
 # Batching: two entries in flight, and no timer
 
+> Since then, [one entry in flight](store-cost.md) and [four](separate-machines.md) were each run once, and neither was clearly better. Bulk partitions [have four](blocks-beside-tasks.md#what-came-before).
+> A leader whose disk is slow now [hands over](slow-stores.md).
+
 **Problem.** A worker finishes a task every 13 ms or so, so calls arrive one by one, and batches must form at
 the store. Every entry costs two messages to each follower, three writes and a pass of the scheduler, however
 few calls it has. But a dependency should cost about one commit, so a lone call must not wait.
@@ -16,11 +19,13 @@ few calls it has. But a dependency should cost about one commit, so a lone call 
 **Choice.** 4. Calls go into the entry as their clients encoded them, and attachments end to end, as they will
 lie on the tape. Each class of call has its own queue and its own share of an entry, so a submitter cannot
 starve a lease. A heartbeat starts no entry, and rides on the next.
+With strictly one exchange in flight, a worker's result could then wait behind its own heartbeat for up to 100 ms. But a heartbeat
+says nothing and every counter is cumulative, so a report simply replaces it.
 
 Ticks may exceed the limit. Otherwise each would wait for a commit, and a lease of 50 ticks would be longest
 just when the store is busiest. All of a shard's partitions tick together, and share the write.
 
-**Measured.** In a night of 1M tasks on 2,000 workers, this crate's and `raft`'s own functions had 556 of the
+**Measured.** In a night of 1M tasks on 2,000 workers, the `replica` crate's and `raft`'s own functions had 556 of the
 26,984 samples of the shard threads (2%); most of the rest were in the kernel and its tables. The machine was
 heavily overloaded (load average 80 to 110 on 32 cores), which makes batches large, so expect more when it is not.
 

@@ -1,11 +1,11 @@
-# Small tasks beside the bytes run
+# Blocks take turns at the disk, so that small tasks wait less
 
 **Problem.** Beside the bytes run, small tasks went from a p99 of 13 ms to 1.3 s. We suspected the slots that large tasks hold, the workers' buffers,
 the page cache and ext4's journal. But with the stores' folders in memory the p99 stayed at 7 ms, at more than twice the rate, and this ext4 has no journal.
 The times of the syncs, and the block layer's trace, showed the cause. The disk serves requests in order, a log's sync is three of them in a row (data, inode, flush),
 and each waited behind batches of up to 16 MiB from nine tapes, and behind any number of reads. A task waits for several syncs.
 
-**Options**, all in `5eb662d`, where `bench/bytes-variants` runs them. A quiet 32-core machine with three stores on one disk, on which `fio` reached 1,485, 1,147 and 1,224 MB/s
+**Options**, all in `5eb662d`, where `bench/bytes-variants` runs them (the next commit removed that script). A quiet 32-core machine with three stores on one disk, on which `fio` reached 1,485, 1,147 and 1,224 MB/s
 before the three rounds. The bytes run had 4,000 tasks, with 2,000 small tasks a second beside it for 5 s. Alone, their p99 was 10 to 12 ms.
 
 | | MB/s a store | small tasks' p99, ms | work logs' syncs at p99, ms |
@@ -23,6 +23,7 @@ before the three rounds. The bytes run had 4,000 tasks, with 2,000 small tasks a
 | 512 KiB, nothing ever released | 308, 278, 339 | 70, 61, 47 | 15, 16, 13 |
 | 512 KiB, through the cache where it is read, and written out by the piece | 253, 243, 306 | 66, 55, 39 | 17, 18, 14 |
 
+The first row is 76, 76 and 67% of that disk, pieces of 512 KiB are 56, 64 and 74%, and those from 64 KiB up are 36 to 51%.
 Only a bound on the bytes in flight does much, and it is a trade: no size gave both the old p99 and half the disk. Part of that is the small tasks' own doing.
 The faster their syncs, the more there are, and in one trace the disk served 14,000 small writes and flushes a second.
 Holding pieces back while a work log syncs was tried once, on a busy machine. Some log nearly always does, so the rate fell to 139 MB/s, at a p99 of 49 ms.
@@ -36,3 +37,31 @@ but the bytes run leaves few wholly dead.
 
 **What would move the curve** is fewer requests for a commit: one log for all of a store's work shards, or a file system that does not write the inode at every sync.
 Stores with a disk each have a third of these pieces ahead of them. None of that was measured. [The figures](../docs/shapes.md#the-bytes-run) have the chosen design too.
+
+**The chosen design on a busy machine**, in alternation with the old: `bench/bytes /tmp 4500` at a load of 110 to 170, with other work on the same disk.
+
+| three runs each | MB/s a store | share of the disk, % | small tasks' p99, ms: alone | beside |
+| --- | --- | --- | --- | --- |
+| before (`870ebbf`) | 162, 236, 251 | 27, 51, 43 | 43, 26, 27 | 213, 213, 246 |
+| in turns (`4be084c`) | 133, 189, 268 | 30, 36, 58 | 33, 14, 19 | 156, 172, 74 |
+
+## What came before
+
+**Through the page cache, or around it.** Half of a writer's time went into clearing new pages of the cache. The bytes run, 3,000 tasks,
+one run each, at a load of 165 to 180:
+
+| blocks go | MB/s a store, 2 entries in flight | 4 in flight | store CPU, ms a task |
+| --- | --- | --- | --- |
+| through the cache (`a4c020f`) | 248 | 304 | 10.8, 9.4 |
+| around it (`227def7`) | 214 | 282 | 10.2, 9.1 |
+| around it, unless the tape is being read (`b0dbb3a`) | 271 | 288 | 9.8, 8.9 |
+
+Bulk partitions now have four in flight. They took the last way, for its CPU, which is "as it was" above.
+Bulk tapes drop their oldest pages from the page cache. With a bound of 128 MiB, 184 MB of a store's
+1.2 to 1.4 GB of tape was cached after the bytes run; that includes small files, which have no bound.
+
+That left `bench/bytes` at 29% of `fio`'s best (222 MB/s a store, against 2,325 for the disk) at a load of 130, and the small tasks beside it
+waited 360 ms at p99, against 24 alone. [A throttle on uploads](upload-throttle.md) raised the rate.
+
+**Smaller entries** were the obvious cure for the wait. At a load of 150, entries of 4 MiB, 1 MiB and 256 KiB gave a p99 of 311, 328 and 172 ms, at equal
+rates. That was too weak to act on.

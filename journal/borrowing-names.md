@@ -1,5 +1,8 @@
 # Names across partitions: borrow the row, instead of two-phase commit
 
+> Since then, a task's inputs are mostly [copied, not borrowed](copies-and-seals.md), new files are [lent ahead](lending-ahead.md), and a very large transaction
+> [borrows in stretches](large-transactions.md). Writes, renames and directories still go as told here.
+
 **Problem.** A task's renames, writes and result are one transaction, and its names may be on any
 partitions. The night resolves 4.5 paths a task, and nearly all start with the same two directories.
 DBOS's prototype lost half its throughput when 0.1% of transactions crossed partitions.
@@ -33,23 +36,5 @@ holds its partition for that long.
 **Hot directories.** Moving a busy directory's rows would race with their loans. So none move: the names
 in use stay, listed by hash, and all new ones are placed by hash.
 
-## Lending ahead
-
-**Problem.** At two thirds of the top rate, ready to started was over 100 ms at p99. A query by stage showed that 97% of
-the tasks that waited over 50 ms were one kind: the thousands that a single task wakes, all over the cluster, and that all read its one file.
-The news took one hop, and the name two more, or four if the writer had itself borrowed it.
-
-**Options.** Borrowing a task's inputs before it is ready cannot work: the name does not exist yet, and a loan of its absence would hold up the
-writer instead. Lending every new file to wherever its writer sends mail would waste a loan on most messages to collectors. So a
-writer lends its files ahead only to partitions where at least three tasks wait for it, and at least one for each file.
-If it is not the name's home, it returns the name at once and asks the home to lend it, which makes two hops of five.
-
-**Measured**, in ms, for that stage. 600,000 tasks paced at 35,000 a second on one 8-core machine, whose host took a varying share:
-
-| | p90, each run | p99 of the whole job |
-| --- | --- | --- |
-| no lending ahead | 67, 65 | 98, 86 |
-| from the home only | 29, 37, 42 | 41, 66, 82 |
-| and by way of the home | 48, 16 | 66, 31 |
-
-The first step is clear. The second is within the noise, and was kept on the count of hops.
+**A wrong guess.** We took a loan for cheap enough. That held for the night, but jobs that read nearly all their files from other partitions
+[ran at under half its rate](other-shapes.md).

@@ -1,6 +1,7 @@
 # Bugs found by faults
 
-One line each: what went wrong, what found it, and the test that keeps it away.
+One line each: what went wrong, what found it, and the test that keeps it away. [The simulator](../docs/simulator.md) runs whole clusters in one thread;
+the fault harness, `scripts/faults`, runs real processes; *reading* and *review* mean that somebody saw it in the code.
 
 | what went wrong | found by | test |
 | --- | --- | --- |
@@ -36,7 +37,7 @@ One line each: what went wrong, what found it, and the test that keeps it away.
 | A waiting read guessed a dead store for the leader, and gave it the whole second for which a leader may hold a read. | the simulator with `--moves`: 1 of 3,200 seeds | `sim`: `a_read_that_is_turned_to_a_dead_store_does_not_wait_there_as_if_it_were_held` |
 | One wide task drew every partly busy worker to its partition, and their free slots idled while narrow tasks waited elsewhere. It needs one worker; the others are now sent on. In the other eight seeds that were traced, each idle worker was rightly kept for a wide task. | the simulator: idleness, once it looked at partly busy workers | `sim`: `a_wide_task_keeps_only_one_worker_from_the_other_partitions` |
 | A partition was left with an empty voter, and could hang. A store that lagged in its maps was given back a replica that it had yet to drop; the old one seemed a learner that had caught up, was made a voter, and was then dropped. | the simulator with `--moves`: seeds 100064 and 100229, once replicas knew that they were incomplete | `replica`: `a_store_is_not_made_a_voter_for_a_replica_that_it_has_yet_to_drop`; `protocol`: `a_report_on_a_move_that_was_given_up_does_not_advance_the_next` |
-| On an overloaded machine, tasks ran twice with no fault. Workers gave their tasks back when the stores stalled for 4.7 s, though no lease had ended. They now [hold them still](worker-rebirth.md), unless they are programs. | runs at load averages of 100 to 250, then the simulator with `--overload`: 86 of 200 seeds | `sim`: `stores_that_stall_for_longer_than_a_lease_have_no_task_run_twice` |
+| On an overloaded machine, tasks ran twice with no fault. Workers gave their tasks back when the stores stalled for 4.7 s, though no lease had ended. They now [hold them still](holding-tasks.md), unless they are programs. | runs at load averages of 100 to 250, then the simulator with `--overload`: 86 of 200 seeds | `sim`: `stores_that_stall_for_longer_than_a_lease_have_no_task_run_twice` |
 | Tasks ran again in a rolling restart while all disks were slow, because one election took three terms. A candidate's wait began before its own disk had let its request out, and left no time for the voter's. It now begins afterwards, and is longer by twice that write. | the fault harness: seed 1008, on a busy disk | `replica`: `an_election_among_slow_disks_is_not_begun_again_before_it_can_end` |
 | The processes that run SQL inherited their store's logs, open for writing, and would have kept the disk of deleted ones. They now close them first. | the fault harness: seed 5006 could not unmount a dead store's volume | `cli`: `a_runner_holds_no_file_of_its_store` |
 | After a `close` had failed with `ESTALE`, the same mount went on showing the refused draft, and not the version that had been saved, until Linux released the file. Such a draft no longer stands for its name. | the fault harness with `--real-work`: seed 7001 | `cli`: the mount's `two_writers` |

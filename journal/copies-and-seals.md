@@ -1,10 +1,10 @@
-# Foreign files: copies under a seal, and writers placed by their outputs
+# A task reads a foreign file by a copy, under a seal
 
-**Problem.** Five shapes ran at 38 to 49% of the night's rate. In each, nearly every name is used on another partition than its home, and each
+**Problem.** [Five shapes](other-shapes.md) ran at 38 to 49% of the night's rate. In each, nearly every name is used on another partition than its home, and each
 use cost [a loan](borrowing-names.md): three records, a row on each side for two seconds, a claim, and about fifty lookups. In the kernel's
 benchmark, `foreign-reads` took four times the night's instructions.
 
-**Options for reads.**
+**Options.**
 
 1. *A loan for each name.* The design until `8466c6c`, whose parent is the loser here.
 2. *Lend a whole directory.* It may hold a million names, of which a reader wants three. Not built.
@@ -15,20 +15,8 @@ benchmark, `foreign-reads` took four times the night's instructions.
 Loans remain for all else, and are what a task falls back on, so the argument for progress is as it was. A name that a partition asks for
 twice in a short while is borrowed, or one hot file would cost a lookup for every task.
 
-**Options for placement.** Reads were now cheap and new names still dear, so a task should sit with its outputs rather than its inputs.
-
-1. *By group, and then by a neighbour in the graph,* which usually wrote its inputs. The loser is `b83ddc0`.
-2. *By the directory of its first output, for 2,048 writers;* in a directory that has spread, by the name's hash. `cbcdddb`.
-3. *The same, for 512 writers.* Chosen.
-
-| | 1 | 2 | 3 |
-| --- | --- | --- | --- |
-| night of 2M: messages that cross; the busiest partition over the mean | 11.5%; 1.17 | 7.6%; 1.25 | 9.3%; 1.19 |
-| records a task in `stencil` | 9.8 | 2.8 | 2.8 |
-| in `map-reduce` | 11.3 | 7.9 | 7.9 |
-| in `publish-by-rename`, whose two names have one hash | 4.7 | 0.03 | 0.04 |
-
-**Measured**, `06566e4` against `c16e6a9`, which also has shorter paths for a loan that nobody contests. The first two columns are from
+**Measured**, `06566e4` against `c16e6a9`, which also [places writers by their outputs](placing-writers.md), and has shorter paths for a loan that nobody contests.
+The first two columns are from
 `cargo bench -p tablestack-kernel`, and are counts: callgrind's on 60,000 tasks, and records on 300,000. The last is from `tablestack bench` with
 300,000 tasks and 500 workers, in alternation. **The machine's load was 75 to 165**, so it is rough, and the rates of those runs say nothing.
 
@@ -46,16 +34,8 @@ twice in a short while is borrowed, or one hot file would cost a lookup for ever
 **The price.** To change or delete a file, its home must hear from every partition that has looked up *any* file of its directory in the
 last 30 s. So one that is down holds up more than it did. New names never wait. A directory whose seal was broken goes by loans for good.
 
-**A wrong guess.** We took the cost for that of reads, and copies alone gave `foreign-reads` a tenth. Its *writes* are foreign too. A task is placed
-when a sender first mentions it, 100,000 lines before its own line tells its group or its outputs. That is still so, and its two new names
-still cost two loans. A task could be moved when it is defined, leaving a row that forwards its mail. That was not built.
+**A wrong guess.** We took the cost for that of reads, and copies alone gave `foreign-reads` a tenth. [Its writes are foreign too](placing-writers.md).
 
 We also suspected that a partition gives its workers away while its tasks fetch their inputs. Keeping them, a change of two lines, gained nothing
 in three pairs of runs on the busy machine, and was not committed. A query showed the workers evenly shared as it was.
-
-**A commit of a million writes** is still one piece. Its plan finds rows by hash, and it copies its effects once. With 300,000 writes and as many
-messages, the longest entry went from 535 to 244 ms in one pair of runs, and from 382 to 243 in another. To bound it, its rows would have to be
-put in place over many entries and hidden until the last, from listings and snapshots too. That was not built either.
-
-**Long names.** With 120 bytes alike at the start of each, the night took 132,000 instructions a task, since names were compared in a loop.
-With `memcmp` for long ones it takes 57,000.
+On separate machines [the same change was made after all](separate-machines.md), in `0110a95`, together with another.

@@ -1,6 +1,6 @@
 # Mending damage
 
-**The problem.** Checksums kept damage from being served, but nothing mended a tape, so three bad sectors
+**Problem.** Checksums kept damage from being served, but nothing mended a tape, so three bad sectors
 over the years could lose a file. Worse, a leader that read an old entry for a follower could not tell
 released bytes from damaged ones, and sent both.
 
@@ -24,14 +24,15 @@ truncate an older file that it has opened for reading; and it panics if an older
 batches. The last cannot be seen beforehand, so the panic marks the log, and costs one more start. Brief runs
 of the fuzzer, on logs of one file, had found none of these.
 
-**A torn tail, or damage.** The engine cuts its newest file at the first bad record. Batches carry serial numbers, which give away a
+**A torn tail, or damage.** The engine cuts its newest file at the first bad record. Batches carry [serial numbers](../crates/store/src/disk/serial.rs), which give away a
 cut that takes saved ones. At first we let the engine cut, compared afterwards, and saved the file again from memory; a store that died
 in between had lost it. Putting the cut off until the engine has opened would not do either, since it writes a new header at once. So our
-own file system refuses it. That must know the log's badge before the engine has read anything, so the badge has a file of its own.
+own file system refuses it. That must know the log's *badge*, a random mark that stands beside each serial number, before the engine has read anything, so the badge has a file of its own.
 
 A log that is damaged for one partition is copied to `damaged/`, and not moved. Moving it would harm the shard's other
 partitions, so that unrelated damage on two stores could stop one. Hard links would not keep it, since files are written over.
 
-**Limits.** The scrub reads through the page cache, so it sees the disk only once a page has left that. It
+**Limits.** Damage to the very end of a log looks like a torn tail, and is cut off. With replicas that is an old disk, which is safe.
+The scrub reads through the page cache, so it sees the disk only once a page has left that. It
 checks the entries that a log holds, and not those that wait to be purged; damage there is found at the next
 start, and costs the whole log. Writes wait while a mended log moves to new files.

@@ -7,6 +7,7 @@ programs, kept in [`spikes/`](spikes), tried each one that installs from a publi
 **The work**, the same for all: three servers on 7 cores, a commit fsynced on a majority where the
 engine can. `submit` inserts 32 tasks; `exchange` records 32 results under their leases, moves 8
 messages for 3 tasks, and leases 32 more. No sleeps, files or contention, and nothing across partitions.
+The table is of 48 workers on a quiet machine, except for Tarantool. The spikes' own pages have earlier runs, on a busy machine and with other settings, so their figures differ.
 
 | engine | thousand tasks/s | CPU µs a task | after `kill -9` | why not |
 | --- | --- | --- | --- | --- |
@@ -24,7 +25,7 @@ and no FoundationDB server was found to install.
 TLS and serialization are libraries.
 
 **What the winning row hides.** It has no checkpoints, TLS or SQL, and its workers share a few
-connections. It showed room, not a result.
+connections. It showed room, not a result: [the first whole system](kernel-cost.md) spent about 100 µs on a task.
 
 **Wrong guess.** We expected consensus to be the cost. The tables were: with `BTreeMap`s the spike took
 three times the CPU that it did with paged rows. And hot rows are real: PostgreSQL, with one task a

@@ -1,5 +1,7 @@
 # The first runs on separate machines
 
+> This is a record, not a decision. Its power cuts found a bug that lost acknowledged files, and led to [a stricter rule for rejoining](rejoining.md).
+
 [The present figures](../docs/separate-machines.md) replace these. They had eight virtual machines of 8 cores and 32 GB, on busy hosts, and ran `586a26a`.
 All but the failed power cuts were verified.
 
@@ -15,7 +17,7 @@ All but the failed power cuts were verified.
 ## Before those
 
 These had four stores, three machines for workers, and one for submitters and checks, of that kind. Except in the repeated power cuts, the stores ran
-`b7deca8` without `f98e67a`, in which every replica ran every call. A night of 16M tasks ran at 176,000 a second, verified, for 108 µs of store CPU and 650 bytes
+`b7deca8` without the change in `f98e67a`, in which every replica ran every call. A night of 16M tasks ran at 176,000 a second, verified, for 108 µs of store CPU and 650 bytes
 a replica. One of 8M, paced at 117,000, reached 113,000, with ready to started at 213 ms at p99.
 
 The three runs below had 16 work partitions, 300 workers of 64 slots, and a night paced at 12,000 tasks a second. Beside it, twelve clients
@@ -64,6 +66,7 @@ The night's seed was 1, the default; the first run's was not recorded. Again the
 
 All 44 `.rewrite` files still had version 2 in their headers, since the fix also syncs a log's folder when it is opened. So this run
 did not reach the corrected check of a version 1 header, which has a unit test. Nor does it show what a partition does when all its replicas set their logs aside.
+Since `fdc08e9` it [serves nothing, and says why](rejoining.md).
 
 ## A cut, a slow store and a lost one: passed
 

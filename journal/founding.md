@@ -1,6 +1,6 @@
 # Founding a cluster exactly once
 
-**The problem.** A replica with an empty disk must not vote, since it may have forgotten a promise. A new
+**Problem.** A replica with an empty disk must not vote, since it may have forgotten a promise. A new
 cluster has nothing but empty disks. Something has to tell the two apart, and must not be said twice.
 
 **Options.** The choice rests on reasoning alone.

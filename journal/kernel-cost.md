@@ -1,7 +1,9 @@
-# What the kernel costs
+# Tuning the kernel
+
+> Tuning did not reach the target. What removed the factor of three was [followers that do not run calls at all](patches.md).
 
 **Problem.** The first whole system spent about 100 µs of store CPU on a task of the night, against a
-target of 50. Profiles put three quarters of that in the kernel, which each of three replicas runs, and 2% of
+target of 50. Profiles put three quarters of that in the kernel, which each of three replicas then ran, and 2% of
 the shard threads in Raft.
 
 **How it was measured.** `cargo bench -p tablestack-kernel` runs 16 partitions on one thread, with no I/O.
@@ -27,12 +29,9 @@ is submitted, at each message, at its start and at its commit. Those are 100 ms 
 its rows cold. A task that only sleeps costs 2.9 µs, and one with dependants 4.2, so the night's cost is in
 its files and mail. With all 32 virtual cores busy, each replica takes about 22 µs.
 
+**Long names.** With 120 bytes alike at the start of each, the night took 132,000 instructions a task, since names were compared in a loop.
+With `memcmp` for long ones it takes 57,000 (`b7f21be`).
+
 **Wrong guesses.** We took the tree's search for the cause, since it led every profile. It was only where the
 misses landed, and three better searches changed nothing. And we designed for 5 µs a replica, by counting
 lookups at 60 ns.
-
-**What removed the factor of three** was [followers that do not run calls at all](patches.md).
-
-**Threads.** With four shards a store on 32 cores, a night ran at 107,000 tasks a second and ended in a long
-tail, as the busiest shard finished alone; with eight at 152,000; with sixteen no faster. A store now takes as many as
-its share of the cores.

@@ -1,4 +1,4 @@
-# Where a program's log is kept
+# A program's log: its end in a row, and the rest on the tape
 
 **Problem.** A log must outlive its worker, be there for a task that failed, and be reachable by SQL. Rows are in memory on
 three stores, a query reads only rows, and tasks that have no log must pay nothing.

@@ -4,7 +4,7 @@
 stay sound: a store may come back with a disk from before any number of moves, and must then ask the right
 replicas. A store also has to start and drop replicas, which no entry in their own logs can tell it to do.
 
-**Options.** This choice rests on reasoning, on the stories in `moving.rs`, and on the simulator.
+**Options.** This choice rests on reasoning, on [scripted tests](../crates/replica/tests/stories/moving.rs), and on the simulator.
 
 1. *Configuration entries in each log*, as Raft's authors describe. An old disk then has an old configuration,
    perhaps an uncommitted one, a truncation must undo one, and a removed replica must keep its last for ever

@@ -1,5 +1,7 @@
 # Slots: a whole worker stays at one partition at a time
 
+> Since then, whom a partition asks for workers has [changed twice](asking-for-workers.md). The design stands.
+
 **Problem.** A capacity row must have one writer, so slots are lent to partitions. Yet no slot may idle
 while a task that fits is ready anywhere, a wide task needs many slots of *one* worker on *its*
 partition, and a worker's connections and heartbeats must not grow with the cluster.
@@ -10,7 +12,7 @@ partition, and a worker's connections and heartbeats must not grow with the clus
    protocol to gather slots from other partitions, and two that gather from one worker can deadlock.
    Reports are split among the grants too, so each batch is a few times smaller.
 2. *A broker on the map partition matches idle slots with backlogs.* Running jobs then stall with it.
-3. *A worker lends all its free slots to one partition, which may send it on.* The old grant drains.
+3. *A worker lends all its free slots to one partition, which may send it on.* Its *grant*, the old partition's row for it, then drains.
 
 **Choice.** 3. All of a worker's slots end up in one place by themselves, so a wide task only has to wait.
 In a large cluster a worker has one grant and one heartbeat. In a small one workers circulate like

@@ -4,7 +4,7 @@
 leaders everywhere and every single-partition write succeeds. But no parcel passes between A's partitions and B's,
 so mail, loans of names and whole jobs wait for as long as the cut lasts.
 
-**Options.** This choice rests on reasoning, and on the stories in `streams.rs`.
+**Options.** This choice rests on reasoning, and on [scripted tests](../crates/replica/tests/stories/streams.rs).
 
 1. *Hand the leadership over.* Both ends see the same silence, so they need a rule for who yields, and the map hands
    it back five seconds later. With three stores it ends with all leaders on two, or on one.

@@ -1,5 +1,7 @@
 # Followers take the leader's pages, and do not run its calls
 
+> Since then, patches come [every two seconds, and in parts](store-cost.md), and a follower that a patch does not fit [takes the leader's tables](divergence.md).
+
 **Problem.** A task of the night cost 86 to 93 µs of store CPU, against a target of 50. About 60 of those were the kernel,
 20 on each of three replicas, and [tuning it](kernel-cost.md) had gone flat. Two of the three runs produce answers that nobody hears.
 
@@ -21,7 +23,7 @@
 | every replica runs the calls; two machines | 59,474; 58,265 | 93; 89 |
 | patches; the same two | 89,824; 66,550 | 55; 78 |
 
-The 78 was that machine's first run, and its host was busy. [The benchmarks](../docs/benchmarks.md) have alternating runs at full size.
+The 78 was that machine's first run, and its host was busy. No pair at full size isolates this change.
 A patch has about 480 bytes for each task, and making it takes 6 µs. Followers hold packed pages, so memory fell too.
 
 **What makes it safe.** A page that two images share was not touched between them. So a patch fits any replica whose state lies between
@@ -34,15 +36,13 @@ simulator compares every patched replica with its leader, row by row.
 - Trees had to cut their leaves alike on every replica. They did not: a tree that was loaded from a checkpoint had other bounds between
   its leaves than one that never stopped. Now a leaf is always listed under its first key.
 - A freeze copied a pointer for every page, 45,000 of them at the end of a night, and now there would be four such copies a second. Trees got a third level.
-- An heir is told to run its log before the leader stops taking calls for a handover.
+- The follower that is to take over is told to run its log before the leader stops taking calls for a handover.
 
 **The price.** Calls that are scattered over a large table dirty a page each, and a patch would then cost more than running them.
-The leader gives up a patch at four times the size of its calls, and sends none for eight seconds. A quiet partition sends none either.
+The leader gives up a patch at four times the size of its calls, and sends none for four intervals. A quiet partition sends none either.
 After a failover the survivors have more to do than before, which was not so when all did everything. And `applied` on a follower
 lags by design.
 
 **Wrong guesses.** We had written this option off as needing a replay that grows with the state; keeping the pages packed removes that.
 We then expected the allocator to be next, since it led the profile. In the one calm pair of runs `jemalloc` cost 55.3 µs against `mimalloc`'s 54.5, and was dropped: the
 time is the cache miss on fresh memory, whoever takes it. Keeping freed memory for some seconds gave 2 to 7% in four pairs of runs.
-
-Patches have since come [every two seconds, and in parts](store-cost.md).

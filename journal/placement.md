@@ -1,5 +1,7 @@
 # Where a task goes
 
+> Since then, a task [follows its outputs](placing-writers.md) before its neighbours, and a partition that is behind [gets less](sparing.md). The table is from before both.
+
 **Problem.** Mail, dependencies and names are cheapest within a partition, but a partition is one thread,
 and samples differ a thousandfold in size. The submitter must choose as it streams, in any order of lines,
 and choose alike when it resumes. `crates/jobfile/src/placement.rs` has the rules.
@@ -8,6 +10,7 @@ and choose alike when it resumes. `crates/jobfile/src/placement.rs` has the rule
 that cross partitions, and then the busiest partition's load over the mean, averaged over stretches of
 131,072 tasks. Both follow from the file alone, so the machine's load does not matter. The night sends
 6.25% of its messages to collectors, so about 6% is the floor. The first four files have the same lines.
+The *bound* is how many tasks of a group stay together.
 All blocks then had 4,096 lines, and only a task's first prerequisite was tried as its neighbour.
 
 | option | night | reversed | stage by stage | shuffled | one group | chains |
@@ -26,8 +29,6 @@ of several blocks unnecessary. The check for overload matters only when a group'
 home is chosen, as in a file written stage by stage. The bound was chosen on these figures, not on timed
 runs, and the survey does not count names that cross.
 
-Tasks have since come to [follow their outputs](copies-and-seals.md) before their neighbours.
-
 **What failed.** At first a run was 32 tasks that had no neighbour to join. In a file of chains those are
 32 heads, so 32 whole chains went to one partition: 1.38, and 3.91 without the check for overload. Now
 followers count toward the run.
@@ -38,3 +39,10 @@ Joining its first sender would put all of the night's collectors on the first sa
 **Speed.** On a busy 32-core machine, the survey planned 5M night tasks at 1.7M a second, in 400 MB,
 and 40M in 2.3 GB.
 Parsing is parallel; one thread looks each name up once a block, checks the graph and fills the chunks.
+
+## Groups that mislead
+
+Groups that say nothing true about a job [cost half the rate](other-shapes.md), since 94 to 97% of mail crossed. Ignoring all groups would cost the night (19% of its mail would cross, where 13% did).
+Ignoring those that the graph cuts across would harm jobs whose groups own directories and exchange mail. So groups are dropped
+only in a block where neither edges nor directories stay within them. With every task its own group, that went from 0.4 to 0.98 of the night.
+Only that rule was built (`5beb5be`).

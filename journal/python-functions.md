@@ -1,4 +1,4 @@
-# Python functions, beside Dask and Ray
+# Python functions queue at the worker, for warm interpreters
 
 **Problem.** Calls that do nothing should run five times as fast as on Dask and Ray, although each is saved on three replicas, and theirs are not.
 

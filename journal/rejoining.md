@@ -6,7 +6,7 @@ with B's vote, and the write is gone. `raft` adds a trap of its own. A heartbeat
 check of terms, so an old disk with an overwritten tail silently applies stale entries
 (`spikes/raft-rs-old-disk`).
 
-**Options.** This choice rests on reasoning, and on the stories in `crates/replica/tests`.
+**Options.** This choice rests on reasoning, and on the *stories* in [`crates/replica/tests`](../crates/replica/tests/stories), which are scripted tests of a few replicas.
 
 1. *Detect the old disk*, by a counter or a clean-shutdown mark. Whatever is on the disk is copied with it.
 2. *Catch up from a leader before voting.* Safe, but after a power cut nobody may vote, so there is no leader.
@@ -16,7 +16,7 @@ check of terms, so an old disk with an overwritten tail silently applies stale e
 **Choice.** 4. The first proof works while a minority is down, and the second after a power cut. The price:
 with two of three down and only one back, the partition waits for the other.
 
-The harness met that price: of {A, B, C}, B restarted, and C was killed for good 0.2 s later. No rule that reads only disks and
+The fault harness met that price: of {A, B, C}, B restarted, and C was killed for good 0.2 s later. No rule that reads only disks and
 messages can go on there. Had C led, committed a write with B alone and been cut off, and had B come back as a copy from just
 before that write, A and B would hold the same bytes and hear the same messages, and must not go on. Two ways round it were
 weighed, by reasoning alone, and left:
@@ -30,7 +30,7 @@ Raft has no member that takes entries and does not count. Making a suspect a lea
 with two suspects of three, the leader would commit alone. So the leader keeps acknowledgements back, and
 credits a suspect with no more than is committed already.
 
-**What the first design lacked.**
+**What the first design lacked.** A *life* is one run of a replica, from a start to its next stop.
 
 - *One round of answers is not enough for five replicas.* B acknowledges an entry and is rolled back. C
   answers B, and only then receives the entry, which commits on A, the old B and C. A is rolled back too, and

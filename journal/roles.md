@@ -1,6 +1,6 @@
 # Roles: check at the socket, revoke through the map
 
-**The problem.** Any client could call any procedure, also those that force a partition, and there was one SQL password.
+**Problem.** Any client could call any procedure, also those that force a partition, and there was one SQL password.
 All that follows rests on reasoning, except where it has a figure. Checking an exchange takes 120 to 160 ns (a release build, on a
 machine that was very busy), where a task costs the stores tens of microseconds.
 

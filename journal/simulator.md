@@ -1,9 +1,9 @@
-# The simulator's shape
+# The simulator: one runtime with paused time
 
-**The problem.** The replicas have no I/O, but the client and the worker are ordinary async code. All of them
+**Problem.** The replicas have no I/O, but the client and the worker are ordinary async code. All of them
 must run in one thread, repeatably, and fast enough for 100,000 seeds.
 
-**The options**, weighed by reasoning alone:
+**Options**, weighed by reasoning alone:
 
 - *A runtime for each simulated machine*, as turmoil has. Pauses and wrong clocks would then be exact for
   workers too, but every machine is stepped at every tick, also the idle ones.
@@ -26,7 +26,7 @@ a feature on for the real binary too.
 100. The profile is flat. A heavy seed takes about 3 s.
 
 **Wrong guesses.** We expected the kernel, which was new and untested, to fail at once. Its one deadlock took
-thousands of seeds to find (see `bugs.md`). As many failures were the simulator's own as the system's. It took
+thousands of seeds to find (see [the bugs](bugs.md)). As many failures were the simulator's own as the system's. It took
 the root directory's row for a leak; took a worker for idle while its slots were draining elsewhere; let a
 crash take bytes that a later log write had synced; timed clients on a network that lost their frames for
 good; and objected to two loans of one name in a directory that had been purged.

@@ -4,7 +4,7 @@
 entry crosses its link. One slow store thus slows all that it leads, though a healthy majority stands by. The
 first rule moved leadership only off a disk that finished nothing for a second.
 
-**Options.** This choice rests on reasoning and on the stories in `slowness.rs`. The thresholds were not tuned.
+**Options.** This choice rests on reasoning and on [scripted tests](../crates/replica/tests/stories/slowness.rs), or *stories*. The thresholds were not tuned.
 
 1. *Commit without the leader's disk.* It does nothing for a slow link, and the leader's tape would lag its rows.
 2. *The leader compares its followers' acknowledgements.* It cannot tell its own slow link from two slow followers.
@@ -24,7 +24,7 @@ store, though, because the founding map always put the next store second in line
 second places too, which helps after a crash as well.
 
 **The worse, the sooner.** On 16 machines at 150,000 tasks a second, a store with a slow disk and link had handed everything over after 2.7 s, and the rate was under 90% for four seconds.
-Most of that was the 1.5 s of patience. Now a beat counts up to four times if the delay is far over the limit, and an heir is not believed to be faster than its running mean (`dc3c87f`).
+Most of that was the 1.5 s of patience. Now a beat counts up to four times if the delay is far over the limit, and the follower that would take over is not believed to be faster than its running mean (`dc3c87f`).
 With a first form of that rule it took 1.5 s, and one second was under 90%; one run each. That form also counted a mild excess for less, and failed the first story, so it was not kept.
 Followers could instead depose a leader whose entries stay uncommitted, which needs nothing of its link. That was not built.
 

@@ -10,7 +10,8 @@ But a task's place is part of other tasks' rows, and a resumed submission must c
 2. *Move tasks.* Every reference to one would need forwarding. Not built.
 3. *Let the submitter choose by the backlogs, and save its choice.* Chosen.
 
-**Choice.** A partition is *spared* a block if it has a quarter more unfinished tasks than the median one, and a block more. Who is spared is pinned on the map partition with the block's hash, and
+**Choice.** A job file is submitted in *blocks* of lines, and the hash of each is first saved, or *pinned*, on the map partition.
+A partition is *spared* a block, and gets none of its new tasks, if it has a quarter more unfinished tasks than the median one, and a block more. Who is spared is pinned with the block's hash, and
 the first pin wins. So a block is placed only after it is pinned, and two submitters of one file cannot disagree. A spared partition is charged its share as if it had got it, or it would be the lightest afterwards, and get it all back.
 
 It works only while the submitter stays just ahead of the workers, as `run` does. Each job used to keep 1,024 ready tasks on each partition, which for twelve jobs was all their tasks. Now they share that number.
@@ -20,4 +21,9 @@ It works only while the submitter stays just ahead of the workers, as `run` does
 **The price.** Tasks are placed on the submitter's main thread, where they had one of their own; what that costs a single large job was not measured. A fast store ends up holding more. A file that is
 submitted all at once, as by `submit`, gains nothing.
 
-**What failed.** A paced submitter heard a backlog only in the answer to a chunk, so a spared partition [could stay spared](../docs/separate-machines.md#partitions-that-stayed-spared). It now asks those.
+**What failed.** A paced submitter heard a backlog only in the answer to a chunk, so a spared partition [could stay spared](../docs/separate-machines.md#partitions-that-stayed-spared). It now asks those (`404d8b5`).
+
+## A partition that is down
+
+This came earlier (`525ae0d`), and rests on reasoning. A plan must not depend on the cluster's health, or it could not be resumed. So only a new job leaves
+the partition out, and a running submitter holds its chunks, up to a bound, and feeds the others.

@@ -1,5 +1,7 @@
 # SQL: send the bottom of the physical plan to the images
 
+> Since then, [each session is a process](sql-runners.md), and only operators that are known to be cheap are sent to the rows. [Subqueries run first](sql-subqueries.md).
+
 **Problem.** A count by state over 10 million tasks must take under a second, and a query every second
 must cost a night under 5%. The rows are in frozen images on several stores. Sent to one store as they are,
 `tasks` alone is well over a gigabyte.
@@ -24,17 +26,6 @@ images small typed *questions*, and then *gives* each partition what it lacks. P
 down, which also hides whatever a deleted directory still holds. The cost is that the coordinator keeps every
 directory below the queried prefix in memory, counted against the limit.
 
-**Holding images.** A replica's image expires in 3 s, and while it lives each write copies its page. So the
-SQL service holds what it needs by an open connection, which ends with the query or with its coordinator,
-and then tells every store to release the epoch. A partition that hears of the release first freezes nothing.
-Holds are taken late, so a query depends only on partitions that it reads.
-
-**The wire.** `datafusion-postgres` and its catalog turn on all of DataFusion's default features (Parquet,
-four compressors), and no dependant can turn them off. And pgwire's query loop collects all rows of an
-extended query before it sends one, reserves memory for as many rows as the client names, and hears a
-cancellation only until the first row. So we take pgwire's messages and SCRAM, and the loop is ours. psql's
-`\dt` and `\d` are recognised and rewritten. The price is that tools which browse `pg_catalog` do not work.
-
 **Panics.** DataFusion is large, and any client's text reaches it. Release builds now unwind, and a store
 aborts on any panic except on the threads that run queries, which only read. What unwinding costs the night
 was not measured.
@@ -50,26 +41,11 @@ and 2,000 workers, after a job of 10 million tasks that only sleep. Each figure 
 | count by state | 140 ms | 171 ms | 1 s |
 
 At a load average near 200 the medians were 67, 94, 1,056 and 563 ms. So the target is missed while the cores
-are saturated.
-
-**Where it waits** was traced later, in nights of 700,000 tasks at load averages of 80 to 115. These are medians in ms, of one run each.
-
-| | three runs as it was | with the map read beside the opening | and at normal priority |
-| --- | --- | --- | --- |
-| partition 0 commits the new epoch | 72, 68, 99 | 91, 52, 133 | 117, 56, 67 |
-| then the map is read | 63, 29, 41 | 0 | 0 |
-| the slowest of 16 partitions commits an entry of that epoch | 439, 280, 299 | 303, 255, 480 | 383, 358, 486 |
-| meanwhile and after, the session waits for a core | 438, 150, 234 | 291, 246, 331 | 75, 78, 129 |
-| the whole query, which takes 13 to 18 ms of the session's CPU | 1,052, 546, 698 | 654, 597, 885 | 668, 637, 749 |
-
-So a query waits mostly for the partition that is furthest behind, as tasks do: their p99 was 310 to 590 ms in those runs. The map is now read
-beside the opening, a gain that the totals are too noisy to show. Priority stays low, since raising it did not show in them either. That last commit
-cannot be skipped: a leader that froze without it might be replaced by one that commits more under the old epoch, which another
-partition's image could then depend on.
+are saturated, and [the snapshot is why](snapshots.md#where-a-query-waits).
 
 What a query each second costs a night could not be told from the noise. At load averages over 100, nights of
 2 million tasks took 96 and 107 µs of store CPU a task with it, and 97 and 103 without, while their rates
-ranged from 38,000 to 103,000 a second. `bench` prints all these figures, under `sql`:
+ranged from 38,000 to 103,000 a second. [On an idle machine](../docs/benchmarks.md#queries) it was later at most 4 to 6%. `bench` prints all these figures, under `sql`:
 
 ```sh
 tablestack bench --tasks 10000000 --workers 2000 --worker-processes 4   # and again with --no-operator-query

@@ -35,7 +35,3 @@ With the limit at 1 GiB, two runaway queries were killed at 1.00 and 1.01 GiB, a
 
 **What we had missed.** Parsing 8,000 `union`s takes over 70 MB, before the limit on a statement's parts was looked at.
 Nobody had noticed until real memory was counted. That limit is now taken on the tokens too.
-
-**By worker.** A running task is found through its worker's leases: 12 ms with 40 million tasks stored on one store. A worker's
-finished tasks took 189 ms, since that passes over the parts that know the worker. An index would cost every task memory and a
-write, and task numbers do not follow the order of dispatch, so no range of pages can stand in for one.

@@ -1,4 +1,4 @@
-# Tables: rows in sorted copy-on-write pages, and no indexes
+# Tables: rows in sorted copy-on-write pages, and no index to rebuild
 
 **Problem.** A query each second and every checkpoint need an image of a partition, without pausing it.
 A replica restored from a checkpoint must then behave exactly like one that never stopped. And a task

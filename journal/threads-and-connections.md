@@ -1,6 +1,8 @@
-# A store's threads and connections
+# A store's threads: sockets apart from tables
 
-**The problem.** A partition's tables belong to one thread, and that thread must never wait: a stall of
+> The figures are from before [patches](patches.md), when every replica ran every call. [These](store-cost.md) are later.
+
+**Problem.** A partition's tables belong to one thread, and that thread must never wait: a stall of
 a second is an election, and one of five seconds expires leases. Yet a store has thousands of TLS
 connections, some of them slow, and a disk that others use too.
 
@@ -31,7 +33,12 @@ that other work kept at a load near 30. CPU a task, all replicas together, in tw
 
 The shards' time is nearly all the kernel's. Small batches cost far more: paced at 25,000 tasks a second,
 with a store paused on the way, sockets took 80 µs a task and writers 41. Nothing waits to fill a batch,
-so an idle machine spends its cores on latency. A short wait before waking a shard is untried.
+so an idle machine spends its cores on latency. Letting shards rest between polls was
+[tried later, on separate machines](separate-machines.md), and gained nothing.
+
+**How many shards.** With four shards a store on 32 cores, a night ran at 107,000 tasks a second and ended in a long
+tail, as the busiest shard finished alone; with eight at 152,000; with sixteen no faster. A store now takes as many as
+its share of the cores, rounded down to a power of two, and at most 16.
 
 **Wrong guesses.**
 
@@ -40,14 +47,3 @@ so an idle machine spends its cores on latency. A short wait before waking a sha
 - Old entries were to be read on the runtime's shared pool. `raft-engine` caches a block for each thread,
   keyed by its position and not by its engine, so a thread that read two logs could return the wrong
   log's entries. Each log has one reader.
-
-**A worker's connections.** Workers opened one to every store whose files they read. A small fetch now goes over
-one that is open, and a store without that partition passes it on. A worker keeps at most eight for calls and
-eight for blocks, beyond those in use.
-
-Breaking every connection of 2,000 workers three times (`bench/reconnect`, at a load of 110 to 280) reran 7,000
-to 52,000 tasks in three runs. A broken connection turned the client to the next replica, so each worker shook hands
-with every store. It now tries the same store once more: 2,075 connections, no election and no rerun, at a load of
-200. A wrong guess was to accept only one connection in each round of the runtime, to shield the heartbeats; the
-two worst runs had that. TLS resumption was not built, by reasoning: it helps neither a first connection nor one
-to a store that has restarted, and those are the crowds.

@@ -29,17 +29,4 @@ parser, `httparse`, and its types, and writes the response itself.
 loopback that took in over 500 MiB of noise, which the test of abused ports caught. It now stops after 256 KiB.
 
 The first page said "0.5 s left" of a night that had minutes to go, since it knew only the tasks submitted so far. `jobs` now
-says whether a job is `sealed`.
-
-**How large is a job?** That left most of a night without a time left, since `run` submits only just ahead of the workers. By reasoning:
-counting the file's lines first would read gigabytes once more, and a call of its own would be one more thing to time and to retry. So the
-submitter scales the tasks that it has read by the file's size, and the pins carry that. These are its errors before rounding, computed from the
-lengths of the lines (seed 4711):
-
-| shape | tasks | after 256 lines | at 1% | at 10% | at 50% |
-| --- | --- | --- | --- | --- | --- |
-| `night` | 2,000,000 | +8.4% | +4.1% | +2.4% | +1.0% |
-| `shuffled` | 300,000 | +2.7% | +1.5% | -0.1% | -0.1% |
-| `fan-in` | 300,000 | +35% | +31% | +28% | +26% |
-
-It errs upwards where later lines are longer: ids gain digits, and `fan-in` ends with one line that names all the others.
+says whether a job is `sealed`, and the number of its tasks is [estimated](job-estimates.md).

@@ -1,7 +1,8 @@
 # A worker's tasks are chained through their own rows
 
 **Problem.** `tasks where worker = …` found running tasks by their leases, and all others by a pass over the job: 189 ms
-with 40M stored. An index is paid for by every task, and every page that it changes is [sent to the followers](patches.md).
+with 40M stored, against 12 ms for a running one. At first we left it so, since task numbers do not follow the order of dispatch, and so no range of pages can stand in for an index.
+An index is paid for by every task, in memory and a write, and every page that it changes is [sent to the followers](patches.md).
 
 **Options**, weighed by reasoning. Only the last was built.
 
