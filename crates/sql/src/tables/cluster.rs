@@ -78,7 +78,7 @@ table! {
         /// Live: the entries that it has applied.
         applied: Integer = row.status.as_ref()?.applied,
         /// Live: the entries that any replica knows to be committed, and this one has not applied. A busy
-        /// partition's followers apply them a second's worth at a time.
+        /// partition's followers apply them two seconds' worth at a time.
         lag: Integer = row.committed.saturating_sub(row.status.as_ref()?.applied),
         /// Live: those of them that it has yet to receive, or to hear are committed.
         missing: Integer = row.committed.saturating_sub(row.status.as_ref()?.committed),

@@ -74,7 +74,7 @@ table! {
         /// When it happened.
         at: Timestamp = row.1.at,
         /// `election`, `worker_lost`, `worker_drained`, `attempt_failed`, `attempt_repeated`,
-        /// `directory_spread`, `job_ended`, `store_changed`, `replicas_moved` or `forced`.
+        /// `directory_spread`, `job_ended`, `store_changed`, `replicas_moved`, `forced` or `revoked`.
         kind: Text = row.1.kind.as_str(),
         /// The store, partition, worker, task, directory or job.
         subject: Text = &row.1.subject,
