@@ -16,7 +16,7 @@ Loans remain for all else, and are what a task falls back on, so the argument fo
 twice in a short while is borrowed, or one hot file would cost a lookup for every task.
 
 **Measured**, `06566e4` against `c16e6a9`, which also [places writers by their outputs](placing-writers.md), and has shorter paths for a loan that nobody contests.
-The first two columns are from
+Each cell has the figure before, and then after. The first two columns are from
 `cargo bench -p tablestack-kernel`, and are counts: callgrind's on 60,000 tasks, and records on 300,000. The last is from `tablestack bench` with
 300,000 tasks and 500 workers, in alternation. **The machine's load was 75 to 165**, so it is rough, and the rates of those runs say nothing.
 
@@ -34,7 +34,7 @@ The first two columns are from
 **The price.** To change or delete a file, its home must hear from every partition that has looked up *any* file of its directory in the
 last 30 s. So one that is down holds up more than it did. New names never wait. A directory whose seal was broken goes by loans for good.
 
-**A wrong guess.** We took the cost for that of reads, and copies alone gave `foreign-reads` a tenth. [Its writes are foreign too](placing-writers.md).
+**A wrong guess.** We took the cost for that of reads, and copies alone gained `foreign-reads` only a tenth. [Its writes are foreign too](placing-writers.md).
 
 We also suspected that a partition gives its workers away while its tasks fetch their inputs. Keeping them, a change of two lines, gained nothing
 in three pairs of runs on the busy machine, and was not committed. A query showed the workers evenly shared as it was.

@@ -12,7 +12,7 @@ released bytes from damaged ones, and sent both.
 - *Ask the tables.* An extent that has changed and is still referred to is damaged. Every replica has it at
   the same address, so it is fetched like any other, and written in place. Chosen.
 
-The scrub asks its shard for 1,024 rows at a time. A frozen image would be simpler, but a pass takes hours,
+The *scrub*, which reads the whole disk in the background, asks its shard for 1,024 rows at a time. A frozen image would be simpler, but a pass takes hours,
 and the image would keep every page that had changed meanwhile.
 
 A committed entry whose bytes no replica in reach has is sent on as it is, or one lost file would keep a whole

@@ -2,7 +2,7 @@
 
 **Problem.** A follower that could not apply a [patch](patches.md) logged that, and ran the entries instead. But it tries a patch only on tables
 between the patch's two images, by a log that matches the leader's, and where rows are cut into pages follows from that log alone. So no
-delay, loss or crash explains a misfit: the two replicas differ. In a story, a follower that had lost a file went on to lead without it.
+delay, loss or crash explains a misfit: the two replicas differ. In a scripted test, a follower that had lost a file went on to lead without it.
 
 **Options**, by reasoning alone.
 

@@ -13,7 +13,7 @@ from partitions that no longer have them.
 3. *Force, and end whatever was in flight across partitions.*
 
 **Choice.** 3. Streams and inodes leap to unused numbers, loans are given back on both sides and written off, and
-running jobs are cancelled: a lost `Satisfied` would hang one, and a repeated one would start a task too early. Jobs are
+running jobs are cancelled: lost news that a prerequisite is done would hang one, and repeated news would start a task too early. Jobs are
 cancelled even if nothing was lost, because nobody can know that.
 
 The map partition is usually among the lost, so the command computes the new map itself and hands it to the stores, with

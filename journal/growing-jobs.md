@@ -11,7 +11,7 @@ is known by their count, and a result is a 32-byte hash. All the choices here re
 - *The hash of its id chooses a home, which numbers it.* This was chosen. It costs an index from id to number, in growing jobs only, and gives up
   groups. A repeated id is seen in one place, and is simply the same task.
 
-**Programs take the same road as tasks.** A batch goes to one partition, which posts each task to its home. Sending to the homes
+**A client's tasks take the same road as spawned ones.** A batch goes to one partition, which posts each task to its home. Sending to the homes
 directly would save a hop, but a program that died could then leave a task waiting for one that was never saved. With one
 call in flight, what is saved is always a prefix.
 
@@ -19,7 +19,7 @@ call in flight, what is saved is always a prefix.
 
 - *A mailbox.* It takes 64 KiB at most, reading it consumes, and nobody would write to it for a task that was skipped or killed its workers.
 - *A file for each.* One hot directory, no way to wait for one, and garbage that outlives the job.
-- *Beside the task's row, with a list of the tasks in the order that they ended.* This was chosen. A follower is a position in each partition's list, so
+- *Beside the task's row, with a list of the tasks in the order that they ended.* This was chosen. A client that follows the job is a position in each partition's list, so
   attaching is reading from 0. A later task fetches a value by id, and removing the job frees it all.
 
 **When it has ended.** The first idea was to add up "spawned" and "ended" over the partitions' reports. That is wrong, because the reports are of different

@@ -25,7 +25,7 @@ to whoever has an older one. The price is that nothing moves while the map parti
   before, in which it no longer votes.
 - A learner is made a voter only once it has this generation, and giving up a move begins a new one with the same voters.
   So no map that drops that replica can still be on its way to its store.
-- Replicas vote, and count testimony, only within their own generation, and listen only to its voters.
+- Replicas vote, and count the others' answers when they rejoin, only within their own generation, and listen only to its voters.
 - A suspect ignores a leader of a later generation, since its earlier life may have helped to settle that one.
 
 **Holes found on paper, before the code.**

@@ -2,11 +2,11 @@
 
 **Problem.** A store's memory ended a fifth higher after the third night than after the first, though each night had been removed. A leak, or fragmentation?
 
-**It is fragmentation.** We counted the bytes in use, around the allocator, through eight nights of 400,000 tasks on 2,000 workers. After each removal one store had
+**It is fragmentation.** We counted the bytes in use, around the allocator, through eight nights of 400,000 tasks on 2,000 workers, paced at 40,000 a second (`870ebbf`). After each removal one store had
 124, 137, 137, 138, 142, 139, 146 and 134 MiB in use, while its anonymous memory went from 377 to 462 MiB. By the allocator's own figures, some 45,000 lasting objects
 are spread over 2,600 pages, since each of 112 threads has its own for every size. Those of 12 to 80 KiB are the worst: about 700 of them, leaving out the commonest size, held 200 pages of 512 KiB.
-The three stores' disk was 0.19, 0.24, 0.23, 0.31, 0.35, 0.33, 0.31 and 0.35 GB. That run was of `870ebbf`, paced at 40,000 tasks a second.
 Besides, the system fills purged holes again when it makes huge pages, which added tens of MiB at rest.
+The disk levelled off: the three stores held 0.19, 0.24, 0.23, 0.31, 0.35, 0.33, 0.31 and 0.35 GB.
 
 | on a busy machine, one run each | three stores' memory after each night, GB |
 | --- | --- |

@@ -28,7 +28,7 @@ connection that has owed a status for 2 s gets no new requests. Workers' exchang
 
 **A wrong first version.** It stopped listening for the first copy once it had sent the second. Working
 through the numbers showed a cliff: at a latency just over 1.2 s every exchange would take 2.5 s, two of
-them would outlast the 4.7 s fence, and a slow store would make its workers drop their tasks. Now the first
+them would outlast the 4.7 s in which a worker [must renew its leases](leases.md), and a slow store would make its workers drop their tasks. Now the first
 copy stays awaited, and whichever is answered first counts.
 
 Every repeat of a call that may have been logged makes its outcome doubtful. The client keeps that one

@@ -13,7 +13,7 @@ and `true`, gave these milliseconds a task, in three runs:
 | the same with the commit hidden behind other tasks | 1.72 to 1.74 |
 
 So a task costs its program, about 0.65 ms of talk with its [keeper](keepers.md) and of sandbox, and a commit. **The commit alone is more than the target leaves**, so no
-cheaper sandbox can meet it with one slot. With 4 slots a round trip takes 2.7 ms, since a grant has one exchange in flight and a report waits for
+cheaper sandbox can meet it with one slot. With 4 slots a round trip takes 2.7 ms, since a worker has one exchange in flight and a report waits for
 the one before. But `xargs` starts its programs one after another, and gets no faster than 0.6 ms each, so from there on we are within the target, and at 16 ahead.
 
 | design | outcome |

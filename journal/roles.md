@@ -9,7 +9,7 @@ write on three disks. At the socket it costs a look at the call's first bytes, a
 know nothing of roles. The right is a column of the list of procedures, so a new procedure does not compile without one.
 One case does not fit a list: looking up a path is a `Transact`, which observers need. Theirs are decoded and inspected.
 
-**Another worker's task.** Grants are named by the worker's id, which anybody who lists tasks can read.
+**Another worker's task.** A worker reports under its id, which anybody who lists tasks can read. So one worker could finish another's tasks.
 
 | option | against it |
 | --- | --- |
