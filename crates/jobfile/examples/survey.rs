@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::BufReader;
 use std::time::Instant;
 use tablestack_jobfile::BLOCK_LINES;
-use tablestack_jobfile::plan::{Layout, Planned, plan_in_parallel};
+use tablestack_jobfile::plan::{Planner, parse_in_parallel};
 use tablestack_protocol::{JobId, PartitionId};
 
 /// About a second of the night. Balance is judged in each stretch of this many tasks.
@@ -33,32 +33,24 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
     let file = BufReader::with_capacity(1 << 20, File::open(arguments.next().ok_or("name a job file")?)?);
     let count: u16 = arguments.next().map_or(Ok(16), |count| count.parse())?;
-    let partitions = (0..count).map(PartitionId).collect();
+    let mut planner = Planner::new(JobId(1), &(0..count).map(PartitionId).collect::<Vec<_>>());
     let (mut messages, mut edges) = (Share::default(), Share::default());
     let (mut loads, mut stretches) = (vec![0u64; count.into()], Vec::new());
     let started = Instant::now();
-    for planned in plan_in_parallel(file, Layout { job: JobId(1), partitions, block_lines: BLOCK_LINES }) {
-        match planned {
-            Planned::Block { chunks, .. } => {
-                for chunk in chunks {
-                    loads[usize::from(chunk.partition.0)] += chunk.call.tasks.len() as u64;
-                    let receivers = chunk.call.tasks.iter().flat_map(|task| &task.spec.receivers);
-                    receivers.for_each(|to| messages.count(to.partition != chunk.partition));
-                    chunk.call.edges.iter().for_each(|(_, to)| edges.count(to.partition != chunk.partition));
-                }
-                let sum: u64 = loads.iter().sum();
-                if sum >= STRETCH {
-                    stretches.push(*loads.iter().max().unwrap_or(&0) as f64 * f64::from(count) / sum as f64);
-                    loads.fill(0);
-                }
-            }
-            Planned::End { tasks } => {
-                print!("{:.0} tasks/s; ", tasks as f64 / started.elapsed().as_secs_f64())
-            }
-            Planned::Invalid { flaw, .. } => return Err(flaw.into()),
-            Planned::Unreadable(error) => return Err(error.into()),
+    for block in parse_in_parallel(file, BLOCK_LINES) {
+        for chunk in planner.add(block?, &[])? {
+            loads[usize::from(chunk.partition.0)] += chunk.call.tasks.len() as u64;
+            let receivers = chunk.call.tasks.iter().flat_map(|task| &task.spec.receivers);
+            receivers.for_each(|to| messages.count(to.partition != chunk.partition));
+            chunk.call.edges.iter().for_each(|(_, to)| edges.count(to.partition != chunk.partition));
+        }
+        let sum: u64 = loads.iter().sum();
+        if sum >= STRETCH {
+            stretches.push(*loads.iter().max().unwrap_or(&0) as f64 * f64::from(count) / sum as f64);
+            loads.fill(0);
         }
     }
+    print!("{:.0} tasks/s; ", planner.finish()? as f64 / started.elapsed().as_secs_f64());
     let mean = stretches.iter().sum::<f64>() / stretches.len().max(1) as f64;
     let worst = stretches.into_iter().fold(0.0, f64::max);
     print!("crossing: {:.1}% of messages, {:.1}% of edges; ", messages.percent(), edges.percent());

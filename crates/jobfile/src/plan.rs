@@ -1,8 +1,8 @@
 //! Turns a job file into the calls that submit it.
 //!
-//! A plan depends on nothing but the file, its [`Layout`], and who is spared in each block, which is pinned
-//! with the block's hash. A resumed submission therefore makes the very same chunks again, and the
-//! partitions drop those that they have.
+//! The file is [parsed](parse) in blocks, which a [`Planner`] takes in order. A plan depends on nothing but
+//! the file, what the job's row fixes, and who is spared in each block, which is pinned with the block's hash.
+//! A resumed submission therefore makes the very same chunks again, and the partitions drop those that they have.
 
 use crate::block::Block;
 use crate::flaw::{Flaw, Problem};
@@ -11,9 +11,9 @@ use crate::placement::{Place, Placement, Position};
 use crate::source::{self, Text};
 use bytes::Bytes;
 use std::io::{self, BufRead};
-use std::{iter, mem};
+use std::mem;
 use tablestack_protocol::codec::{self, Encoded};
-use tablestack_protocol::jobs::{BlockHash, Job};
+use tablestack_protocol::jobs::BlockHash;
 use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
 use tablestack_protocol::{JobId, PartitionId, TaskRef};
@@ -26,40 +26,6 @@ pub const PLAN_VERSION: u32 = 3;
 const TASK_BYTES: usize = 24;
 const REFERENCE_BYTES: usize = 6;
 const EDGE_BYTES: usize = 10;
-
-/// What a job's row fixes about its plan.
-#[derive(Clone, Debug)]
-pub struct Layout {
-    pub job: JobId,
-    /// At least one.
-    pub partitions: Vec<PartitionId>,
-    pub block_lines: u32,
-}
-
-impl From<&Job> for Layout {
-    fn from(job: &Job) -> Layout {
-        Layout { job: job.id, partitions: job.partitions.clone(), block_lines: job.block_lines }
-    }
-}
-
-/// A plan is any number of `Block`s, and then one of the others.
-#[derive(Debug)]
-pub enum Planned {
-    Block {
-        hash: BlockHash,
-        tasks: u32,
-        chunks: Vec<Chunk>,
-    },
-    End {
-        tasks: u64,
-    },
-    /// The flaw was found in the block with this hash, or else at the end of the file.
-    Invalid {
-        hash: Option<BlockHash>,
-        flaw: Flaw,
-    },
-    Unreadable(io::Error),
-}
 
 #[derive(Debug)]
 pub struct Chunk {
@@ -95,21 +61,6 @@ pub fn parse_in_parallel(
     source::in_parallel(input, block_lines, prepare)
 }
 
-/// The whole plan, for a cluster in which nobody is ever spared.
-pub fn plan(input: impl BufRead, layout: Layout) -> impl Iterator<Item = Planned> {
-    let blocks = parse(input, layout.block_lines);
-    Planner::new(layout).run(blocks)
-}
-
-/// Makes the same plan as [`plan`], parsing on all cores.
-pub fn plan_in_parallel(
-    input: impl BufRead + Send + 'static,
-    layout: Layout,
-) -> impl Iterator<Item = Planned> {
-    let blocks = parse_in_parallel(input, layout.block_lines);
-    Planner::new(layout).run(blocks)
-}
-
 /// Makes a block's tasks, complete but for their own places and their receivers'.
 fn prepare(text: &Text) -> Parsed {
     let (mut works, mut ends) = (Vec::new(), Vec::new());
@@ -138,42 +89,17 @@ pub struct Planner {
 }
 
 impl Planner {
-    pub fn new(Layout { job, partitions, .. }: Layout) -> Planner {
+    /// A job has at least one partition.
+    pub fn new(job: JobId, partitions: &[PartitionId]) -> Planner {
         Planner {
             graph: Graph::default(),
             placement: Placement::new(partitions.len(), job.0 as usize),
-            filling: partitions.into_iter().map(|partition| Chunk::new(job, partition, 0)).collect(),
+            filling: partitions.iter().map(|&partition| Chunk::new(job, partition, 0)).collect(),
             full: Vec::new(),
         }
     }
 
-    fn run(mut self, mut blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator<Item = Planned> {
-        let mut ended = false;
-        iter::from_fn(move || {
-            let planned = match (!ended).then(|| blocks.next())? {
-                Some(Ok(parsed)) => {
-                    let (hash, tasks) = (parsed.hash, parsed.tasks());
-                    match self.add(parsed, &[]) {
-                        Ok(chunks) => Planned::Block { hash, tasks, chunks },
-                        Err(flaw) => Planned::Invalid { hash: Some(hash), flaw },
-                    }
-                }
-                Some(Err(error)) => Planned::Unreadable(error),
-                None => match self.finish() {
-                    Ok(tasks) => Planned::End { tasks },
-                    Err(flaw) => Planned::Invalid { hash: None, flaw },
-                },
-            };
-            ended = !matches!(planned, Planned::Block { .. });
-            Some(planned)
-        })
-    }
-
-    /// Checks what only the whole file can show, and returns the number of its tasks.
-    pub fn finish(&mut self) -> Result<u64, Flaw> {
-        self.graph.finish()
-    }
-
+    /// Takes the file's next block, and returns its chunks. After a flaw the planner is of no more use.
     pub fn add(&mut self, Parsed { mut block, .. }: Parsed, spared: &[u16]) -> Result<Vec<Chunk>, Flaw> {
         let indexes = self.graph.add(&block)?;
         self.placement.spare(spared, block.tasks.len());
@@ -196,6 +122,11 @@ impl Planner {
         }
         self.full.extend(self.filling.iter_mut().filter(|chunk| chunk.bytes > 0).map(Chunk::cut));
         Ok(mem::take(&mut self.full))
+    }
+
+    /// Checks what only the whole file can show, and returns the number of its tasks.
+    pub fn finish(&mut self) -> Result<u64, Flaw> {
+        self.graph.finish()
     }
 
     fn reference(&self, place: Place) -> TaskRef {

@@ -1,26 +1,25 @@
 //! A plan says what its file says, is always the same, and is local and even in any order of lines.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Cursor;
+use std::io::{self, Cursor};
 use tablestack_jobfile::generate::{Recipe, Shape};
-use tablestack_jobfile::plan::{
-    Chunk, Layout, PLAN_VERSION, Planned, Planner, parse, plan, plan_in_parallel,
-};
+use tablestack_jobfile::plan::{Chunk, PLAN_VERSION, Parsed, Planner, parse, parse_in_parallel};
 use tablestack_protocol::files::Spread;
 use tablestack_protocol::limits::CALL_BYTES;
 use tablestack_protocol::{Inode, JobId, PartitionId, TaskRef, codec};
 
-fn layout(partitions: u16, block_lines: u32) -> Layout {
-    Layout { job: JobId(3), partitions: (1..=partitions).map(PartitionId).collect(), block_lines }
+const JOB: JobId = JobId(3);
+
+fn partitions(count: u16) -> Vec<PartitionId> {
+    (1..=count).map(PartitionId).collect()
 }
 
-fn chunks(plan: impl Iterator<Item = Planned>) -> Vec<Chunk> {
-    let chunks = |planned| match planned {
-        Planned::Block { chunks, .. } => chunks,
-        Planned::End { .. } => Vec::new(),
-        other => panic!("{other:?}"),
-    };
-    plan.flat_map(chunks).collect()
+/// The chunks of a valid job, when nobody is spared.
+fn plan(blocks: impl Iterator<Item = io::Result<Parsed>>, partition_count: u16) -> Vec<Chunk> {
+    let mut planner = Planner::new(JOB, &partitions(partition_count));
+    let chunks = blocks.flat_map(|block| planner.add(block.unwrap(), &[]).unwrap()).collect();
+    planner.finish().unwrap();
+    chunks
 }
 
 fn reversed(file: &[u8]) -> Vec<u8> {
@@ -40,7 +39,7 @@ fn scattered(file: &[u8]) -> Vec<u8> {
 /// The share of messages and edges that cross, and the busiest partition's load over the mean.
 fn quality(file: &[u8]) -> (f64, f64) {
     let (mut loads, mut crossing, mut all) = ([0; 16], 0, 0);
-    for Chunk { partition, call, .. } in chunks(plan(file, layout(16, 4096))) {
+    for Chunk { partition, call, .. } in plan(parse(file, 4096), 16) {
         loads[usize::from(partition.0 - 1)] += call.tasks.len();
         let receivers = call.tasks.iter().flat_map(|task| &task.spec.receivers);
         for to in receivers.chain(call.edges.iter().map(|(_, later)| later)) {
@@ -56,7 +55,7 @@ fn chunks_say_what_the_file_says() {
     for (&shape, block_lines) in Shape::ALL.iter().flat_map(|shape| [(shape, 1), (shape, 37), (shape, 4096)])
     {
         let file = Recipe::new(shape, 500, 1).to_vec();
-        let chunks = chunks(plan(&file[..], layout(5, block_lines)));
+        let chunks = plan(parse(&file[..], block_lines), 5);
         let (mut tasks, mut counts, mut edges) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for Chunk { partition, call, .. } in &chunks {
             let (next_chunk, count) = counts.entry(*partition).or_insert((0, 0));
@@ -95,7 +94,7 @@ fn chunks_say_what_the_file_says() {
 #[test]
 fn a_repeated_after_counts_once() {
     let file = b"{\"id\":\"a\",\"sim\":{}}\n{\"id\":\"b\",\"after\":[\"a\",\"a\"],\"sim\":{}}";
-    let call = chunks(plan(&file[..], layout(1, 10))).remove(0).call;
+    let call = plan(parse(&file[..], 10), 1).remove(0).call;
     assert_eq!((call.edges.len(), call.tasks[1].spec.after), (1, 1));
 }
 
@@ -104,8 +103,8 @@ fn the_cores_do_not_change_the_plan() {
     let file = Recipe::new(Shape::Shuffled, 20_000, 2).to_vec();
     let encoded =
         |chunks: Vec<Chunk>| chunks.into_iter().map(|chunk| (chunk.partition, codec::encode(&chunk.call)));
-    let alone = encoded(chunks(plan(&file[..], layout(7, 100))));
-    assert!(alone.eq(encoded(chunks(plan_in_parallel(Cursor::new(file), layout(7, 100))))));
+    let alone = encoded(plan(parse(&file[..], 100), 7));
+    assert!(alone.eq(encoded(plan(parse_in_parallel(Cursor::new(file), 100), 7))));
 }
 
 #[test]
@@ -131,7 +130,7 @@ fn so_has_a_change_in_where_writers_go() {
 fn hash_of_plan(line: impl Fn(u32) -> String) -> String {
     let (file, mut hasher) = ((0..20_000).map(line).collect::<String>(), blake3::Hasher::new());
     for file in [file.as_bytes(), &reversed(file.as_bytes())] {
-        for Chunk { partition, call, .. } in chunks(plan(file, layout(4, 1000))) {
+        for Chunk { partition, call, .. } in plan(parse(file, 1000), 4) {
             let tasks: Vec<_> = call.tasks.iter().map(|task| (task.number, &task.id)).collect();
             hasher.update(&codec::encode(&(partition, call.chunk, tasks, &call.edges)));
         }
@@ -142,7 +141,7 @@ fn hash_of_plan(line: impl Fn(u32) -> String) -> String {
 #[test]
 fn a_long_after_is_cut_into_calls() {
     let file = reversed(&Recipe::new(Shape::FanIn, 300_000, 1).to_vec());
-    let chunks = chunks(plan(&file[..], layout(1, 4096)));
+    let chunks = plan(parse(&file[..], 4096), 1);
     assert_eq!(chunks.iter().map(|chunk| chunk.call.edges.len()).sum::<usize>(), 299_999);
     assert!(chunks.iter().all(|chunk| codec::encode(&chunk.call).len() <= CALL_BYTES));
 }
@@ -153,7 +152,7 @@ fn writers_go_where_their_names_will_be() {
         let line = |task| {
             format!(r#"{{"id":"{task}","sim":{{"writes":[{{"path":"{}","bytes":1}}]}}}}"#, path(task)) + "\n"
         };
-        let chunks = chunks(plan((0..8000).map(line).collect::<String>().as_bytes(), layout(4, 1000)));
+        let chunks = plan(parse((0..8000).map(line).collect::<String>().as_bytes(), 1000), 4);
         let places = chunks.iter().flat_map(|chunk| {
             chunk.call.tasks.iter().map(|task| (task.id.parse().unwrap(), chunk.partition))
         });
@@ -163,7 +162,7 @@ fn writers_go_where_their_names_will_be() {
     assert!((40..8000).all(|task| small[&task] == small[&(task % 40)]));
 
     let large = homes(|task| format!("/all/{task}"));
-    let spread = Spread { over: layout(4, 1000).partitions, staying: Vec::new() };
+    let spread = Spread { over: partitions(4), staying: Vec::new() };
     assert!((4000..8000).all(|task| large[&task] == spread.home(Inode::ROOT, &task.to_string())));
 }
 
@@ -188,7 +187,7 @@ fn placement_is_local_and_even() {
 #[test]
 fn a_partition_is_given_little_while_it_is_spared_and_does_not_make_up_for_it() {
     let file = Recipe::new(Shape::Night, 200_000, 1).to_vec();
-    let (mut planner, mut given) = (Planner::new(layout(4, 4096)), [[0; 4]; 2]);
+    let (mut planner, mut given) = (Planner::new(JOB, &partitions(4)), [[0; 4]; 2]);
     for (number, block) in parse(&file[..], 4096).enumerate() {
         let half = usize::from(number >= 26);
         for chunk in planner.add(block.unwrap(), if half == 0 { &[0] } else { &[] }).unwrap() {

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tablestack_jobfile::generate::Recipe;
-use tablestack_jobfile::plan::{Layout, Planned, plan};
+use tablestack_jobfile::plan::{Parsed, Planner, parse};
 use tablestack_kernel::{Header, Kernel, streams};
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{Address, Extent, NewContent, Segment};
@@ -73,8 +73,9 @@ fn main() {
     let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, PARTITIONS, 0);
     let mut kernels: Vec<_> =
         partitions.iter().map(|&partition| Kernel::new(partition, map.clone())).collect();
-    let mut blocks =
-        plan(&file[..], Layout { job: JOB, partitions, block_lines: 4096 }).collect::<Vec<_>>().into_iter();
+    let mut planner = Planner::new(JOB, &partitions);
+    let plan = |block: Parsed| (block.tasks(), planner.add(block, &[]).expect("a valid job"));
+    let mut blocks = parse(&file[..], 4096).flatten().map(plan).collect::<Vec<_>>().into_iter();
 
     let (mut cluster, mut submitted) = (Cluster::default(), 0);
     let done = |kernel: &Kernel| kernel.scheduler.parts.get(&JOB).map_or(0, |part| part.progress.done);
@@ -82,7 +83,7 @@ fn main() {
     while rounds_left > 0 {
         rounds_left -= u64::from(kernels.iter().map(done).sum::<u64>() == tasks);
         while submitted <= cluster.round * TASKS_A_ROUND
-            && let Some(Planned::Block { tasks, chunks, .. }) = blocks.next()
+            && let Some((tasks, chunks)) = blocks.next()
         {
             submitted += u64::from(tasks);
             chunks.into_iter().for_each(|chunk| cluster.call(chunk.partition, chunk.call));

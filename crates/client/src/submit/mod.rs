@@ -22,7 +22,7 @@ use std::io::{self, BufReader};
 use std::pin::pin;
 use std::thread;
 use tablestack_jobfile::Flaw;
-use tablestack_jobfile::plan::{self, Chunk, Layout, Parsed, Planner};
+use tablestack_jobfile::plan::{self, Chunk, Parsed, Planner};
 use tablestack_protocol::jobs::{GetJob, Job, JobState, OpenJob, PinBlocks, SealJob, Spared, StopJob};
 use tablestack_protocol::{PartitionId, Refusal};
 use tokio::sync::{mpsc, watch};
@@ -155,7 +155,7 @@ impl<'a> Submission<'a> {
         pinned: mpsc::Sender<Pinned>,
     ) -> Result<u64, Halt> {
         let mut batches = pin!(blocks.ready_chunks(PINNED_AHEAD));
-        let (mut planner, mut from) = (Planner::new(Layout::from(&self.job)), 0);
+        let (mut planner, mut from) = (Planner::new(self.job.id, &self.job.partitions), 0);
         while let Some(batch) = batches.next().await {
             let last = batch.last().is_some_and(Option::is_none);
             let blocks = batch.into_iter().flatten().collect::<io::Result<Vec<_>>>().map_err(Error::from)?;
