@@ -7,6 +7,7 @@
 //! different file under the name of an existing job can never harm that job.
 
 mod estimate;
+mod lane;
 mod pacing;
 mod window;
 

@@ -1,17 +1,18 @@
 //! The chunks that are on their way.
 //!
-//! Each partition has a queue and a few calls in flight. The bound on bytes is on all queues together,
+//! Each partition has a [`Lane`]. The bound on bytes is on all lanes together,
 //! so that one partition can fall behind, through a failover say, while the others are fed.
 //!
-//! A partition that is down must not hold up the work of the others. So a queue that has long had no answer
+//! A partition that is down must not hold up the work of the others. So a lane that has long had no answer
 //! is *stuck*, and counts against a far larger bound. Its calls are repeated for as long as the submitter
 //! has anything else to do.
 
+use super::lane::Lane;
 use crate::task::Owned;
 use crate::{Client, Error, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 use tablestack_jobfile::plan::Chunk;
@@ -25,30 +26,12 @@ const WINDOW_BYTES: usize = 64 << 20;
 /// Some minutes of one partition, at the full rate.
 const STUCK_BYTES: usize = 1 << 30;
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// Enough to hide a round trip and a sync, and few enough not to crowd a partition's running work.
-const CALLS_IN_FLIGHT: usize = 4;
-/// The more partitions a block is cut for, the smaller its chunks. Up to so many of those count as one call.
-const SMALL_CHUNKS: usize = 8;
-const SMALL_CHUNKS_BYTES: usize = 256 << 10;
 
 pub(super) struct Window<'a> {
     client: &'a Client,
     job: JobId,
     lanes: BTreeMap<PartitionId, Lane>,
     calls: FuturesUnordered<Owned<(Chunk, Result<Backlog>)>>,
-}
-
-#[derive(Default)]
-struct Lane {
-    queue: VecDeque<Chunk>,
-    in_flight: usize,
-    /// Of the queue and the calls together.
-    bytes: usize,
-    tasks: usize,
-    /// Since when it has waited for an answer.
-    waiting_since: Option<Instant>,
-    /// The latest answer.
-    backlog: Option<Backlog>,
 }
 
 impl<'a> Window<'a> {
@@ -91,18 +74,15 @@ impl<'a> Window<'a> {
         Ok(())
     }
 
-    /// The tasks that are on their way to a partition count as its own.
+    /// In the order of the job's partitions.
     pub fn backlogs(&self) -> impl Iterator<Item = Backlog> {
-        self.lanes.values().map(|lane| {
-            let saved = lane.backlog.unwrap_or_default();
-            Backlog { unfinished: saved.unfinished + lane.tasks as u64, ..saved }
-        })
+        self.lanes.values().map(Lane::backlog)
     }
 
     /// Sends each of the `wanted` that is idle a repeat of its first chunk, which it drops unread, and answers.
     pub fn ask_for_backlogs(&mut self, wanted: &[PartitionId]) {
         let lanes = self.lanes.iter().filter(|&(partition, _)| wanted.contains(partition));
-        let idle = lanes.filter(|(_, lane)| lane.in_flight == 0 && lane.backlog.is_some());
+        let idle = lanes.filter(|(_, lane)| lane.has_saved_all());
         for partition in idle.map(|(&partition, _)| partition).collect::<Vec<_>>() {
             let call = Submit { job: self.job, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
             self.enqueue(Chunk { partition, bytes: 0, call });
@@ -121,25 +101,16 @@ impl<'a> Window<'a> {
     }
 
     fn enqueue(&mut self, chunk: Chunk) {
-        let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
-        lane.bytes += chunk.bytes;
-        lane.tasks += chunk.call.tasks.len();
-        lane.queue.push_back(chunk);
+        let partition = chunk.partition;
+        self.lanes.entry(partition).or_default().push(chunk);
         self.launch(partition);
     }
 
     fn settle(&mut self, chunk: Chunk, answer: Result<Backlog>, may_repeat: bool) -> Result<()> {
         let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
-        lane.in_flight -= 1;
         match answer {
-            Ok(backlog) => {
-                (lane.backlog, lane.bytes) = (Some(backlog), lane.bytes - chunk.bytes);
-                lane.tasks -= chunk.call.tasks.len();
-                lane.waiting_since = (lane.in_flight > 0).then(Instant::now);
-            }
-            Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => {
-                lane.queue.push_front(chunk)
-            }
+            Ok(backlog) => lane.saved(chunk, backlog),
+            Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => lane.repeat(chunk),
             Err(error) => return Err(error),
         }
         self.launch(partition);
@@ -148,11 +119,7 @@ impl<'a> Window<'a> {
 
     fn launch(&mut self, partition: PartitionId) {
         let lane = self.lanes.entry(partition).or_default();
-        let limit =
-            |next: &Chunk| CALLS_IN_FLIGHT * (SMALL_CHUNKS_BYTES / next.bytes.max(1)).clamp(1, SMALL_CHUNKS);
-        while let Some(chunk) = lane.queue.pop_front_if(|next| lane.in_flight < limit(next)) {
-            lane.in_flight += 1;
-            lane.waiting_since.get_or_insert_with(Instant::now);
+        while let Some(chunk) = lane.launch() {
             let client = self.client.clone();
             self.calls.push(Owned::spawn(async move {
                 let answer = client.call(partition, chunk.call.clone()).await;

@@ -1,0 +1,123 @@
+//! The chunks for one partition: a queue, and a few calls in flight. The [window](super::window) makes the calls.
+
+use std::collections::VecDeque;
+use tablestack_jobfile::plan::Chunk;
+use tablestack_protocol::tasks::Backlog;
+use tokio::time::Instant;
+
+/// Enough to hide a round trip and a sync, and few enough not to crowd a partition's running work.
+const CALLS_IN_FLIGHT: usize = 4;
+/// The more partitions a block is cut for, the smaller its chunks. Up to so many of those count as one call.
+const SMALL_CHUNKS: usize = 8;
+const SMALL_CHUNKS_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct Lane {
+    queue: VecDeque<Chunk>,
+    in_flight: usize,
+    /// Of the queue and the calls together.
+    pub bytes: usize,
+    tasks: usize,
+    /// Since when it has waited for an answer.
+    pub waiting_since: Option<Instant>,
+    /// The latest answer.
+    answer: Option<Backlog>,
+}
+
+impl Lane {
+    pub fn push(&mut self, chunk: Chunk) {
+        self.bytes += chunk.bytes;
+        self.tasks += chunk.call.tasks.len();
+        self.queue.push_back(chunk);
+    }
+
+    /// The next chunk, if there is room for it in flight. It must come back as `saved` or to `repeat`.
+    pub fn launch(&mut self) -> Option<Chunk> {
+        let limit =
+            |next: &Chunk| CALLS_IN_FLIGHT * (SMALL_CHUNKS_BYTES / next.bytes.max(1)).clamp(1, SMALL_CHUNKS);
+        let chunk = self.queue.pop_front_if(|next| self.in_flight < limit(next))?;
+        self.in_flight += 1;
+        self.waiting_since.get_or_insert_with(Instant::now);
+        Some(chunk)
+    }
+
+    pub fn saved(&mut self, chunk: Chunk, answer: Backlog) {
+        self.in_flight -= 1;
+        self.bytes -= chunk.bytes;
+        self.tasks -= chunk.call.tasks.len();
+        self.waiting_since = (self.in_flight > 0).then(Instant::now);
+        self.answer = Some(answer);
+    }
+
+    pub fn repeat(&mut self, chunk: Chunk) {
+        self.in_flight -= 1;
+        self.queue.push_front(chunk);
+    }
+
+    /// Whether it has had chunks, and all of them are saved.
+    pub fn has_saved_all(&self) -> bool {
+        self.answer.is_some() && self.in_flight == 0 && self.queue.is_empty()
+    }
+
+    /// The tasks that are on their way to the partition count as its own.
+    pub fn backlog(&self) -> Backlog {
+        let saved = self.answer.unwrap_or_default();
+        Backlog { unfinished: saved.unfinished + self.tasks as u64, ..saved }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::iter;
+    use tablestack_protocol::limits::CALL_BYTES;
+    use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+    use tablestack_protocol::{JobId, PartitionId};
+
+    /// A lane that has been given chunks of these sizes, with one task each.
+    fn lane(sizes: &[usize]) -> Lane {
+        let mut lane = Lane::default();
+        for (chunk, &bytes) in (0..).zip(sizes) {
+            let tasks = vec![NewTask { number: chunk, id: "task".into(), slots: 1, spec: Spec::default() }];
+            let call = Submit { job: JobId(1), chunk, tasks, edges: Vec::new() };
+            lane.push(Chunk { partition: PartitionId(1), bytes, call });
+        }
+        lane
+    }
+
+    fn launch_all(lane: &mut Lane) -> Vec<Chunk> {
+        iter::from_fn(|| lane.launch()).collect()
+    }
+
+    #[test]
+    fn the_smaller_the_chunks_the_more_are_in_flight() {
+        let in_flight = |bytes| launch_all(&mut lane(&[bytes; 100])).len();
+        assert_eq!([CALL_BYTES, 256 << 10, 64 << 10, 32 << 10, 100].map(in_flight), [4, 4, 16, 32, 32]);
+    }
+
+    #[test]
+    fn tasks_count_toward_the_backlog_until_they_are_saved() {
+        let mut lane = lane(&[CALL_BYTES; 10]);
+        let mut calls = launch_all(&mut lane);
+        assert_eq!(lane.backlog().unfinished, 10);
+        lane.repeat(calls.remove(0));
+        assert_eq!(lane.backlog().unfinished, 10);
+        lane.saved(calls.remove(0), Backlog { unfinished: 500, ..Backlog::default() });
+        assert_eq!(lane.backlog().unfinished, 509);
+    }
+
+    /// An empty chunk under the first one's number would otherwise take its place, and its tasks would be lost.
+    #[test]
+    fn a_first_chunk_that_is_in_doubt_is_not_taken_for_saved() {
+        assert!(!Lane::default().has_saved_all());
+        let mut lane = lane(&[100; 2]);
+        let [first, second] = launch_all(&mut lane).try_into().unwrap();
+        lane.saved(second, Backlog::default());
+        assert!(!lane.has_saved_all());
+        lane.repeat(first);
+        assert!(!lane.has_saved_all());
+        let first = lane.launch().unwrap();
+        lane.saved(first, Backlog::default());
+        assert!(lane.has_saved_all());
+    }
+}
