@@ -22,6 +22,7 @@ const CATCH_UP: Duration = Duration::from_millis(500);
 const AMPLE_TASKS: u32 = 1024;
 /// Jobs that run side by side share that, and the looks, which are calls. There are at most so many shares.
 const MOST_SHARES: u32 = 12;
+/// Times the mean number of shares on a partition.
 const LOOK_EVERY: Duration = Duration::from_millis(15);
 /// A backlog is not being worked off if no task has ended for this long. Its size does not tell: it grows by
 /// itself, as the tasks that end release others.
@@ -73,12 +74,12 @@ impl Pacer {
     /// When to look again, if the submitter should hold back. Workers move to where the backlog is, so
     /// it is enough that most partitions have one.
     pub fn hold(&mut self, backlogs: impl Iterator<Item = Backlog>) -> Option<Instant> {
-        let (now, mut partitions, mut ample, mut ended) = (Instant::now(), 0, 0, 0);
-        let mut jobs = 1;
+        let (now, mut partitions, mut ample, mut all_shares, mut ended) = (Instant::now(), 0, 0, 0, 0);
         for backlog in backlogs {
-            jobs = backlog.jobs.clamp(1, MOST_SHARES);
+            let shares = backlog.jobs.clamp(1, MOST_SHARES);
             partitions += 1;
-            ample += u32::from(backlog.ready >= (AMPLE_TASKS / jobs).max(backlog.running / 4));
+            ample += u32::from(backlog.ready >= (AMPLE_TASKS / shares).max(backlog.running / 4));
+            all_shares += shares;
             ended += backlog.ended;
         }
         if ended != self.ended.0 {
@@ -86,7 +87,7 @@ impl Pacer {
         }
         let is_worked_off = now < self.ended.1 + STALLED_AFTER;
         (self.pace.follow_workers && 2 * ample > partitions && is_worked_off)
-            .then_some(now + LOOK_EVERY * jobs)
+            .then(|| now + LOOK_EVERY * all_shares / partitions)
     }
 }
 
@@ -144,5 +145,16 @@ mod tests {
         assert!(stalled_at.elapsed() <= STALLED_AFTER + LOOK_EVERY);
         assert_eq!(pacer.hold(backlogs([9000; 3], 100)), None);
         assert!(pacer.hold(backlogs([9000; 3], 101)).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_looks_are_shared_by_the_jobs_of_all_partitions() {
+        let pause = |jobs: [u32; 3]| {
+            let backlogs = jobs.map(|jobs| Backlog { ready: 9000, jobs, ..Backlog::default() });
+            let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
+            pacer.hold(backlogs.into_iter()).unwrap() - Instant::now()
+        };
+        assert_eq!([[0; 3], [6; 3], [60; 3]].map(pause), [1, 6, MOST_SHARES].map(|jobs| LOOK_EVERY * jobs));
+        assert_eq!([[10, 10, 1], [1, 10, 10]].map(pause), [LOOK_EVERY * 7; 2]);
     }
 }
