@@ -3,6 +3,7 @@
 use crate::workers::Workers;
 use crate::world::{Place, Sim};
 use crate::{Climate, Scenario, record, simulate};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::files::WriteOptions;
@@ -272,5 +273,23 @@ fn a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others()
             assert!(sim.now() - began < Duration::from_secs(1), "it took {:?}", sim.now() - began);
         };
         tokio::join!(biased; cut_power(sim, old[0], Duration::from_secs(5)), read);
+    });
+}
+
+#[test]
+fn a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter() {
+    let roomy = |scenario| Scenario { work_partitions: 3, workers: vec![(2, 64); 3], ..with_tcp(scenario) };
+    tell_with(roomy, async |sim, client| {
+        let _workers = Workers::start(sim);
+        // One group puts its partition behind for a few seconds. Nothing that follows refers to it.
+        let slow = |id| format!("{{\"id\":\"{id}\",\"group\":\"slow\",\"sim\":{{\"sleep_ms\":2000}}}}\n");
+        let quick = |id| format!("{{\"id\":\"{id}\",\"sim\":{{}}}}\n");
+        let file: String = (0..100).map(slow).chain((100..3000).map(quick)).collect();
+        let pace = Pace { rate: NonZeroU32::new(200), block_lines: NonZeroU32::new(10), ..Pace::default() };
+        let job = submit(&client, "job", file.as_bytes(), pace).await.unwrap();
+        let tasks_of = |kernel: &Kernel| kernel.scheduler.parts[&job.id].progress.tasks;
+        let least = sim.world().work_kernels().map(tasks_of).min().unwrap();
+        // A third is 1,000. Less shows that it was spared, and over half of that shows that it was not for good.
+        assert!((500..950).contains(&least), "it got {least} tasks");
     });
 }
