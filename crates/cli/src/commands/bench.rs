@@ -7,8 +7,7 @@ use crate::local::{self, LocalCluster, Role};
 use crate::operator::{Operator, Timings};
 use crate::report::JobReport;
 use crate::usage::Usage;
-use crate::{Global, block_on, global, job_file, output};
-use anyhow::{Context, bail};
+use crate::{Global, global, job_file, output};
 use serde_json::{Value, json};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -19,8 +18,6 @@ use tablestack_client::submit::Pace;
 use tablestack_jobfile::generate::{Recipe, Shape};
 use tablestack_net::Access;
 use tablestack_protocol::Inode;
-use tempfile::TempDir;
-use tokio::signal::unix::{SignalKind, signal};
 
 const JOB: &str = "bench";
 
@@ -53,17 +50,6 @@ pub struct Args {
     cluster: local::Shape,
 }
 
-/// A folder whose cluster is stopped, and which is deleted, however the command ends.
-struct Scratch(TempDir);
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        if let Err(error) = LocalCluster::down(self.0.path()) {
-            tracing::debug!("{error:#}");
-        }
-    }
-}
-
 /// What was measured between the first byte of the job file and the news of its last result.
 struct Run {
     report: JobReport,
@@ -76,36 +62,19 @@ struct Run {
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let parent = args.dir.clone().unwrap_or_else(env::temp_dir);
-    let scratch = TempDir::with_prefix_in("tablestack-bench-", &parent).map(Scratch);
-    let scratch = scratch.with_context(|| format!("cannot make a folder in {}", parent.display()))?;
-    let folder = scratch.0.path();
-    block_on(async {
-        // These are heard from now on, and acted on once the cluster is up, and so can be stopped.
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let cluster =
-            tokio::task::block_in_place(|| LocalCluster::up(folder, &args.cluster, global.timeout))?;
-        tokio::select! {
-            outcome = bench_all(&args, &cluster, folder, global.timeout) => outcome,
-            _ = interrupt.recv() => bail!("interrupted"),
-            _ = terminate.recv() => bail!("terminated"),
-        }
+    local::temporarily(&parent, "tablestack-bench-", &args.cluster, global.timeout, async |cluster| {
+        bench_all(&args, cluster, global.timeout).await
     })
 }
 
-async fn bench_all(
-    args: &Args,
-    cluster: &LocalCluster,
-    folder: &Path,
-    timeout: Duration,
-) -> anyhow::Result<()> {
+async fn bench_all(args: &Args, cluster: &LocalCluster, timeout: Duration) -> anyhow::Result<()> {
     let access = Access::load(&cluster.access_file())?;
     let client = global::connect(&access, timeout).await?;
     let first = args.measures.recipe(args.shape);
     for night in 0..args.nights.map_or(1, NonZeroU32::get) {
         let recipe = Recipe { seed: first.seed.wrapping_add(night.into()), ..first };
         let operator = Operator::connect(access.clone(), timeout).await?;
-        let (mut figures, verification) = bench(args, recipe, cluster, folder, &client, operator).await?;
+        let (mut figures, verification) = bench(args, recipe, cluster, &client, operator).await?;
         if args.nights.is_some() {
             figures["left"] = json!(Leftovers::after_removing(&client, cluster, JOB, &recipe.root()).await?);
         }
@@ -119,11 +88,10 @@ async fn bench(
     args: &Args,
     recipe: Recipe,
     cluster: &LocalCluster,
-    folder: &Path,
     client: &Client,
     mut operator: Operator,
 ) -> anyhow::Result<(Value, Verification)> {
-    let file = args.job.clone().unwrap_or_else(|| folder.join("job.jsonl"));
+    let file = args.job.clone().unwrap_or_else(|| cluster.folder().join("job.jsonl"));
     if args.job.is_none() {
         eprintln!("generating the job");
         job_file::generate(recipe, &file).await?;

@@ -13,45 +13,61 @@ use tablestack_net::Access;
 
 const TASKS: u64 = 5_000;
 
-/// Start a local cluster, run and verify a small night on it, and show what to try next
+/// Start a local cluster, run and verify a small night on it, remove it, and show what to try next
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's folder [default: that of the access file]
+    /// Use the cluster that `up` would start, and leave it running
+    #[arg(long)]
+    keep: bool,
+    /// Likewise, in this folder
     #[arg(long)]
     dir: Option<PathBuf>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let folder = global.local_folder(args.dir.as_deref())?;
-    let cluster = LocalCluster::up(&folder, &local::Shape::default(), global.timeout)?;
-    eprintln!("A cluster is up in {}: {}.", folder.display(), cluster.shape());
-    block_on(async {
-        let client = &connect(&Access::load(&cluster.access_file())?, global.timeout).await?;
-        // A fresh seed gives fresh paths, so the demo can be repeated.
-        let seed = client.random() % 1_000_000;
-        let (name, file) = (format!("demo-{seed}"), folder.join("demo.jsonl"));
-        job_file::generate(Recipe::new(Shape::Night, TASKS, seed), &file).await?;
-        let tasks = output::counted(TASKS, "task");
-        eprintln!("Running {tasks} that exchange messages and files, from {}.", file.display());
-        eprintln!("Each holds a slot for 20 to 200 ms, so the number of slots sets the pace.\n");
-        let report = job_file::run(client, &name, job_file::open(&file)?, Pace::default()).await?;
-        report.print(global)?;
-        report.outcome()?;
-        let verification =
-            Verification::of(client, &name, job_file::open(&file)?, Leniency::default()).await?;
-        if !global.json {
-            output::line(&verification)?;
-        }
-        verification.outcome()?;
+    let shape = local::Shape::default();
+    if args.keep || args.dir.is_some() {
+        let cluster = LocalCluster::up(&global.local_folder(args.dir.as_deref())?, &shape, global.timeout)?;
+        let seed = block_on(night(&cluster, global))?;
         suggest(&cluster, args.dir.as_deref(), seed);
-        Ok(())
-    })
+    } else {
+        let work = async |cluster: &LocalCluster| night(cluster, global).await.map(drop);
+        local::temporarily(&env::temp_dir(), "tablestack-demo-", &shape, global.timeout, work)?;
+        eprintln!("\nThe cluster is stopped and removed. For one to look around in, try:\n");
+        eprintln!("    {} demo --keep", program());
+    }
+    Ok(())
+}
+
+/// Runs and verifies a night, and returns its seed.
+async fn night(cluster: &LocalCluster, global: &Global) -> anyhow::Result<u64> {
+    eprintln!("A cluster is up in {}: {}.", cluster.folder().display(), cluster.shape());
+    let client = &connect(&Access::load(&cluster.access_file())?, global.timeout).await?;
+    // A fresh seed gives fresh paths, so the demo can be repeated.
+    let seed = client.random() % 1_000_000;
+    let (name, file) = (format!("demo-{seed}"), cluster.folder().join("demo.jsonl"));
+    job_file::generate(Recipe::new(Shape::Night, TASKS, seed), &file).await?;
+    let tasks = output::counted(TASKS, "task");
+    eprintln!("Running {tasks} that exchange messages and files, from {}.", file.display());
+    eprintln!("Each holds a slot for 20 to 200 ms, so the number of slots sets the pace.\n");
+    let report = job_file::run(client, &name, job_file::open(&file)?, Pace::default()).await?;
+    report.print(global)?;
+    report.outcome()?;
+    let verification = Verification::of(client, &name, job_file::open(&file)?, Leniency::default()).await?;
+    if !global.json {
+        output::line(&verification)?;
+    }
+    verification.outcome()?;
+    Ok(seed)
+}
+
+/// As it was typed, since it may not be on the path yet.
+fn program() -> String {
+    env::args_os().next().map_or("tablestack".into(), |program| program.to_string_lossy().into_owned())
 }
 
 fn suggest(cluster: &LocalCluster, chosen_folder: Option<&Path>, seed: u64) {
-    // As it was typed, since it may not be on the path yet.
-    let program =
-        env::args_os().next().map_or("tablestack".into(), |program| program.to_string_lossy().into_owned());
+    let program = program();
     let folder_flag = chosen_folder.map_or(String::new(), |folder| format!(" --dir {}", folder.display()));
     eprintln!("\nThe cluster is still running.");
     if let Ok(link) = cluster.dashboard() {

@@ -19,9 +19,11 @@ mod joined;
 mod ports;
 mod processes;
 mod shape;
+mod temporary;
 
 pub use processes::{Node, Role};
 pub use shape::Shape;
+pub use temporary::temporarily;
 
 use crate::founding::{self, OBSERVER_FILE, STORE_FILE, StoreFile, WORKER_FILE};
 use crate::global::ACCESS_FILE;
@@ -85,6 +87,10 @@ impl LocalCluster {
 
     pub fn is_in(folder: &Path) -> bool {
         folder.join(SHAPE_FILE).exists()
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
     pub fn access_file(&self) -> PathBuf {

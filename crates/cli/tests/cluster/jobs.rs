@@ -8,6 +8,7 @@ use std::io::Write;
 use std::process::{Child, Stdio};
 use tablestack_jobfile::BLOCK_LINES;
 use tablestack_jobfile::generate::{Recipe, Shape};
+use tempfile::TempDir;
 
 const SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../reference/small.jsonl");
 /// Enough slots that sleeping is not what a test waits for.
@@ -147,6 +148,18 @@ fn cancelling_ends_a_submission_that_waits_for_its_file() {
     cluster.run(&["job", "cancel", "night"]).ok();
     eventually("the submitter has stopped", || submitter.try_wait().unwrap().is_some());
     assert_eq!(submitter.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn the_demo_leaves_nothing_behind() {
+    let home = TempDir::with_prefix("tablestack-test-").unwrap();
+    let mut demo = tablestack(&["demo"]);
+    demo.envs(["HOME", "XDG_DATA_HOME", "TMPDIR"].map(|name| (name, home.path())));
+    assert!(Outcome::of(&mut demo, &[]).ok().text().contains("verified"));
+    assert_eq!(fs::read_dir(home.path()).unwrap().count(), 0);
+    let commands =
+        fs::read_dir("/proc").unwrap().flatten().map(|it| fs::read_to_string(it.path().join("cmdline")));
+    assert_eq!(commands.flatten().find(|command| command.contains(home.path().to_str().unwrap())), None);
 }
 
 #[test]

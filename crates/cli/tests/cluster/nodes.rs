@@ -161,8 +161,8 @@ fn up_and_down_go_by_the_access_file_and_never_by_another_cluster() {
 
     let elsewhere = Cluster::unstarted();
     fs::copy(cluster.path("access.toml"), elsewhere.path("access.toml")).unwrap();
-    for command in ["up", "down", "demo"] {
-        elsewhere.run(&[command]).fails(2, "is not a local cluster's");
+    for command in [&["up"][..], &["down"], &["demo", "--keep"]] {
+        elsewhere.run(command).fails(2, "is not a local cluster's");
     }
 }
 
