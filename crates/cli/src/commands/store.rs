@@ -2,12 +2,16 @@
 
 use crate::founding::StoreFile;
 use crate::global::seconds;
-use crate::{Exit, Global, OrExit, joining, queries};
+use crate::survey::{Health, Survey};
+use crate::{Exit, Global, OrExit, block_on, joining, queries};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
+use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::Store;
 use tablestack_store::{Config, Settings, StoreError, machine_memory};
 
 /// Run one store in the foreground
@@ -33,7 +37,8 @@ pub struct Args {
     /// that has run: it would forget what it has promised
     #[arg(long)]
     pub found: bool,
-    /// Where to listen [default: the address that the other nodes know it by]
+    /// Where to listen [default: the address that the other nodes know it by, or every address if
+    /// this machine takes that name for its loopback]
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
     /// Where to serve SQL; `tablestack sql --url` finds it [default: any free port beside the other]
@@ -88,11 +93,19 @@ pub struct Tuning {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let file = StoreFile::load(&args.config).or_exit(Exit::Usage)?;
     let (node, news) = joining::identify(&args, &file, global)?;
-    let settings = Settings { listen: args.listen, ..args.tuning.settings(&file, node.0, &args.data) };
+    let known_as = args.join.as_ref().or_else(|| file.access.stores.get((node.0 as usize).checked_sub(1)?));
+    let listen = args.listen.or_else(|| beyond_loopback(known_as?));
+    let settings = Settings { listen, ..args.tuning.settings(&file, node.0, &args.data) };
     if let Some(map) = news {
         tablestack_store::join(&settings, &map)?;
     }
     let outcome = match args.found {
+        true if known_as.is_some() && is_late(&args.data, &file, global) => {
+            eprintln!(
+                "Nothing was founded: the cluster serves already. Once started, this store catches up."
+            );
+            Ok(())
+        }
         true => tablestack_store::found(&settings),
         false => {
             let addresses = [args.sql_listen, args.http_listen];
@@ -107,6 +120,23 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         }
         outcome => Ok(outcome?),
     }
+}
+
+/// Whether the cluster serves without this empty store, which may then be one that has lost its disk.
+fn is_late(data: &Path, file: &StoreFile, global: &Global) -> bool {
+    let is_empty = fs::read_dir(data).map_or(true, |mut entries| entries.next().is_none());
+    is_empty
+        && block_on(Survey::take(&file.access, global.timeout))
+            .is_ok_and(|it| it.health != Health::Unavailable)
+}
+
+/// Debian and others resolve a machine's own name to 127.0.1.1, where nobody else could reach a store.
+/// This returns where to listen instead, if that is so for this address.
+fn beyond_loopback(address: &str) -> Option<String> {
+    let host = Store::host_of(address);
+    let resolved = address.to_socket_addrs().ok()?.next()?;
+    let means_loopback = host.contains("localhost") || address.parse::<SocketAddr>().is_ok();
+    (resolved.ip().is_loopback() && !means_loopback).then(|| format!("0.0.0.0:{}", resolved.port()))
 }
 
 impl Tuning {

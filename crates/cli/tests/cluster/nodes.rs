@@ -113,6 +113,19 @@ fn a_folder_or_port_that_is_taken_gets_a_clear_error() {
 }
 
 #[test]
+fn a_lost_store_is_not_founded_again_while_its_cluster_serves() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let data = cluster.path("store-1");
+    cluster.kill(&["store-1"]);
+    eventually("the others have taken over", || {
+        fs::remove_dir_all(&data).unwrap();
+        store(&cluster, "1", &data, &["--found"]).ok().stderr.contains("serves already")
+    });
+    assert!(!fs::exists(&data).unwrap());
+    cluster.heal();
+}
+
+#[test]
 fn another_clusters_files_are_refused() {
     let (cluster, other) = (Cluster::start(&["--stores=1", "--workers=0"]), Cluster::unstarted());
     let address = format!("127.0.0.1:{}", cluster.node("store-1").ports[0]);
