@@ -67,6 +67,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | decision | outcome | rests on |
 | --- | --- | --- |
 | [Founding](founding.md) | A token beside each log, so that empty disks found a cluster only once | reasoning |
+| [Deploying](deploying.md) | One script on each machine, which founds only when told to, and only once | reasoning, and following the guide |
 | [Rejoining](rejoining.md) | Every start is suspect, since a store cannot tell an old disk | reasoning |
 | [Membership](membership.md) | The map is Raft's configuration, and no log has one | reasoning |
 | [Slow stores](slow-stores.md) | Each store times itself, and a slow leader hands over | reasoning |

@@ -44,7 +44,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let (access, store, worker) = (access.display(), store.display(), worker.display());
     output::line(format!(
-        "Copy {store} to each store's machine. There, with N as the store's number:
+        "Copy {store} to each store's machine. There, run deploy/install, or else, with N as the store's number:
   tablestack store --config {STORE_FILE} --node N --data FOLDER --found    once, and never again
   tablestack store --config {STORE_FILE} --node N --data FOLDER
 Workers need only --cluster {worker}
