@@ -1,5 +1,6 @@
 use crate::cluster::{Cluster, Disks, STEP, seconds};
 use crate::{A, B, C, HOME};
+use tablestack_protocol::codec;
 use tablestack_replica::Config;
 
 /// Everything is small, so that a short story has checkpoints, segments and reads of the disk.
@@ -101,6 +102,35 @@ fn a_follower_whose_whole_window_was_lost_is_soon_sent_it_again() {
     cluster.heal();
     let (goal, _) = cluster.kernel(A, HOME);
     assert!(cluster.run_until(|cluster| cluster.kernel(C, HOME).0 >= goal) < seconds(1.0));
+}
+
+/// Each file takes longer on the link than the leader waits for a full window to move.
+#[test]
+fn a_window_that_is_queued_on_a_slow_link_is_not_sent_again() {
+    const FILE: [u8; 5_000] = [1; _];
+    let (append_bytes, follower_window_bytes) = (FILE.len(), 3 * FILE.len());
+    let mut cluster = Cluster::with(3, Config { append_bytes, follower_window_bytes, ..Config::default() });
+    cluster.delays.insert((A, C));
+    for _ in 0..10 {
+        let call = cluster.write_file(A, "/file", &FILE);
+        cluster.answer(call).unwrap();
+    }
+    let (goal, mut files_carried) = (cluster.kernel(A, HOME).0, 0);
+    while cluster.kernel(C, HOME).0 < goal {
+        let next = cluster.network.iter().position(|(to, it)| (it.heading.from, *to) == (A, C));
+        let Some((_, message)) = next.map(|next| cluster.network.remove(next)) else {
+            assert!(cluster.now < seconds(20.0), "it never caught up");
+            cluster.step();
+            continue;
+        };
+        if codec::encode(&message).len() > FILE.len() {
+            files_carried += 1;
+            assert!(files_carried <= 10, "a file was sent twice");
+            cluster.run(seconds(0.7));
+        }
+        let now = cluster.now;
+        cluster.shard(C).receive(now, message);
+    }
 }
 
 #[test]
