@@ -126,12 +126,16 @@ impl Followers {
             *follower = Follower { votes: follower.votes, ..Follower::new(cx, Some(life)) };
             *progress(raft, from) = Progress::new(raft.raft_log.last_index() + 1, APPENDS_IN_FLIGHT);
         }
-        progress(raft, from).recent_active = true;
+        let progress = progress(raft, from);
+        progress.recent_active = true;
         (follower.heard_at, follower.standing) = (cx.now, response.sender);
         follower.trusted |= !response.sender.suspect;
         follower.applied = follower.applied.max(response.sender.applied);
-        // This is how the leader learns that a checkpoint has been installed.
-        follower.acknowledged = follower.acknowledged.max(follower.applied);
+        // This is how the leader learns that a checkpoint has been installed. But after a start the log
+        // goes far beyond what is applied, and Raft would end its search there and send all that again.
+        if progress.state != ProgressState::Probe || follower.applied + 1 >= progress.next_idx {
+            follower.acknowledged = follower.acknowledged.max(follower.applied);
+        }
         if response.sender.installing {
             follower.installing_until = cx.now + cx.config.election;
         }

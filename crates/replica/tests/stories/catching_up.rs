@@ -63,6 +63,20 @@ fn all_restart_from_a_checkpoint_and_the_log_after_it() {
 }
 
 #[test]
+fn a_follower_that_is_still_running_its_own_log_is_sent_no_checkpoint() {
+    let mut cluster = Cluster::with(3, Config { checkpoint_bytes: u64::MAX, apply_bytes: 1, ..cramped() });
+    (0..200).for_each(|_| cluster.save(A, "word"));
+    cluster.shard(A).hasten_checkpoint(HOME);
+    cluster.run(seconds(0.3));
+    assert!(cluster.disk(A, HOME).entries.len() < 10 && cluster.disk(B, HOME).checkpoint.is_none());
+    cluster.kill(B);
+    cluster.save(A, "missed");
+    cluster.restart(B);
+    cluster.converge();
+    assert_eq!(cluster.checkpoints_sent, 0);
+}
+
+#[test]
 fn an_empty_disk_is_sent_one_checkpoint_under_load_and_can_then_lead() {
     let mut cluster = Cluster::with(3, cramped());
     cluster.save(A, "early");
