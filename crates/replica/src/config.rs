@@ -70,6 +70,8 @@ pub struct Config {
 
     /// A checkpoint is due after about this much log.
     pub checkpoint_bytes: u64,
+    /// A sixteenth of that is enough once the log spans about this long, since a start must run it all.
+    pub checkpoint_busy: Duration,
     /// A checkpoint is due after about this long, however little was logged.
     pub checkpoint_interval: Duration,
     /// A checkpoint is due when a partition that had work has been quiet this long.
@@ -115,6 +117,7 @@ impl Default for Config {
             recent_bytes: 32 << 20,
             recent_life: Duration::from_secs(10),
             checkpoint_bytes: 128 << 20,
+            checkpoint_busy: Duration::from_secs(20),
             checkpoint_interval: Duration::from_secs(300),
             checkpoint_idle: Duration::from_secs(5),
             keep_log: Duration::from_secs(30),

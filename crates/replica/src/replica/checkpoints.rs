@@ -3,6 +3,9 @@
 //! A checkpoint is a frozen image, which the host writes on another thread. Tape is released as soon as
 //! it is durable. The log that it covers is kept a little longer, for any replica that still lacks it.
 //!
+//! A start must run all the log after the checkpoint, so a busy partition takes one every so often. That
+//! goes by the times in the log, which no restart sets back.
+//!
 //! A follower that needs entries which are gone is sent a fresh checkpoint. It writes that like one of
 //! its own, and only then takes it as its state, so a crash at any point leaves a disk that makes sense.
 
@@ -15,8 +18,12 @@ use raft::eraftpb::Snapshot;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::{Address, Segment};
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::{NodeId, PartitionId, Time};
+
+/// A partition is busy if it has logged the size at which a checkpoint is due, divided by this.
+const BUSY_DIVISOR: u64 = 16;
 
 pub(super) struct Checkpoints {
     /// Stretches this replica's intervals, so that a store's partitions do not all fall due together.
@@ -24,6 +31,8 @@ pub(super) struct Checkpoints {
     /// The bytes applied in this life.
     logged: u64,
     latest: Taken,
+    /// The time of the last entry in the latest, which an earlier life may have taken.
+    saved_until: Time,
     /// When something last happened that may have left dead tape, if that was after the latest checkpoint.
     busy_at: Option<Duration>,
     /// Whether this life or an earlier one may have written to the tape.
@@ -52,13 +61,14 @@ struct Taken {
 }
 
 impl Checkpoints {
-    pub fn new(cx: &Context, partition: PartitionId) -> Checkpoints {
+    pub fn new(cx: &Context, partition: PartitionId, saved: &Kernel) -> Checkpoints {
         // Multiples of the golden ratio spread evenly, however many there are.
         let spread = (f64::from(partition.0) + 0.5 * f64::from(cx.node.0)) * 0.618_034;
         Checkpoints {
             stretch: 0.75 + spread.fract() / 2.0,
             logged: 0,
             latest: Taken { index: 0, logged: 0, at: cx.now },
+            saved_until: saved.stamp().time,
             busy_at: None,
             has_tape: false,
             hastened: false,
@@ -92,22 +102,8 @@ impl Checkpoints {
         self.installing || self.received.is_some()
     }
 
-    fn is_due(&self, cx: &Context, wanted_by_follower: bool) -> bool {
-        let (config, logged) = (&cx.config, self.logged - self.latest.logged);
-        if !self.sending.is_empty() {
-            return logged > config.kept_log_bytes;
-        }
-        // Only a checkpoint gives back what has been deleted.
-        let quiet_since = self.busy_at.map(|at| if cx.shortage.is_some() { self.latest.at } else { at });
-        wanted_by_follower
-            || self.hastened
-            || self.latest.index < self.damaged
-            || logged as f64 > config.checkpoint_bytes as f64 * self.stretch
-            || logged > 0 && cx.since(self.latest.at) > config.checkpoint_interval.mul_f64(self.stretch)
-            || quiet_since.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(self.stretch))
-    }
-
     fn write(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+        self.saved_until = checkpoint.kernel.stamp().time;
         self.latest = Taken { index: checkpoint.mark.index, logged: self.logged, at: cx.now };
         (self.busy_at, self.hastened) = (None, false);
         self.writing = Some(checkpoint.clone());
@@ -133,14 +129,33 @@ impl Replica {
                 self.checkpoints.installing = true;
                 self.checkpoints.write(cx, received);
             }
-        } else if cx.beat
-            && self.applied() > 0
-            && !self.is_diverged()
-            && self.checkpoints.is_due(cx, !self.stranded_followers(cx).is_empty())
-        {
+        } else if cx.beat && self.applied() > 0 && !self.is_diverged() && self.is_checkpoint_due(cx) {
             let checkpoint = self.freeze();
             self.checkpoints.write(cx, checkpoint);
         }
+    }
+
+    fn is_checkpoint_due(&self, cx: &Context) -> bool {
+        let (config, checkpoints) = (&cx.config, &self.checkpoints);
+        let Checkpoints { stretch, latest, .. } = *checkpoints;
+        let logged = checkpoints.logged - latest.logged;
+        if !checkpoints.sending.is_empty() {
+            return logged > config.kept_log_bytes;
+        }
+        // Blocks take no time to run, and a replica that the log has left behind is sent them all.
+        let is_slow_to_run = self.members().kind != PartitionKind::Bulk
+            && logged > config.checkpoint_bytes / BUSY_DIVISOR
+            && self.kernel.stamp().time.since(checkpoints.saved_until)
+                > config.checkpoint_busy.mul_f64(stretch);
+        // Only a checkpoint gives back what has been deleted.
+        let quiet_since = checkpoints.busy_at.map(|at| if cx.shortage.is_some() { latest.at } else { at });
+        is_slow_to_run
+            || checkpoints.hastened
+            || latest.index < checkpoints.damaged
+            || logged as f64 > config.checkpoint_bytes as f64 * stretch
+            || logged > 0 && cx.since(latest.at) > config.checkpoint_interval.mul_f64(stretch)
+            || quiet_since.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(stretch))
+            || !self.stranded_followers(cx).is_empty()
     }
 
     pub fn checkpoint_written(&mut self, cx: &mut Context) {

@@ -60,7 +60,7 @@ impl Replica {
             && state.as_ref().is_none_or(|log| log.incomplete || log.range().start > mark.index + 1);
         let mut raft = open_raft(cx, state, &mark);
         raft.mut_store().state.incomplete = incomplete;
-        let mut checkpoints = checkpoints::Checkpoints::new(cx, partition);
+        let mut checkpoints = checkpoints::Checkpoints::new(cx, partition, &kernel);
         if rejoin.is_suspect() {
             // The last life may have ended before it could give its tape back.
             checkpoints.note_tape(cx);

@@ -1,5 +1,6 @@
 use crate::cluster::{Cluster, Disks, STEP, seconds};
 use crate::{A, B, C, HOME};
+use std::time::Duration;
 use tablestack_protocol::codec;
 use tablestack_replica::Config;
 
@@ -60,6 +61,22 @@ fn all_restart_from_a_checkpoint_and_the_log_after_it() {
     cluster.nodes().into_iter().for_each(|node| cluster.restart(node));
     assert_eq!(cluster.words(), ["early", "late"]);
     cluster.converge();
+}
+
+#[test]
+fn power_cuts_in_quick_succession_do_not_leave_ever_more_log_to_run() {
+    let mut cluster = Cluster::with(3, Config { checkpoint_bytes: 100_000, ..Config::default() });
+    let life = cluster.config.checkpoint_busy / 4;
+    for _ in 0..12 {
+        let (leader, end) = (cluster.await_leader(), cluster.now + life);
+        while cluster.now < end {
+            cluster.write_file(leader, "/file", &[1; 100]);
+            cluster.run(seconds(0.5));
+        }
+        cluster.nodes().into_iter().for_each(|node| cluster.restart(node));
+        let to_run = cluster.now - Duration::from_micros(cluster.kernel(A, HOME).1.stamp().time.0);
+        assert!(to_run < 6 * life, "the last {to_run:?} must be run again");
+    }
 }
 
 #[test]
@@ -219,7 +236,7 @@ fn a_restart_gives_back_tape_that_the_last_life_had_no_time_to() {
 }
 
 /// C misses 80 kB. Returns how long it takes to catch up, while 20 kB a second more are written.
-fn catch_up_from_the_log(catch_up_rate: u64, is_needed: bool) -> std::time::Duration {
+fn catch_up_from_the_log(catch_up_rate: u64, is_needed: bool) -> Duration {
     let (checkpoint_bytes, keep_log) = (u64::MAX, seconds(60.0));
     let mut cluster = Cluster::with(3, Config { catch_up_rate, checkpoint_bytes, keep_log, ..cramped() });
     cluster.isolate(C);
