@@ -1,19 +1,17 @@
-use crate::client::CLIENT;
-use crate::client::words;
+//! What a leader does with calls, reads, ticks and images, when nothing much goes wrong.
+
+use crate::client::{CLIENT, words};
 use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use bytes::Bytes;
-use tablestack_protocol::NodeId;
-use tablestack_protocol::cluster::OpenEpoch;
-use tablestack_protocol::cluster::Resource;
+use tablestack_protocol::cluster::{OpenEpoch, Resource};
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::mail::{Body, Receive, RemoveMailbox, SendMail};
 use tablestack_protocol::procedures::{Call, CallId, Class, Invocation};
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::wire::{Ask, Request};
-use tablestack_protocol::{Epoch, PartitionId, Refusal, codec};
-use tablestack_replica::Config;
-use tablestack_replica::Shortage;
+use tablestack_protocol::{Epoch, NodeId, PartitionId, Refusal, codec};
+use tablestack_replica::{Config, Shortage};
 
 #[test]
 fn nothing_is_answered_until_a_majority_has_it_on_disk() {

@@ -1,3 +1,5 @@
+//! A replica that is behind is fed from the log or sent a checkpoint, and is sent nothing that it has.
+
 use crate::cluster::{Cluster, Disks, STEP, seconds};
 use crate::{A, B, C, HOME};
 use std::time::Duration;
@@ -20,7 +22,7 @@ pub fn cramped() -> Config {
 }
 
 /// Writes 40 times, to 10 files of 100 bytes.
-fn churn(cluster: &mut Cluster) {
+pub fn churn(cluster: &mut Cluster) {
     for round in 0..40 {
         let call = cluster.write_file(A, &format!("/file-{}", round % 10), &[round + 1; 100]);
         cluster.answer(call).unwrap();
@@ -37,18 +39,6 @@ fn a_follower_that_was_away_is_fed_from_the_disk_released_tape_and_all() {
     cluster.restart(C);
     cluster.converge();
     assert_eq!(cluster.checkpoints_sent, 0);
-}
-
-#[test]
-fn an_idle_partition_gives_back_its_log_and_its_dead_tape() {
-    let mut cluster = Cluster::with(3, cramped());
-    churn(&mut cluster);
-    cluster.run(seconds(2.0));
-    for node in cluster.nodes() {
-        let disk = cluster.disk(node, HOME);
-        assert_eq!(disk.tape.len(), 1_000);
-        assert!(disk.entries.values().all(|entry| entry.placement().is_none()));
-    }
 }
 
 #[test]
@@ -183,56 +173,6 @@ fn late_refusals_do_not_send_the_leader_back_for_ever() {
     cluster.run(4 * STEP);
     cluster.heal();
     cluster.converge();
-}
-
-#[test]
-fn the_bytes_of_an_entry_that_was_overwritten_do_not_stay_on_the_tape() {
-    let mut cluster = Cluster::of(3);
-    cluster.run(2 * cluster.config.checkpoint_idle);
-    cluster.isolate(A);
-    cluster.write_file(A, "/file", b"never committed");
-    cluster.run(3 * cluster.config.checkpoint_idle);
-    assert!(!cluster.disk(A, HOME).tape.is_empty());
-    cluster.heal();
-    cluster.run(3 * cluster.config.checkpoint_idle);
-    assert!(cluster.disk(A, HOME).tape.is_empty());
-}
-
-#[test]
-fn a_write_that_a_checkpoint_has_overtaken_leaves_no_freed_bytes_on_the_tape() {
-    let mut cluster = Cluster::of(3);
-    cluster.run(2 * cluster.config.checkpoint_idle);
-    cluster.store(B).log_stalled = true;
-    for bytes in [&b"soon replaced"[..], b"kept"] {
-        let call = cluster.write_file(A, "/file", bytes);
-        cluster.answer(call).unwrap();
-        cluster.cuts.insert((A, B));
-    }
-    cluster.run(2 * cluster.config.checkpoint_idle);
-    let checkpoint = cluster.disk(A, HOME).checkpoint.clone().unwrap();
-    cluster.heal();
-    cluster.send_checkpoint(A, B, checkpoint);
-    cluster.run(seconds(1.0));
-    cluster.store(B).log_stalled = false;
-    cluster.run(2 * cluster.config.checkpoint_idle);
-    assert_eq!(cluster.disk(B, HOME).tape.len(), b"kept".len());
-}
-
-#[test]
-fn a_restart_gives_back_tape_that_the_last_life_had_no_time_to() {
-    let mut cluster = Cluster::of(3);
-    let write = |cluster: &mut Cluster, bytes: &[u8]| {
-        let call = cluster.write_file(A, "/file", bytes);
-        cluster.answer(call).unwrap();
-        cluster.run(2 * cluster.config.checkpoint_idle);
-    };
-    write(&mut cluster, b"soon replaced");
-    let unreleased = cluster.disk(B, HOME).tape.clone();
-    write(&mut cluster, b"kept");
-    cluster.disk(B, HOME).tape.extend(unreleased);
-    cluster.restart(B);
-    cluster.run(2 * cluster.config.checkpoint_idle);
-    assert_eq!(cluster.disk(B, HOME).tape.len(), b"kept".len());
 }
 
 /// C misses 80 kB. Returns how long it takes to catch up, while 20 kB a second more are written.

@@ -1,3 +1,5 @@
+//! Who leads after a failure, and how soon.
+
 use crate::cluster::{Cluster, seconds};
 use crate::{A, AWAY, B, C, HOME};
 use tablestack_protocol::Refusal;

@@ -15,6 +15,7 @@ mod patching;
 mod rejoining;
 mod slowness;
 mod streams;
+mod tape;
 
 use tablestack_protocol::{NodeId, PartitionId};
 

@@ -1,3 +1,5 @@
+//! Replicas move from store to store, while disks go back in time and maps come late.
+
 use crate::cluster::{Cluster, Store, seconds};
 use crate::{A, B, C, D, E, HOME};
 use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
@@ -90,23 +92,6 @@ fn a_disk_from_before_a_move_does_not_revive_the_old_voters() {
     cluster.heal();
     cluster.run_until(|cluster| cluster.role(B) != ReplicaRole::Rejoining);
     assert_eq!(cluster.words(), ["after the moves"]);
-}
-
-#[test]
-fn a_late_checkpoint_leaves_no_freed_bytes_on_the_tape() {
-    let mut cluster = Cluster::of(3);
-    let write = |cluster: &mut Cluster, bytes: &[u8]| {
-        let id = cluster.write_file(A, "/file", bytes);
-        cluster.answer(id).unwrap();
-        cluster.run(2 * cluster.config.checkpoint_idle);
-    };
-    write(&mut cluster, b"soon replaced");
-    let old = cluster.disk(A, HOME).clone();
-    write(&mut cluster, b"kept");
-    cluster.disk(B, HOME).tape.extend(old.tape);
-    cluster.shard(B).checkpoint_received(old.checkpoint.unwrap());
-    cluster.run(seconds(1.0));
-    assert_eq!(cluster.disk(B, HOME).tape.len(), b"kept".len());
 }
 
 /// Were D to stand without a pre-vote, A might vote for it, lose that vote with its disk, and be cleared

@@ -1,3 +1,5 @@
+//! What a leader pushes to a worker.
+
 use crate::client::CLIENT;
 use crate::cluster::{Cluster, seconds};
 use crate::{A, C, HOME};

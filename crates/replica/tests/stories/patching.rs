@@ -1,3 +1,5 @@
+//! Followers of a busy partition take their leader's pages.
+
 use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use tablestack_protocol::NodeId;

@@ -1,3 +1,5 @@
+//! A replica that has started counts for nothing until it has all that it may once have promised.
+
 use crate::cluster::{Cluster, Disks, seconds};
 use crate::{A, B, C, D, E, HOME};
 use tablestack_protocol::Refusal;

@@ -1,3 +1,5 @@
+//! The leadership leaves a store that is slow or stopping.
+
 use crate::cluster::{Cluster, seconds};
 use crate::{A, AWAY, B, C, HOME};
 use tablestack_protocol::{NodeId, Refusal};

@@ -1,3 +1,5 @@
+//! Parcels cross from one partition to another once and in order, by whatever way is open.
+
 use crate::cluster::{Cluster, STEP, seconds};
 use crate::{A, AWAY, B, C, D, E, HOME};
 use bytes::Bytes;
