@@ -6,7 +6,7 @@
 //! The leader compresses a large body, once, which saves every replica's disk and the network too.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use tablestack_kernel::Header;
 use tablestack_protocol::content::{Address, Extent};
@@ -52,7 +52,7 @@ impl Entry {
         })
     }
 
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         self.body.len() + self.attachments.len()
     }
 
@@ -73,7 +73,7 @@ struct Envelope<'a> {
     placement: Option<(Address, u32)>,
     /// Set if the bytes are compressed.
     inflated_len: Option<usize>,
-    #[serde(serialize_with = "in_one_piece")]
+    #[serde(with = "serde_bytes")]
     bytes: &'a [u8],
 }
 
@@ -91,15 +91,10 @@ pub(crate) struct Body<'a> {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LoggedCall<'a> {
-    #[serde(serialize_with = "in_one_piece")]
+    #[serde(with = "serde_bytes")]
     pub invocation: &'a [u8],
     /// Its length and checksum.
     pub attachment: Option<(u32, u32)>,
-}
-
-/// Left alone, serde writes a slice one byte at a time.
-fn in_one_piece<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
 }
 
 impl<'a> Body<'a> {

@@ -48,7 +48,7 @@ impl Disk {
                 entry.attachments = self.read_tape(address, len);
             }
             let fits = bytes < read.max_bytes;
-            bytes += entry.body.len() + entry.attachments.len();
+            bytes += entry.size();
             fits.then_some(entry)
         })
         .collect()

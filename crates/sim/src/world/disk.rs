@@ -86,7 +86,7 @@ impl Folder {
             if let Some((address, len)) = entry.placement().filter(|_| read.follower.is_some()) {
                 entry.attachments = self.tape.read(address, len);
             }
-            bytes += entry.body.len() + entry.attachments.len();
+            bytes += entry.size();
             if bytes > read.max_bytes && !entries.is_empty() {
                 break;
             }

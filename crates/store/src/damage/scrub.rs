@@ -5,8 +5,8 @@
 
 use super::mend;
 use crate::disk::{Partition, ShardDisk, runs};
-use crate::error::Result;
-use crate::node::Node;
+use crate::error::{Result, StoreError};
+use crate::node::{Node, Port};
 use crate::shard::Input;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -51,8 +51,7 @@ struct Scrub<'a> {
     log_is_soiled: bool,
 }
 
-pub fn scrub(node: &Node, shard: usize) -> Result<()> {
-    let port = &node.shards[shard];
+pub fn scrub(node: &Node, port: &Port) -> Result<()> {
     let (disk, doubts, paid_at) = (port.disk.wait(), &port.doubts, Instant::now());
     let mut scrub = Scrub { node, disk, doubts, paid_at, met_damage: false, log_is_soiled: false };
     let mut rest = SHORT_REST;
@@ -168,13 +167,13 @@ impl Scrub<'_> {
 
     fn read_log(&mut self, partition: PartitionId) -> Result<()> {
         let log = &self.disk.log;
-        let held = || Ok::<_, crate::StoreError>(log.state(partition)?.unwrap_or_default().range());
+        let held = || Ok::<_, StoreError>(log.state(partition)?.unwrap_or_default().range());
         let mut unread = held()?;
         loop {
             let batch = log.read(partition, unread.start.max(held()?.start)..unread.end, STEP_LOG_BYTES)?;
             let Some(last) = batch.last() else { return Ok(()) };
             unread.start = last.entry.index + 1;
-            self.pace(batch.iter().map(|it| it.entry.body.len() + it.entry.attachments.len()).sum())?;
+            self.pace(batch.iter().map(|it| it.entry.size()).sum())?;
         }
     }
 

@@ -42,13 +42,8 @@ const OWN_GROUP: u64 = 1 << 32;
 /// What a record holds besides the entry's body.
 #[derive(Serialize, Deserialize)]
 enum Attachments<'a> {
-    Here(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    Here(#[serde(with = "serde_bytes")] &'a [u8]),
     OnTape { checksum: u32 },
-}
-
-/// Serde would otherwise encode a slice one byte at a time.
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
 }
 
 struct Records;

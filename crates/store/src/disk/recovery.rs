@@ -103,8 +103,7 @@ impl ShardDisk {
         for logged in self.log.read(read.partition, read.range.clone(), read.max_bytes)? {
             let mut entry = logged.entry;
             let apart = logged.apart.filter(|_| read.follower.is_some());
-            bytes +=
-                entry.body.len() + entry.attachments.len() + apart.map_or(0, |(span, _)| span.len as usize);
+            bytes += entry.size() + apart.map_or(0, |(span, _)| span.len as usize);
             if bytes > read.max_bytes && !entries.is_empty() {
                 break;
             }

@@ -10,8 +10,8 @@
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
-use super::{Inbox, Input};
-use crate::disk::{ShardDisk, Span};
+use super::Input;
+use crate::disk::Span;
 use crate::error::{Result, StoreError};
 use crate::node::{Node, Port};
 use crate::sockets::Links;
@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::content::Address;
-use tablestack_replica::{Checkpoint, Kernel, LogRead, PatchOrder, Write};
+use tablestack_replica::{Checkpoint, Entry, Kernel, LogRead, PatchOrder, Write};
 
 /// A batch takes no more writes once it is this large.
 const BATCH_BYTES: usize = 16 << 20;
@@ -51,18 +51,6 @@ pub enum Save {
     Discard(PartitionId),
 }
 
-impl DiskWork {
-    pub fn checkpoint(checkpoint: Checkpoint) -> DiskWork {
-        DiskWork::Save(Save::Checkpoint(checkpoint))
-    }
-
-    pub fn release_tape(partition: PartitionId, below: Address, keep: Arc<Kernel>) -> DiskWork {
-        DiskWork::Save(Save::ReleaseTape { partition, below, keep })
-    }
-}
-
-type Work = Box<dyn FnOnce(&ShardDisk, &Inbox) -> Result<()> + Send>;
-
 /// A send fails only if a thread has failed, and that is stopping the store.
 pub struct Crew {
     writer: Sender<Vec<DiskWork>>,
@@ -76,19 +64,13 @@ impl Crew {
         let (saver, saves) = channel();
         let (reader, reads) = channel();
         let (patcher, orders) = channel();
-        let spawn = |role: &str, work: Work| {
-            node.spawn(format!("{role}-{number}"), move |node| {
-                work(node.shards[number].disk.wait(), &node.shards[number].inbox)
-            });
-        };
         node.spawn(format!("writer-{number}"), move |node| write(node, &node.shards[number], work, saver));
-        spawn(
-            "saver",
-            Box::new(move |disk, inbox| tidy::between(&saves).try_for_each(|work| save(disk, inbox, work))),
-        );
-        spawn("sweeper", Box::new(sweep));
-        node.spawn(format!("reader-{number}"), move |node| read(node, number, reads));
-        node.spawn(format!("scrubber-{number}"), move |node| damage::scrub(node, number));
+        node.spawn(format!("saver-{number}"), move |node| {
+            tidy::between(&saves).try_for_each(|work| save(&node.shards[number], work))
+        });
+        node.spawn(format!("reader-{number}"), move |node| read(node, &node.shards[number], reads));
+        node.spawn(format!("sweeper-{number}"), move |node| sweep(&node.shards[number]));
+        node.spawn(format!("scrubber-{number}"), move |node| damage::scrub(node, &node.shards[number]));
         node.spawn(format!("patcher-{number}"), move |node| patch(node, orders));
         Crew { writer, reader, patcher }
     }
@@ -130,11 +112,7 @@ fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<
             for item in piece {
                 match item {
                     DiskWork::Write(write) => {
-                        bytes += write
-                            .entries
-                            .iter()
-                            .map(|entry| entry.body.len() + entry.attachments.len())
-                            .sum::<usize>();
+                        bytes += write.entries.iter().map(Entry::size).sum::<usize>();
                         writes.push(write);
                     }
                     DiskWork::Save(save) => saves.push(save),
@@ -162,7 +140,8 @@ fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<
     Ok(())
 }
 
-fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
+fn save(port: &Port, work: Save) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
     match work {
         Save::Checkpoint(Checkpoint { mark, kernel }) => {
             let files = &disk.partitions[&mark.partition];
@@ -179,8 +158,8 @@ fn save(disk: &ShardDisk, inbox: &Inbox, work: Save) -> Result<()> {
     }
 }
 
-fn read(node: &Node, number: usize, reads: Receiver<LogRead>) -> Result<()> {
-    let (disk, inbox) = (node.shards[number].disk.wait(), &node.shards[number].inbox);
+fn read(node: &Node, port: &Port, reads: Receiver<LogRead>) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
     for read in tidy::between(&reads) {
         let entries = match disk.read_log(&read, |entry| damage::mend_entry(node, read.partition, entry)) {
             // A checkpoint can stand in for entries that have been applied, and for no others.
@@ -200,7 +179,8 @@ fn is_applied(node: &Node, read: &LogRead) -> bool {
     node.inspect(read.partition, |applied, _| applied).is_some_and(|applied| applied >= read.range.start)
 }
 
-fn sweep(disk: &ShardDisk, inbox: &Inbox) -> Result<()> {
+fn sweep(port: &Port) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
     let purge = || {
         let laggards = disk.log.purge()?;
         laggards.into_iter().for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));

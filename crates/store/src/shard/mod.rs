@@ -10,7 +10,7 @@ pub use inbox::{Inbox, Input, Payer};
 use crate::disk::{Bulk, ShardDisk};
 use crate::error::Result;
 use crate::node::Node;
-use crate::sockets::{Links, Outbox};
+use crate::sockets::{Links, Outbox, send_checkpoint};
 use crate::tidy;
 use crew::{Crew, DiskWork, Save};
 use std::collections::HashMap;
@@ -142,22 +142,24 @@ impl Host<'_> {
             Effect::Send { to, message } => self.links.to(to).put(&message, &mut self.filled),
             Effect::Write(write) => self.disk_work.push(DiskWork::Write(write)),
             Effect::ReadLog(read) => self.crew.read_log(read),
-            Effect::Checkpoint(checkpoint) => self.disk_work.push(DiskWork::checkpoint(checkpoint)),
+            Effect::Checkpoint(checkpoint) => self.save(Save::Checkpoint(checkpoint)),
             Effect::ReleaseTape { partition, below, keep } => {
-                self.disk_work.push(DiskWork::release_tape(partition, below, keep));
+                self.save(Save::ReleaseTape { partition, below, keep })
             }
             Effect::SendPatch(order) => self.crew.send_patch(*order),
             Effect::KeepMap(map) => self.node.maps.offer(map),
-            Effect::Discard(partition) => self.disk_work.push(DiskWork::Save(Save::Discard(partition))),
-            Effect::SendCheckpoint { to, checkpoint } => {
-                crate::sockets::send_checkpoint(self.node, to, checkpoint)
-            }
+            Effect::Discard(partition) => self.save(Save::Discard(partition)),
+            Effect::SendCheckpoint { to, checkpoint } => send_checkpoint(self.node, to, checkpoint),
             Effect::Image { token, image } => {
                 if let Some(reply) = self.image_replies.remove(&token) {
                     let _ = reply.send(image);
                 }
             }
         }
+    }
+
+    fn save(&mut self, work: Save) {
+        self.disk_work.push(DiskWork::Save(work));
     }
 }
 
