@@ -67,6 +67,7 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | Had its workers had no connection, `bench/reconnect` would have run `ss -K` without a filter, which closes every connection of the machine. | reading | none |
 | With `--catch-up-rate=0`, a follower that was fed from the log never gained on it. It now gets at least one read a second. | reading | `replica`: `a_follower_catches_up_even_at_a_rate_of_nothing` |
 | An heir had dropped the log that a new replica needed after its checkpoint, so a rebuild under load sent partitions twice. | the logs of [a run on separate machines](separate-machines.md) | `replica`: `an_heir_has_kept_the_log_for_a_follower_that_lives_and_lags` |
-| A window that was only queued on a slow link was sent again every half second, until leases expired. | nights of 4,000 workers on separate machines | none |
 | On a stock Debian, whose own name is 127.0.1.1, stores listened where nobody could reach them. Under the units, a program could delete the data of a store on its machine. | [following the guide](deploying.md) under systemd | none |
 | `store --found` founded a store again that had lost its disk, even while its cluster served. | reading | `cli`: `a_lost_store_is_not_founded_again_while_its_cluster_serves` |
+| A window that was only queued on a slow link was sent again every half second, until leases expired. | nights of 4,000 workers on separate machines | `replica`: `a_window_that_is_queued_on_a_slow_link_is_not_sent_again` |
+| A follower that had restarted, and was still running its own log, was sent that log again, or a checkpoint. The leader took what it had applied for all that it had. | the logs of [repeated power cuts](rejoining.md#how-long-a-start-takes) | `replica`: `a_follower_that_is_still_running_its_own_log_is_sent_no_checkpoint` |
