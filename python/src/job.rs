@@ -178,12 +178,13 @@ impl Job {
         self.home.wait(python, self.client.jobs().close(self.job.id))
     }
 
-    /// It does nothing to a job that has ended.
+    /// Returns once every partition has heard. It does nothing to a job that has ended.
     fn cancel(&self, python: Python<'_>) -> PyResult<()> {
         self.home.wait(python, async {
             match self.client.jobs().cancel(self.job.id).await {
+                Ok(()) => self.client.jobs().wait(&self.job, |_| {}).await.map(drop),
                 Err(Error::Refused(Refusal::JobIs(_))) => Ok(()),
-                outcome => outcome,
+                Err(error) => Err(error),
             }
         })
     }

@@ -23,7 +23,10 @@ pub async fn call(cluster: &Arc<Cluster>, role: Role, call: &Function) -> Result
     match (call.name.to_string().to_lowercase().as_str(), only_argument(call)) {
         ("cancel_job", Some(job)) => {
             allow(CallName::StopJob)?;
-            Ok(jobs.cancel(jobs.get(&job).await?.id).await?)
+            let job = jobs.get(&job).await?;
+            jobs.cancel(job.id).await?;
+            // Until it has settled, partitions that have not heard go on with its tasks.
+            Ok(jobs.wait(&job, |_| {}).await.map(drop)?)
         }
         ("retry_job", Some(job)) => {
             allow(CallName::RetryJob)?;
