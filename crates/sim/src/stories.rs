@@ -12,7 +12,7 @@ use tablestack_client::{Client, Error};
 use tablestack_protocol::cluster::{PartitionKind, Store, StoreState};
 use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_protocol::membership::{AddStore, SetStoreState};
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::{Config, Kernel};
 use tokio::time::sleep;
 
@@ -36,18 +36,55 @@ fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnOnce(
     assert_eq!(record::end().violation, None);
 }
 
+fn stores(sim: &Sim) -> Vec<Place> {
+    sim.world().stores.keys().copied().map(Place::Store).collect()
+}
+
+fn processes(sim: &Sim) -> Vec<Place> {
+    sim.world().network.processes().collect()
+}
+
+fn links(from: &[Place], to: &[Place]) -> Vec<(Place, Place)> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}
+
+fn with_tcp(scenario: Scenario) -> Scenario {
+    Scenario { climate: Climate::Failovers, latency_ms: 1, sync_ms: 2, ..scenario }
+}
+
+/// The store's connections end with it, and nobody is told.
+async fn cut_power(sim: &Sim, node: NodeId, time: Duration) {
+    let here = Place::Store(node);
+    let others = stores(sim).into_iter().chain(processes(sim));
+    let pairs: Vec<_> = others.flat_map(|other| [(here, other), (other, here)]).collect();
+    sim.world().crash(node, false);
+    sim.world().network.cut(&pairs);
+    sleep(time).await;
+    sim.world().network.mend(&pairs);
+    sim.world().restart(node);
+}
+
+fn first_of(client: &Client, kind: PartitionKind) -> PartitionId {
+    client.map().of_kind(kind).next().unwrap()
+}
+
+/// It has five bytes.
+async fn write_file(client: &Client, name: &str) -> Path {
+    let path = name.parse().unwrap();
+    client.files().write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+    path
+}
+
 #[test]
 fn a_read_that_cannot_tell_why_its_bytes_are_gone_blames_the_outage() {
     tell(async |sim, client| {
-        let (files, path) = (client.files(), "/file".parse().unwrap());
-        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        let (files, path) = (client.files(), write_file(&client, "/file").await);
         let file = files.open(&path).await.unwrap();
         files.delete(&path, false).await.unwrap();
         sleep(Duration::from_secs(10)).await;
 
-        let stores: Vec<Place> = sim.world().stores.keys().copied().map(Place::Store).collect();
-        let pairs = stores.iter().flat_map(|&from| stores.iter().map(move |&to| (from, to)));
-        sim.world().network.cut(&pairs.collect::<Vec<_>>());
+        let pairs = links(&stores(sim), &stores(sim));
+        sim.world().network.cut(&pairs);
         let error = file.read(0..5).await.unwrap_err();
         assert!(matches!(error, Error::Unavailable { .. }), "{error}");
     });
@@ -77,17 +114,13 @@ fn suspects_do_not_all_queue_for_one_process() {
 #[test]
 fn a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one() {
     tell(async |sim, client| {
-        let (files, path) = (client.files(), "/file".parse().unwrap());
-        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        let (files, path) = (client.files(), write_file(&client, "/file").await);
         let file = files.open(&path).await.unwrap();
         files.rename(&path, &"/moved".parse().unwrap(), false).await.unwrap();
 
         // For some of these, the cut heals between the fetch giving up and any look at the old path.
         for seconds in 5..12 {
-            let stores: Vec<Place> = sim.world().stores.keys().copied().map(Place::Store).collect();
-            let processes: Vec<Place> = sim.world().network.processes().collect();
-            let pairs: Vec<_> =
-                processes.iter().flat_map(|&from| stores.iter().map(move |&to| (from, to))).collect();
+            let pairs = links(&processes(sim), &stores(sim));
             sim.world().network.cut(&pairs);
             let heal = async {
                 sleep(Duration::from_secs(seconds)).await;
@@ -97,27 +130,6 @@ fn a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one() {
             assert!(matches!(read, Ok(_) | Err(Error::Unavailable { .. })), "{read:?}");
         }
     });
-}
-
-fn with_tcp(scenario: Scenario) -> Scenario {
-    Scenario { climate: Climate::Failovers, latency_ms: 1, sync_ms: 2, ..scenario }
-}
-
-/// The store's connections end with it, and nobody is told.
-async fn cut_power(sim: &Sim, node: NodeId, time: Duration) {
-    let here = Place::Store(node);
-    let others: Vec<_> = sim.world().stores.keys().copied().map(Place::Store).collect();
-    let others = others.into_iter().chain(sim.world().network.processes());
-    let pairs: Vec<_> = others.flat_map(|other| [(here, other), (other, here)]).collect();
-    sim.world().crash(node, false);
-    sim.world().network.cut(&pairs);
-    sleep(time).await;
-    sim.world().network.mend(&pairs);
-    sim.world().restart(node);
-}
-
-fn first_of(client: &Client, kind: PartitionKind) -> PartitionId {
-    client.map().of_kind(kind).next().unwrap()
 }
 
 #[test]
@@ -150,14 +162,11 @@ fn an_upload_soon_learns_that_its_store_has_lost_it_and_leads_again() {
 #[test]
 fn a_new_request_avoids_a_connection_that_has_long_been_deaf() {
     tell_with(with_tcp, async |sim, client| {
-        let (files, work) = (client.files(), first_of(&client, PartitionKind::Work));
-        let write = async |name: &str| {
-            files.write(&name.parse().unwrap(), &b"bytes"[..], WriteOptions::default()).await.unwrap();
-        };
-        write("/before").await;
+        let work = first_of(&client, PartitionKind::Work);
+        write_file(&client, "/before").await;
         let store = sim.world().leader(work).unwrap();
         // TCP tries again after 3.0 s, in vain, and then after 6.2 s.
-        tokio::join!(biased; cut_power(sim, store, Duration::from_millis(3_600)), write("/during"));
+        tokio::join!(biased; cut_power(sim, store, Duration::from_millis(3_600)), write_file(&client, "/during"));
         sleep(Duration::from_millis(100)).await;
         let others: Vec<_> = client.map().members().map(|(node, _)| node).filter(|&it| it != store).collect();
         others.into_iter().for_each(|node| sim.world().store(node).leave());
@@ -165,7 +174,7 @@ fn a_new_request_avoids_a_connection_that_has_long_been_deaf() {
             sleep(Duration::from_millis(10)).await;
         }
         let began = sim.now();
-        write("/after").await;
+        write_file(&client, "/after").await;
         assert!(sim.now() - began < Duration::from_millis(300), "it took {:?}", sim.now() - began);
     });
 }
@@ -220,8 +229,7 @@ fn the_check_of_tapes_remembers_what_was_released_before_a_forcing() {
         let laggard = client.map().partitions[&first_of(&client, PartitionKind::Work)].replicas[2];
         sleep(Duration::from_secs(1)).await;
         sim.world().crash(laggard, true);
-        let (files, path) = (client.files(), "/file".parse().unwrap());
-        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        let (files, path) = (client.files(), write_file(&client, "/file").await);
         sleep(Duration::from_secs(12)).await;
         files.delete(&path, false).await.unwrap();
         sleep(Duration::from_secs(8)).await;
@@ -252,8 +260,7 @@ fn stores_that_stall_for_longer_than_a_lease_have_no_task_run_twice() {
 #[test]
 fn a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others() {
     tell_with(with_tcp, async |sim, client| {
-        let (files, path) = (client.files(), "/file".parse().unwrap());
-        files.write(&path, &b"bytes"[..], WriteOptions::default()).await.unwrap();
+        let (files, path) = (client.files(), write_file(&client, "/file").await);
         let file = files.open(&path).await.unwrap();
         let work = first_of(&client, PartitionKind::Work);
         let old = client.map().partitions[&work].replicas.clone();

@@ -3,20 +3,44 @@
 use std::thread;
 use tablestack_sim::{Scenario, run};
 
-const THREADS: u64 = 4;
 const SEEDS_A_THREAD: u64 = 8;
 
-#[test]
-fn the_first_seeds_keep_every_promise() {
+/// Runs the first `seeds` seeds, each changed like this, and demands that none breaks a promise.
+fn sweep(seeds: u64, change: fn(Scenario) -> Scenario) {
     thread::scope(|scope| {
-        for first in (0..THREADS).map(|thread| thread * SEEDS_A_THREAD) {
+        for first in (0..seeds).step_by(SEEDS_A_THREAD as usize) {
             scope.spawn(move || {
-                for scenario in (first..first + SEEDS_A_THREAD).map(Scenario::draw) {
+                for scenario in (first..seeds.min(first + SEEDS_A_THREAD)).map(Scenario::draw).map(change) {
                     assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
                 }
             });
         }
     });
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    sweep(32, |scenario| scenario);
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_while_replicas_move() {
+    sweep(16, Scenario::with_moves);
+}
+
+#[test]
+fn partitions_that_are_forced_back_work_again() {
+    sweep(8, Scenario::with_forcing);
+}
+
+#[test]
+fn overload_alone_runs_no_task_twice() {
+    sweep(8, Scenario::with_overload);
+}
+
+#[test]
+fn of_two_tasks_that_delete_each_others_inputs_one_is_done() {
+    sweep(8, Scenario::with_duels);
 }
 
 #[test]
@@ -26,41 +50,5 @@ fn a_seed_repeats_exactly() {
         let again = thread::spawn(move || run(&scenario, false)).join().unwrap();
         assert_eq!(first, again);
         assert_ne!(first.history, 0);
-    }
-}
-
-#[test]
-fn the_first_seeds_keep_every_promise_while_replicas_move() {
-    thread::scope(|scope| {
-        for first in (0..THREADS).map(|thread| thread * SEEDS_A_THREAD / 2) {
-            scope.spawn(move || {
-                for scenario in
-                    (first..first + SEEDS_A_THREAD / 2).map(|seed| Scenario::draw(seed).with_moves())
-                {
-                    assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
-                }
-            });
-        }
-    });
-}
-
-#[test]
-fn partitions_that_are_forced_back_work_again() {
-    for scenario in (0..8).map(|seed| Scenario::draw(seed).with_forcing()) {
-        assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
-    }
-}
-
-#[test]
-fn overload_alone_runs_no_task_twice() {
-    for scenario in (0..8).map(|seed| Scenario::draw(seed).with_overload()) {
-        assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
-    }
-}
-
-#[test]
-fn of_two_tasks_that_delete_each_others_inputs_one_is_done() {
-    for scenario in (0..8).map(|seed| Scenario::draw(seed).with_duels()) {
-        assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
     }
 }

@@ -19,7 +19,7 @@ use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error, Result};
 use tablestack_jobfile::audit::{Audit, check_file};
-use tablestack_jobfile::expected::Expected;
+use tablestack_jobfile::expected::{Expected, ExpectedFile};
 use tablestack_protocol::jobs::{GetJob, Job, JobState};
 use tablestack_protocol::limits::MAX_LOSSES;
 use tablestack_protocol::tasks::{TaskFilter, TaskState};
@@ -37,8 +37,7 @@ struct User<'a> {
 }
 
 pub async fn run(sim: &Arc<Sim>, number: usize) {
-    let place = sim.new_process();
-    let mut user = User { sim, place, client: sim.connect(place, PATIENT).await, random: sim.random() };
+    let mut user = User::arrive(sim).await;
     for serial in (0..).take_while(|_| sim.is_stormy()) {
         let name = format!("job{number}-{serial}");
         let (root, random) = (format!("/{name}"), &mut user.random);
@@ -62,21 +61,21 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
 }
 
 pub async fn run_one_job(sim: &Arc<Sim>) {
-    let place = sim.new_process();
-    let mut user = User { sim, place, client: sim.connect(place, PATIENT).await, random: sim.random() };
+    let mut user = User::arrive(sim).await;
     let script = scripts::generated(&sim.scenario, &mut user.random);
     user.verify("afterwards", &script).await;
 }
 
-impl User<'_> {
+impl<'a> User<'a> {
+    async fn arrive(sim: &'a Arc<Sim>) -> User<'a> {
+        let place = sim.new_process();
+        User { sim, place, client: sim.connect(place, PATIENT).await, random: sim.random() }
+    }
+
     async fn verify(&mut self, name: &str, script: &Script) {
-        let job = self.submit(name, script).await;
-        self.audit(
-            &self.finish(&job).await,
-            &script.expected(),
-            self.sim.scenario.climate > Climate::Failovers && !self.sim.scenario.overload,
-        )
-        .await;
+        let job = self.run_to_end(name, script).await;
+        let allow_reruns = self.sim.scenario.climate > Climate::Failovers && !self.sim.scenario.overload;
+        self.audit(&job, &script.expected(), allow_reruns).await;
         self.tidy(&job, script).await;
     }
 
@@ -87,8 +86,7 @@ impl User<'_> {
         for obstacle in obstacles.iter().map(|obstacle| path(obstacle)) {
             insist(RightResults, || files.write(&obstacle, &b"in the way"[..], replace)).await;
         }
-        let job = self.submit(name, &script).await;
-        let mut job = self.finish(&job).await;
+        let mut job = self.run_to_end(name, &script).await;
         let found = (job.progress.failed, job.progress.skipped);
         ensure!(
             RightResults,
@@ -109,8 +107,7 @@ impl User<'_> {
         count("job: raced");
         let racers = self.random.random_range(2..6);
         let script = scripts::race(format!("/{name}"), racers, &mut self.random);
-        let job = self.submit(name, &script).await;
-        let job = self.finish(&job).await;
+        let job = self.run_to_end(name, &script).await;
         let done = TaskFilter::InState(TaskState::Done);
         let winners = insist(RightResults, || self.client.jobs().find(&job, done, usize::MAX)).await;
         let mut winners: Vec<_> =
@@ -132,8 +129,7 @@ impl User<'_> {
         count("job: had duels");
         let pairs = self.random.random_range(1..6);
         let script = scripts::duels(format!("/{name}"), pairs, &mut self.random);
-        let job = self.submit(name, &script).await;
-        let job = self.finish(&job).await;
+        let job = self.run_to_end(name, &script).await;
         let found = (job.progress.done, job.progress.failed);
         ensure!(RightResults, found == (1 + pairs, pairs), "{pairs} duels of {name} ended {found:?}");
         self.tidy(&job, &script).await;
@@ -158,6 +154,11 @@ impl User<'_> {
         }
         count(if is_invalid { "job: was invalid" } else { "job: was cancelled" });
         self.tidy(&job, &script).await;
+    }
+
+    async fn run_to_end(&mut self, name: &str, script: &Script) -> Job {
+        let job = self.submit(name, script).await;
+        self.finish(&job).await
     }
 
     /// In a storm the submitter is often killed, and another takes over.
@@ -233,7 +234,7 @@ impl User<'_> {
         }
         let mut findings = audit.finish();
         ensure!(RightResults, findings.count == 0, "{}: {:?}", job.name, findings.violations);
-        let read = |file: tablestack_jobfile::expected::ExpectedFile| async move {
+        let read = |file: ExpectedFile| async move {
             let name = path(&file.path);
             check_file(&file, blake3::hash(&insist(RightResults, || client.files().read(&name)).await))
         };
