@@ -51,7 +51,10 @@ export class Panel {
     const open = make("button", { onclick: () => Panel.onOpenInConsole(this.query) }, "Open in the console");
     const source = make("div.source", { hidden: true }, this.#text, open);
     const toggle = make("button.show-query", { title: "Show this panel's query", ariaExpanded: "false" }, "SQL");
-    toggle.onclick = () => (toggle.ariaExpanded = `${!(source.hidden = !source.hidden)}`);
+    toggle.onclick = () => {
+      source.hidden = !source.hidden;
+      toggle.ariaExpanded = `${!source.hidden}`;
+    };
     const header = make("header", make("h2", this.element.ariaLabel), this.note, make("span.stale-mark", "stale"), toggle);
     this.element.append(header, source, this.body);
   }

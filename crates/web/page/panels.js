@@ -43,9 +43,10 @@ group by at order by at`;
 export const panels = Object.fromEntries(
   ["tasks", "messages", "slots", "jobs", "workers", "partitions", "events"].map((id) => [id, new Panel(id)]),
 );
-Object.entries({ jobs: JOBS, workers: WORKERS, partitions: PARTITIONS, events: EVENTS }).forEach(
-  ([id, query]) => (panels[id].query = query),
-);
+panels.jobs.query = JOBS;
+panels.workers.query = WORKERS;
+panels.partitions.query = PARTITIONS;
+panels.events.query = EVENTS;
 
 const charts = { done: new Chart(panels.tasks), messages: new Chart(panels.messages), busy: new Chart(panels.slots) };
 const isPresent = ({ state }) => state === "active" || state === "draining";
@@ -119,11 +120,11 @@ export function drawWorkers(groups) {
 
 export function drawEvents(events) {
   const row = ({ at, kind, subject, detail, partition_id }) => {
-    const about = kind === "election" ? `${subject} leads partition ${partition_id}` : [subject, detail].filter(Boolean).join(": ");
-    return make("tr", { title: about },
+    const words = kind === "election" ? `${subject} leads partition ${partition_id}` : [subject, detail].filter(Boolean).join(": ");
+    return make("tr", { title: words },
       make("td.quiet", clock(moment(at))),
       make(`td.kind.${kind}`, kind.replaceAll("_", " ")),
-      make("td.fill.clip", about));
+      make("td.fill.clip", words));
   };
   panels.events.show("", events.length ? make("table", events.map(row)) : empty("Nothing has happened yet."));
 }
