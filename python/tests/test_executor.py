@@ -138,10 +138,11 @@ def test_what_a_task_prints_is_its_log(executor):
 
 
 def test_a_function_cannot_read_the_credentials(cluster, executor):
-    paths = list(cluster.folder.glob("*.toml"))
-    if subprocess.run(["unshare", "--user", "--mount", "true"]).returncode == 0:
-        assert executor.submit(lambda: [path.read_text() for path in paths]).result() == [""] * len(paths)
     assert executor.submit(os.getenv, "TABLESTACK_CLUSTER").result() is None
+    if subprocess.run(["unshare", "--user", "--mount", "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
+    paths = list(cluster.folder.glob("*.toml"))
+    assert set(executor.submit(lambda: [path.read_text() for path in paths]).result()) == {""}
 
 
 def test_cancelling_ends_the_interpreter_and_its_children(cluster, tmp_path):

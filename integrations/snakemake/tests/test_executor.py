@@ -22,7 +22,8 @@ class Lab:
         self.home, self.work = folder / "cluster", folder / "a folder"
         self.work.mkdir()
         self.environment = {**os.environ, "TABLESTACK_CLUSTER": str(self.home / "access.toml")}
-        self.environment["XDG_CACHE_HOME"] = str(folder / "cache")
+        # Snakemake leaves folders in both.
+        self.environment |= {"XDG_CACHE_HOME": str(folder / "cache"), "TMPDIR": str(folder)}
         self.started = []
 
     def run(self, *words):
