@@ -70,8 +70,8 @@ impl Spot {
 
 /// Saves a file, and then more than a leader keeps in memory for its followers.
 fn put_beyond_memory(cluster: &Cluster, path: &str, bytes: &[u8]) {
-    cluster.run_with_input(&["fs", "put", "-", path], bytes).ok();
-    cluster.run_with_input(&["fs", "put", "-", "/filler"], &vec![1; 24 << 20]).ok();
+    cluster.put(path, bytes);
+    cluster.put("/filler", &vec![1; 24 << 20]);
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn the_scrub_mends_a_tape_that_nobody_reads() {
 fn a_failed_fetch_has_its_extent_mended() {
     let cluster = Cluster::start(&[SCRUB_NEVER]);
     let bytes = noise(7, 500);
-    cluster.run_with_input(&["fs", "put", "-", "/file"], &bytes).ok();
+    cluster.put("/file", &bytes);
     let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes));
     assert!(spots.iter().all(Spot::damage));
     assert_ne!(cluster.run(&["fs", "get", "/file", "-"]).code, Some(0));
@@ -100,7 +100,7 @@ fn a_failed_fetch_has_its_extent_mended() {
     let follower = &spots[(leader + 1) % 3];
     File::options().write(true).open(&follower.path).unwrap().write_all_at(&bytes, follower.offset).unwrap();
     eventually("the leader's copy is mended", || {
-        assert!(cluster.run(&["fs", "get", "/file", "-"]).ok().stdout == bytes);
+        assert!(cluster.get("/file") == bytes);
         spots[leader].is_intact()
     });
 }
@@ -123,7 +123,7 @@ fn a_follower_that_catches_up_is_not_sent_the_leaders_damage() {
         }
         cluster.heal();
         rebuild_from(&cluster, "store-3");
-        assert!(cluster.run(&["fs", "get", "/file", "-"]).ok().stdout == bytes);
+        assert!(cluster.get("/file") == bytes);
     }
 }
 
@@ -152,7 +152,7 @@ fn the_scrub_mends_logs_and_checkpoints() {
         eventually("the damage has been found", || {
             attempt += 1;
             let name = format!("a-name-to-look-for-{attempt}");
-            cluster.run_with_input(&["fs", "put", "-", &format!("/{name}")], b"").ok();
+            cluster.put(&format!("/{name}"), b"");
             let is_found = || cluster.log("store-2").contains("will take its place");
             match extension {
                 "pack" => _ = Spot::first_page(&cluster, "store-2").damage(),

@@ -1,10 +1,10 @@
-//! More ways to drive a [`Cluster`]: through the client library, with jobs, and with workers of a test's own.
+//! More ways to drive a [`Cluster`]: through the client library, with files and jobs, and with processes of
+//! a test's own.
 
-use crate::harness::{Cluster, Outcome, eventually};
+use crate::harness::{Cluster, DEADLINE, Outcome, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use std::process::{Child, Stdio};
-use std::time::Duration;
+use std::process::{Child, Command, Stdio};
 use tablestack_client::Client;
 use tablestack_net::Access;
 
@@ -12,10 +12,25 @@ use tablestack_net::Access;
 pub const FOR_EVER: u64 = 3_600_000;
 
 impl Cluster {
+    /// The credentials in one of the cluster's files.
+    pub fn access(&self, file: &str) -> Access {
+        Access::load(self.path(file).as_ref()).unwrap()
+    }
+
     pub fn with_client<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> T {
-        let access = Access::load(self.path("access.toml").as_ref()).unwrap();
-        let connected = tablestack::global::connect(&access, Duration::from_secs(120));
+        let access = self.access("access.toml");
+        let connected = tablestack::global::connect(&access, DEADLINE);
         tablestack::block_on(async { work(connected.await?).await }).unwrap()
+    }
+
+    #[track_caller]
+    pub fn put(&self, path: &str, bytes: &[u8]) {
+        self.run_with_input(&["fs", "put", "-", path], bytes).ok();
+    }
+
+    #[track_caller]
+    pub fn get(&self, path: &str) -> Vec<u8> {
+        self.run(&["fs", "get", path, "-"]).ok().stdout
     }
 
     /// Saves a job file, and runs a command of the form `VERB FILE --name NAME` on it.
@@ -31,12 +46,18 @@ impl Cluster {
         let line =
             |number| format!("{}\n", json!({"id": format!("{number:05}"), "priority": 100, "sim": {}}));
         std::fs::write(&file, (0..50_000).map(line).collect::<String>()).unwrap();
-        Background(
-            self.command(&["submit", &file, "--name", name, "--rate=2"])
-                .stderr(Stdio::null())
-                .spawn()
-                .unwrap(),
-        )
+        Background::start(self.command(&["submit", &file, "--name", name, "--rate=2"]).stderr(Stdio::null()))
+    }
+
+    /// A job's report, once there is such a job.
+    pub fn report(&self, job: &str) -> Option<Value> {
+        let shown = self.run(&["job", "show", job, "--json"]);
+        (!shown.stdout.is_empty()).then(|| shown.json())
+    }
+
+    /// How many of a job's tasks are done, once there is such a job.
+    pub fn done(&self, job: &str) -> Option<u64> {
+        self.report(job)?["done"].as_u64()
     }
 
     #[track_caller]
@@ -60,7 +81,7 @@ impl Cluster {
 
     pub fn start_worker_with(&self, flags: &[&str], variables: &[(&str, &str)]) -> Background {
         let mut command = self.command(&[&["worker"], flags].concat());
-        Background(command.env("TABLESTACK_LOG", "error").envs(variables.iter().copied()).spawn().unwrap())
+        Background::start(command.env("TABLESTACK_LOG", "error").envs(variables.iter().copied()))
     }
 }
 
@@ -68,6 +89,10 @@ impl Cluster {
 pub struct Background(pub Child);
 
 impl Background {
+    pub fn start(command: &mut Command) -> Background {
+        Background(command.spawn().unwrap())
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }

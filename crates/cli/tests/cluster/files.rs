@@ -10,14 +10,6 @@ use tablestack_protocol::files::List;
 use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, PAGE_ROWS};
 use tablestack_protocol::{Name, Path};
 
-fn put(cluster: &Cluster, path: &str, bytes: &[u8]) {
-    cluster.run_with_input(&["fs", "put", "-", path], bytes).ok();
-}
-
-fn get(cluster: &Cluster, path: &str) -> Vec<u8> {
-    cluster.run(&["fs", "get", path, "-"]).ok().stdout
-}
-
 #[test]
 fn files_of_every_size_come_back_whole_and_in_ranges() {
     let cluster = Cluster::start(&["--workers=0"]);
@@ -44,8 +36,8 @@ fn files_of_every_size_come_back_whole_and_in_ranges() {
 #[test]
 fn a_refused_command_says_why_and_changes_nothing() {
     let cluster = Cluster::start(&["--workers=0"]);
-    put(&cluster, "/a/b/file", b"first");
-    put(&cluster, "/a/other", b"second");
+    cluster.put("/a/b/file", b"first");
+    cluster.put("/a/other", b"second");
     let tree = || ["/", "/a", "/a/b"].map(|path| cluster.run(&["fs", "ls", path, "--json"]).ok().json());
     let (before, local) = (tree(), cluster.path("never-written"));
 
@@ -79,17 +71,17 @@ fn a_refused_command_says_why_and_changes_nothing() {
 fn names_are_replaced_moved_and_deleted() {
     let cluster = Cluster::start(&["--workers=0"]);
     let list = |path| cluster.run(&["fs", "ls", path]).ok().text();
-    put(&cluster, "/run/in/one", b"old");
-    put(&cluster, "/run/in/two", b"two");
+    cluster.put("/run/in/one", b"old");
+    cluster.put("/run/in/two", b"two");
     cluster.run_with_input(&["fs", "put", "-", "/run/in/one", "--force"], b"new").ok();
     cluster.run(&["fs", "mkdir", "/run/out/deep"]).ok();
     cluster.run(&["fs", "mkdir", "/run/out", "-p"]).ok();
     cluster.run(&["fs", "mv", "/run", "/archive/7"]).ok();
     assert_eq!([list("/"), list("/archive/7")], ["archive\n", "in\nout\n"]);
-    assert_eq!(get(&cluster, "/archive/7/in/one"), b"new");
+    assert_eq!(cluster.get("/archive/7/in/one"), b"new");
 
     cluster.run(&["fs", "mv", "/archive/7/in/two", "/archive/7/in/one", "--force"]).ok();
-    assert_eq!(get(&cluster, "/archive/7/in/one"), b"two");
+    assert_eq!(cluster.get("/archive/7/in/one"), b"two");
     cluster.run(&["fs", "rm", "/archive/7/in/one"]).ok();
     assert_eq!(cluster.run(&["fs", "ls", "/archive/7/in", "--json"]).ok().json(), json!([]));
     cluster.run(&["fs", "rm", "/archive", "--recursive"]).ok();

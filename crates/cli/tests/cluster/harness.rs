@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tempfile::TempDir;
 
-const DEADLINE: Duration = Duration::from_secs(120);
+pub const DEADLINE: Duration = Duration::from_secs(120);
 pub const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 
 /// The binary, with no cluster of the user's in sight.
@@ -246,6 +246,13 @@ pub fn report_untested(needs: &str) {
 pub fn is_running(pid: i32) -> bool {
     let status = fs::read_to_string(format!("/proc/{pid}/status"));
     status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+}
+
+/// The most memory that a process has had, in bytes.
+pub fn peak_memory(pid: i32) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let kilobytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    kilobytes.parse::<u64>().unwrap() << 10
 }
 
 /// All files in a folder and below it, in order of name.

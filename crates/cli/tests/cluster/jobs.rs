@@ -1,11 +1,12 @@
 //! Jobs, from their files to their verified results.
 
+use crate::driving::Background;
 use crate::harness::*;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::io::Write;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 use tablestack_jobfile::BLOCK_LINES;
 use tablestack_jobfile::generate::{Recipe, Shape};
 use tempfile::TempDir;
@@ -29,18 +30,15 @@ fn verify(cluster: &Cluster, name: &str, file: &[u8]) -> Outcome {
     cluster.run_with_input(&["verify", "-", "--name", name, "--json"], file)
 }
 
-fn show(cluster: &Cluster, name: &str) -> Option<Value> {
-    let shown = cluster.run(&["job", "show", name, "--json"]);
-    (shown.code == Some(0)).then(|| shown.json())
-}
-
 /// Submits all but the end of a file, and returns once its full blocks are saved.
-fn begin_submitting(cluster: &Cluster, name: &str, file: &[u8]) -> Child {
+fn begin_submitting(cluster: &Cluster, name: &str, file: &[u8]) -> Background {
     let mut command = cluster.command(&["submit", "-", "--name", name]);
     let mut submitter =
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    submitter.stdin.as_mut().unwrap().write_all(&file[..file.len() - HELD_BACK]).unwrap();
-    eventually("the blocks are saved", || show(cluster, name).is_some_and(|job| job["tasks"] == BLOCK_LINES));
+        Background::start(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()));
+    submitter.0.stdin.as_mut().unwrap().write_all(&file[..file.len() - HELD_BACK]).unwrap();
+    eventually("the blocks are saved", || {
+        cluster.report(name).is_some_and(|job| job["tasks"] == BLOCK_LINES)
+    });
     submitter
 }
 
@@ -112,13 +110,12 @@ fn an_invalid_job_is_explained_and_harms_no_other() {
 fn only_the_same_file_resumes_an_interrupted_submission() {
     let cluster = Cluster::start(&[WIDE]);
     let night = Recipe::new(Shape::Shuffled, 6_000, 1).to_vec();
-    let mut submitter = begin_submitting(&cluster, "night", &night);
-    submitter.kill().and_then(|()| submitter.wait()).unwrap();
+    drop(begin_submitting(&cluster, "night", &night));
 
     let refuses = |other: &[u8]| run(&cluster, "night", other).fails(2, "a different file");
     let others = [Recipe::new(Shape::Shuffled, 6_000, 2).to_vec(), b"not JSON\n".into(), Vec::new()];
     others.iter().for_each(|other| _ = refuses(other));
-    assert_eq!(show(&cluster, "night").unwrap()["state"], "running");
+    assert_eq!(cluster.report("night").unwrap()["state"], "running");
 
     let report = run(&cluster, "night", &night).ok().json();
     verify(&cluster, "night", &night).ok();
@@ -136,8 +133,8 @@ fn a_submission_goes_on_through_the_death_of_the_store_that_leads_the_jobs() {
     let night = Recipe::new(Shape::Night, 6_000, 1).to_vec();
     let mut submitter = begin_submitting(&cluster, "night", &night);
     cluster.kill(&[&cluster.leader(0)]);
-    submitter.stdin.take().unwrap().write_all(&night[night.len() - HELD_BACK..]).unwrap();
-    assert!(submitter.wait().unwrap().success());
+    submitter.0.stdin.take().unwrap().write_all(&night[night.len() - HELD_BACK..]).unwrap();
+    assert!(submitter.0.wait().unwrap().success());
     cluster.run_with_input(&["verify", "-", "--name=night", "--allow-reruns"], &night).ok();
 }
 
@@ -146,8 +143,8 @@ fn cancelling_ends_a_submission_that_waits_for_its_file() {
     let cluster = Cluster::start(&[]);
     let mut submitter = begin_submitting(&cluster, "night", &Recipe::new(Shape::Night, 6_000, 1).to_vec());
     cluster.run(&["job", "cancel", "night"]).ok();
-    eventually("the submitter has stopped", || submitter.try_wait().unwrap().is_some());
-    assert_eq!(submitter.wait().unwrap().code(), Some(1));
+    eventually("the submitter has stopped", || submitter.0.try_wait().unwrap().is_some());
+    assert_eq!(submitter.0.wait().unwrap().code(), Some(1));
 }
 
 #[test]
@@ -185,7 +182,7 @@ fn a_failure_skips_what_waits_for_it_until_a_retry() {
     assert!(cluster.run(&["task", "explain", "job", "last"]).ok().text().contains("reader"));
     cluster.run(&["fs", "stat", "/out"]).fails(1, "no such file");
 
-    cluster.run_with_input(&["fs", "put", "-", "/input"], b"at last").ok();
+    cluster.put("/input", b"at last");
     cluster.run(&["job", "retry", "job"]).ok();
     assert_eq!(cluster.run(&["job", "wait", "job", "--json"]).ok().json()["done"], 4);
 }
@@ -214,12 +211,32 @@ fn verify_catches_what_a_run_did_not_do() {
     catches(&job("'sim':{'sends':[{'to':'second','bytes':1}]}", "'messages':1,"), "wrong result");
 
     for path in ["/small", "/large"] {
-        let mut bytes = cluster.run(&["fs", "get", path, "-"]).ok().stdout;
+        let mut bytes = cluster.get(path);
         *bytes.last_mut().unwrap() ^= 1;
         cluster.run(&["fs", "rm", path]).ok();
         catches(&true_job, &format!("{path} cannot be read"));
-        cluster.run_with_input(&["fs", "put", "-", path], &bytes).ok();
+        cluster.put(path, &bytes);
         catches(&true_job, &format!("{path} has the wrong bytes"));
+    }
+}
+
+/// It is interrupted when dropped, since one that is killed cannot stop its cluster.
+struct Bench(Background);
+
+impl Bench {
+    /// Returns its exit code.
+    fn interrupt(&mut self) -> Option<i32> {
+        let Bench(process) = self;
+        if process.0.try_wait().unwrap().is_none() {
+            process.signal(Signal::INT);
+        }
+        process.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        self.interrupt();
     }
 }
 
@@ -235,12 +252,11 @@ fn bench_reports_and_cleans_up_even_when_interrupted() {
     assert!(figures["verified"] == true && figures["tasks"] == 500, "{figures}");
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 
-    let mut slow = bench(&["--tasks=500", "--rate=1"]).stderr(Stdio::null()).spawn().unwrap();
+    let mut slow = Bench(Background::start(bench(&["--tasks=500", "--rate=1"]).stderr(Stdio::null())));
     let listing = || files_under(folder.as_ref()).into_iter().find(|file| file.ends_with("nodes.json"));
     eventually("its cluster is launched", || listing().is_some());
     let nodes: Vec<Node> = serde_json::from_slice(&fs::read(listing().unwrap()).unwrap()).unwrap();
-    kill_process(Pid::from_child(&slow), Signal::INT).unwrap();
-    assert_eq!(slow.wait().unwrap().code(), Some(1));
+    assert_eq!(slow.interrupt(), Some(1));
     assert!(!nodes.iter().any(|node| is_running(node.pid.unwrap())));
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }

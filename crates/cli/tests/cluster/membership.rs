@@ -10,19 +10,19 @@ use std::process::Stdio;
 const SIZES: [usize; 3] = [700, 60_000, 3_000_000];
 
 fn start(cluster: &Cluster, arguments: &[&str]) -> Background {
-    Background(cluster.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    Background::start(cluster.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()))
 }
 
 fn put_files(cluster: &Cluster) {
     for size in SIZES {
-        cluster.run_with_input(&["fs", "put", "-", &format!("/kept/{size}")], &noise(1, size)).ok();
+        cluster.put(&format!("/kept/{size}"), &noise(1, size));
     }
 }
 
 #[track_caller]
 fn check_files(cluster: &Cluster) {
     for size in SIZES {
-        assert!(cluster.run(&["fs", "get", &format!("/kept/{size}"), "-"]).ok().stdout == noise(1, size));
+        assert!(cluster.get(&format!("/kept/{size}")) == noise(1, size));
     }
 }
 
@@ -35,10 +35,7 @@ fn generate(cluster: &Cluster, name: &str, tasks: u32) -> String {
 /// Starts a paced night, and returns once some of it is done.
 fn start_night(cluster: &Cluster) -> Background {
     let night = start(cluster, &["run", &generate(cluster, "night", 8000), "--name=night", "--rate=500"]);
-    eventually("the night is under way", || {
-        let shown = cluster.run(&["job", "show", "night", "--json"]);
-        !shown.stdout.is_empty() && shown.json()["done"].as_u64() > Some(100)
-    });
+    eventually("the night is under way", || cluster.done("night") > Some(100));
     night
 }
 
@@ -155,7 +152,7 @@ fn partitions_are_forced_back_from_a_replica_that_lagged() {
     let _night = start_night(&cluster);
     cluster.run(&["node", "abandon", "store-2"]).fails(2, "store-2 answers");
     cluster.kill(&["store-1"]);
-    cluster.run_with_input(&["fs", "put", "-", "/lost"], b"only on the others").ok();
+    cluster.put("/lost", b"only on the others");
     cluster.kill(&["store-2", "store-3"]);
     let (config, data) = (cluster.path("store.toml"), cluster.path("store-1"));
     let _survivor =

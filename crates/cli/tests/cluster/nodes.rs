@@ -1,5 +1,6 @@
 //! `init`, `store`, `up`, `down` and `status`.
 
+use crate::driving::Background;
 use crate::harness::*;
 use std::collections::BTreeMap;
 use std::fs;
@@ -40,7 +41,7 @@ fn one_store_and_five_stores_serve_and_restart() {
     let with_idle_stores = ["--stores=5", "--replicas=1", "--partitions=1", "--bulk-partitions=1"];
     for flags in [&["--stores=1"][..], &["--stores=5"], &["--stores=5", "--replicas=5"], &with_idle_stores] {
         let cluster = Cluster::start(flags);
-        cluster.run_with_input(&["fs", "put", "-", "/a"], b"kept").ok();
+        cluster.put("/a", b"kept");
         cluster.kill_all();
         cluster.heal();
         assert_eq!(cluster.run(&["fs", "get", "/a", "-"]).ok().text(), "kept");
@@ -62,14 +63,12 @@ fn a_pid_that_has_been_reused_is_left_alone() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let old = pids(&cluster)[0];
     cluster.kill_all();
-    let mut stranger = Command::new("sleep").arg("120").spawn().unwrap();
+    let mut stranger = Background::start(Command::new("sleep").arg("120"));
     let nodes = fs::read_to_string(cluster.path("nodes.json")).unwrap();
-    let nodes = nodes.replace(&format!("\"pid\": {old}"), &format!("\"pid\": {}", stranger.id()));
+    let nodes = nodes.replace(&format!("\"pid\": {old}"), &format!("\"pid\": {}", stranger.0.id()));
     fs::write(cluster.path("nodes.json"), nodes).unwrap();
     cluster.down();
-    let survived = stranger.try_wait().unwrap().is_none();
-    stranger.kill().and_then(|()| stranger.wait()).unwrap();
-    assert!(survived);
+    assert!(stranger.0.try_wait().unwrap().is_none());
     cluster.heal();
 }
 
@@ -214,7 +213,7 @@ fn status_and_the_tables_show_that_a_forcing_has_left_too_few_replicas() {
 #[test]
 fn a_folder_of_another_format_is_refused_and_left_as_it_is() {
     let cluster = Cluster::start(&["--workers=0"]);
-    cluster.run_with_input(&["fs", "put", "-", "/a"], b"kept").ok();
+    cluster.put("/a", b"kept");
     cluster.kill(&["store-3"]);
     let (config, data) = (cluster.path("store.toml"), cluster.path("store-3"));
     let start = |flag| cluster.run(&["store", "--config", &config, "--data", &data, flag]);

@@ -1,5 +1,6 @@
 //! Some partitions are wholly down, and the work that does not need them goes on.
 
+use crate::driving::Background;
 use crate::harness::*;
 use serde_json::{Value, json};
 use std::io::Write;
@@ -24,16 +25,12 @@ fn victims(map: &ClusterMap) -> [String; 2] {
 fn jobs_go_on_beside_a_partition_that_is_down() {
     let cluster = Cluster::start(&["--stores=5"]);
     let victims = cluster.with_client(async |client| Ok(victims(&client.map())));
-    let done = |job| {
-        let shown = cluster.run(&["job", "show", job, "--json"]);
-        if shown.stdout.is_empty() { None } else { shown.json()["done"].as_u64() }
-    };
     let mut submit = cluster.command(&["submit", "-", "--name=early", "--rate=6400", "--timeout=8"]);
-    let mut submitter = submit.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-    let mut input = submitter.stdin.take().unwrap();
+    let mut submitter = Background::start(submit.stdin(Stdio::piped()).stdout(Stdio::null()));
+    let mut input = submitter.0.stdin.take().unwrap();
     let mut feed = |numbers| tasks(numbers).for_each(|task| writeln!(input, "{task}").unwrap());
     feed(0..1000);
-    eventually("the early job has begun", || done("early") > Some(0));
+    eventually("the early job has begun", || cluster.done("early") > Some(0));
 
     cluster.kill(&victims.each_ref().map(String::as_str));
     feed(1000..2000);
@@ -48,11 +45,11 @@ fn jobs_go_on_beside_a_partition_that_is_down() {
 
     // By now the early job's calls to the partitions that are down have timed out.
     std::thread::sleep(std::time::Duration::from_secs(5));
-    let before = done("early");
+    let before = cluster.done("early");
     feed(2000..6000);
-    eventually("the early job goes on", || done("early") > before.map(|done| done + 1000));
+    eventually("the early job goes on", || cluster.done("early") > before.map(|done| done + 1000));
     cluster.heal();
     drop(input);
-    assert!(submitter.wait().unwrap().success());
-    eventually("the early job is done", || done("early") == Some(6000));
+    assert!(submitter.0.wait().unwrap().success());
+    eventually("the early job is done", || cluster.done("early") == Some(6000));
 }

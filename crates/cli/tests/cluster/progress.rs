@@ -8,9 +8,8 @@ use std::process::Stdio;
 
 /// The job's report, once one of its tasks is done.
 fn under_way(cluster: &Cluster, name: &str) -> Value {
-    let show = || cluster.run(&["job", "show", name, "--json"]);
-    eventually("a task is done", || show().code == Some(0) && show().json()["done"] != 0);
-    show().json()
+    eventually("a task is done", || cluster.done(name) > Some(0));
+    cluster.report(name).unwrap()
 }
 
 fn in_table(cluster: &Cluster, name: &str) -> String {
@@ -41,7 +40,7 @@ fn a_file_gives_an_estimate_and_a_time_left() {
 fn a_pipe_gives_none() {
     let cluster = Cluster::start(&[]);
     let mut command = cluster.command(&["submit", "-", "--name=piped"]);
-    let submitter = Background(command.stdin(Stdio::piped()).spawn().unwrap());
+    let submitter = Background::start(command.stdin(Stdio::piped()));
     for number in 0..300 {
         writeln!(submitter.0.stdin.as_ref().unwrap(), "{}", json!({"id": number.to_string(), "sim": {}}))
             .unwrap();

@@ -13,14 +13,14 @@ const SIZES: [usize; 4] = [0, 700, 60_000, 5_000_000];
 
 pub fn put_files(cluster: &Cluster, round: u64) {
     for size in SIZES {
-        cluster.run_with_input(&["fs", "put", "-", &format!("/{round}/{size}")], &noise(round, size)).ok();
+        cluster.put(&format!("/{round}/{size}"), &noise(round, size));
     }
 }
 
 #[track_caller]
 pub fn check_files(cluster: &Cluster, rounds: u64) {
     for (round, size) in (0..rounds).flat_map(|round| SIZES.map(|size| (round, size))) {
-        let read = cluster.run(&["fs", "get", &format!("/{round}/{size}"), "-"]).ok().stdout;
+        let read = cluster.get(&format!("/{round}/{size}"));
         assert!(read == noise(round, size), "/{round}/{size} has changed");
     }
 }
@@ -149,7 +149,7 @@ fn a_store_with_only_copies_does_not_start_without_its_map() {
 fn deleted_files_give_their_disk_back() {
     let cluster = Cluster::start(&[]);
     put_files(&cluster, 0);
-    cluster.run_with_input(&["fs", "put", "-", "/large"], &noise(9, 30_000_000)).ok();
+    cluster.put("/large", &noise(9, 30_000_000));
     eventually("every store has it", || STORES.iter().all(|store| tape_bytes(&cluster, store) > 35_000_000));
     cluster.run(&["fs", "rm", "/large"]).ok();
     eventually("it has gone", || STORES.iter().all(|store| tape_bytes(&cluster, store) < 6_000_000));
@@ -203,8 +203,8 @@ fn when_every_log_is_damaged_the_cluster_says_so_and_waits_to_be_forced() {
     cluster.run(&["node", "abandon"]).fails(2, "This can lose data");
     cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
     cluster.heal();
-    cluster.run_with_input(&["fs", "put", "-", "/after"], &noise(1, 5_000_000)).ok();
+    cluster.put("/after", &noise(1, 5_000_000));
     cluster.kill_all();
     cluster.heal();
-    assert!(cluster.run(&["fs", "get", "/after", "-"]).ok().stdout == noise(1, 5_000_000));
+    assert!(cluster.get("/after") == noise(1, 5_000_000));
 }

@@ -45,7 +45,7 @@ fn a_retry_reruns_only_what_failed_or_was_skipped() {
     assert_eq!(cluster.explain("needy", "reader")["attempts"], 2);
     assert!(cluster.run(&["job", "show", "needy"]).ok().text().contains("reader: /input: no such file"));
 
-    cluster.run_with_input(&["fs", "put", "-", "/input"], b"here now").ok();
+    cluster.put("/input", b"here now");
     cluster.run(&["job", "retry", "needy"]).ok();
     let report = cluster.run(&["job", "wait", "needy", "--json"]).ok().json();
     assert_eq!([&report["done"], &report["failed"], &report["skipped"]], [3, 0, 0]);

@@ -37,6 +37,10 @@ pub enum Isolation {
     Torn,
 }
 
+/// Every release build proves that it has no second way to read.
+#[cfg(not(debug_assertions))]
+const _: () = assert!(size_of::<Isolation>() == 0);
+
 type Promised<T> = Shared<BoxFuture<'static, Result<Arc<T>>>>;
 
 pub struct Snapshot {

@@ -9,7 +9,7 @@ use std::process::Command;
 fn a_backup_of_stopped_stores_is_restored_and_the_largest_directory_is_found() {
     let (cluster, bytes) = (Cluster::start(&["--workers=0"]), noise(1, 3 << 20));
     let backup = |store| cluster.path(&format!("{store}.backup"));
-    cluster.run_with_input(&["fs", "put", "-", "/kept/file"], &bytes).ok();
+    cluster.put("/kept/file", &bytes);
     cluster.down().ok();
     for store in STORES {
         Outcome::of(Command::new("cp").args(["-a", &cluster.path(store), &backup(store)]), &[]).ok();
@@ -22,7 +22,7 @@ fn a_backup_of_stopped_stores_is_restored_and_the_largest_directory_is_found() {
         fs::rename(backup(store), cluster.path(store)).unwrap();
     }
     cluster.heal();
-    assert!(cluster.run(&["fs", "get", "/kept/file", "-"]).ok().stdout == bytes);
+    assert!(cluster.get("/kept/file") == bytes);
 
     let page = page("docs/operations.md");
     let query = page.split('"').find(|text| text.starts_with("select directory")).unwrap();

@@ -3,6 +3,7 @@
 //! Any process that this one starts would close, and so save, the files that this one has open. So all
 //! that opens files runs in a process of its own: a shell, or a scenario of `scenarios.py`.
 
+use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, STORES, eventually, noise, report_untested};
 use crate::programs::pipeline;
 use rustix::process::{Pid, Signal, kill_process};
@@ -141,7 +142,7 @@ fn common_tools_work_unchanged() {
         "printf '#!/bin/sh\necho ran' > tool; chmod +x tool; mkdir many; touch many/{1..300}"
     ))
     .ok();
-    assert!(cluster.run(&["fs", "get", "/large", "-"]).ok().stdout == large);
+    assert!(cluster.get("/large") == large);
     let seen = there.shell(
         "cmp large ../large; diff -r tree again/tree; echo $(cat list) $(./tool) $(find many -type f | wc -l)
          [ $(stat -c %Y large) = $(stat -c %Y ../large) ]; rm -r tree again many; ls -A",
@@ -159,20 +160,20 @@ fn what_was_closed_or_synced_survives_the_death_of_the_mount_and_of_every_store(
     let cluster = Cluster::start(&["--workers=0"]);
     let Some(mut mounts) = Mount::pair(&cluster) else { return };
     let mut writer = scenario("write_until_killed", &mounts);
-    let mut writer = writer.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    let mut confirmed = BufReader::new(writer.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut writer = Background::start(writer.stdout(Stdio::piped()).stderr(Stdio::null()));
+    let mut confirmed = BufReader::new(writer.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     for store in STORES {
         assert!(confirmed.nth(20).is_some(), "a store's death was not hidden");
         cluster.kill(&[store]);
         assert!(confirmed.nth(20).is_some(), "a store's death was not hidden");
         cluster.heal();
     }
-    assert!(writer.try_wait().unwrap().is_none(), "a store's death was not hidden");
+    assert!(writer.0.try_wait().unwrap().is_none(), "a store's death was not hidden");
     let before_the_end = confirmed.next().unwrap();
     cluster.kill_all();
     mounts[0].process.kill().unwrap();
     let last = confirmed.last().unwrap_or(before_the_end);
-    writer.wait().unwrap();
+    writer.0.wait().unwrap();
     cluster.heal();
     Outcome::of(scenario("check_written", &mounts).arg(last), b"").ok();
 }

@@ -83,8 +83,7 @@ fn where_namespaces_are_refused_half_way_programs_run_and_the_worker_warns() {
     let mut worker = Command::new("unshare");
     worker.args(["-Ur", "sh", "-c", "echo 1 > /proc/sys/user/max_user_namespaces && exec \"$0\" worker"]);
     worker.arg(env!("CARGO_BIN_EXE_tablestack")).env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
-    let worker =
-        Background(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()).spawn().unwrap());
+    let worker = Background::start(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()));
     cluster.with_job("run", "plain", [script("t", "touch out", json!({"outputs": {"out": "/out"}}))]).ok();
     assert!(worker.terminate());
     assert_eq!(cluster.log("own").matches("programs can read this worker's credentials").count(), 1);
@@ -101,7 +100,7 @@ fn programs_can_run_as_another_user() {
     fs::set_permissions(cluster.path(""), Permissions::from_mode(0o755)).unwrap();
     let worker = cluster.start_worker(&["--run-as=nobody"]);
     assert_nothing_is_stolen(&cluster, "theft");
-    cluster.run_with_input(&["fs", "put", "-", "/in"], b"I am ").ok();
+    cluster.put("/in", b"I am ");
     let files = json!({"inputs": {"file": "/in"}, "outputs": {"file": "/out"}});
     cluster.with_job("run", "who", [script("t", "echo $(id -un) $USER >> file", files)]).ok();
     assert_eq!(cluster.run(&["fs", "get", "/out", "-"]).ok().text(), "I am nobody nobody\n");

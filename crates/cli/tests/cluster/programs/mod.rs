@@ -37,10 +37,10 @@ fn a_program_gets_its_inputs_and_its_outputs_become_files() {
     let _worker = cluster.start_worker(&["--buffer=2", "--cache=1"]);
     let sizes = [0, 1, 65_536, 65_537, 1 << 20, (9 << 20) + 1];
     for size in sizes {
-        cluster.run_with_input(&["fs", "put", "-", &format!("/in/{size}")], &noise(size as u64, size)).ok();
+        cluster.put(&format!("/in/{size}"), &noise(size as u64, size));
     }
     let tool = b"#!/bin/sh\ncp -r deep/in out && ln -s out/1 link && echo $GREETING $TABLESTACK_TASK $(ls)";
-    cluster.run_with_input(&["fs", "put", "-", "/tool"], tool).ok();
+    cluster.put("/tool", tool);
     let mut exec = json!({
         "argv": ["./tool"], "env": {"GREETING": "hello"}, "inputs": {"tool": "/tool"}, "outputs": {"link": "/link"},
     });
@@ -58,12 +58,11 @@ fn a_program_gets_its_inputs_and_its_outputs_become_files() {
     ];
     cluster.with_job("run", "copy", tasks).ok();
 
-    let get = |path: &str| cluster.run(&["fs", "get", path, "-"]).ok().stdout;
     for size in sizes {
-        assert!(get(&format!("/out/{size}")) == noise(size as u64, size), "{size}");
+        assert!(cluster.get(&format!("/out/{size}")) == noise(size as u64, size), "{size}");
     }
-    assert_eq!(get("/link"), noise(1, 1));
-    assert_eq!(get("/many/3000").trim_ascii(), b"3000");
+    assert_eq!(cluster.get("/link"), noise(1, 1));
+    assert_eq!(cluster.get("/many/3000").trim_ascii(), b"3000");
     assert_eq!(cluster.run(&["task", "log", "copy", "copy"]).ok().text(), "hello copy deep link out tool\n");
     assert_eq!(log(&cluster, "copy", "many")["exit_code"], 0);
     assert_eq!(log(&cluster, "copy", "last")["stdout"], "", "its folder is fresh");
@@ -74,7 +73,7 @@ fn a_program_gets_its_inputs_and_its_outputs_become_files() {
 #[test]
 fn each_failure_has_a_clear_reason_and_leaves_no_file() {
     let cluster = Cluster::start(&[]);
-    cluster.run_with_input(&["fs", "put", "-", "/taken"], b"first").ok();
+    cluster.put("/taken", b"first");
     let out = |name: &str| json!({"outputs": {"a": format!("/out/{name}"), "b": format!("/out/{name}.b")}});
     let cases = [
         (

@@ -1,11 +1,10 @@
 //! Noise, oversized frames and connections that never finish cost bounded memory, and stop nothing.
 
 use super::{Line, block_on};
-use crate::harness::{Cluster, noise};
+use crate::harness::{Cluster, DEADLINE, noise, peak_memory};
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
-use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -26,11 +25,8 @@ fn lone_store() -> Cluster {
     Cluster::start(&["--stores=1", "--workers=1"])
 }
 
-fn peak_memory(cluster: &Cluster) -> u64 {
-    let status =
-        fs::read_to_string(format!("/proc/{}/status", cluster.node("store-1").pid.unwrap())).unwrap();
-    let kilobytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    kilobytes.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+fn stores_peak(cluster: &Cluster) -> u64 {
+    peak_memory(cluster.node("store-1").pid.unwrap())
 }
 
 /// With new connections to both ports.
@@ -49,14 +45,14 @@ fn header(len: usize, checksum: u32) -> Vec<u8> {
 fn strangers_get_no_answer_and_keep_nobody_out() {
     let cluster = lone_store();
     check_service(&cluster, "before");
-    let before = peak_memory(&cluster);
+    let before = stores_peak(&cluster);
     // The starts of a TLS record, of a request for TLS and of a login of 2 GB, as PostgreSQL has them.
     let openings: [&[u8]; 4] =
         [b"", b"\x16\x03\x01\x3f\xff", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\x7f\xff\xff\xff\0\x03\0\0"];
     for port in cluster.node("store-1").ports {
         let connect = |opening: &[u8]| {
             let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
-            socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+            socket.set_read_timeout(Some(DEADLINE)).unwrap();
             socket.write_all(opening).map(|()| socket).unwrap()
         };
         for (seed, opening) in (0..40).zip(openings.iter().cycle()) {
@@ -77,7 +73,7 @@ fn strangers_get_no_answer_and_keep_nobody_out() {
             assert!(told.len() < 512, "port {port} told a stranger {}", String::from_utf8_lossy(&told));
         }
     }
-    assert!(peak_memory(&cluster) < before + BOUND_BYTES);
+    assert!(stores_peak(&cluster) < before + BOUND_BYTES);
 }
 
 #[test]
@@ -107,7 +103,7 @@ fn one_credential_has_only_so_many_connections_and_unfinished_frames() {
     let cluster = lone_store();
     let (rogue, honest) = (cluster.issue(Role::Observer, "rogue"), cluster.issue(Role::Observer, "honest"));
     check_service(&cluster, "before");
-    let (before, allowance) = (peak_memory(&cluster), Allowance::of(Role::Observer));
+    let (before, allowance) = (stores_peak(&cluster), Allowance::of(Role::Observer));
     let unfinished = [header(allowance.frame_bytes, 0), vec![0; allowance.frame_bytes - 1]].concat();
     block_on(async {
         let mut lines = Vec::new();
@@ -128,21 +124,21 @@ fn one_credential_has_only_so_many_connections_and_unfinished_frames() {
         check_service(&cluster, "during");
         assert!(join_all(lines.iter_mut().take(2).map(Line::ends)).await.into_iter().all(|ends| ends));
     });
-    assert!(peak_memory(&cluster) < before + BOUND_BYTES);
+    assert!(stores_peak(&cluster) < before + BOUND_BYTES);
 }
 
 #[test]
 fn answers_that_an_observer_never_reads_do_not_pile_up() {
     let cluster = lone_store();
     let rogue = cluster.issue(Role::Observer, "rogue");
-    cluster.run_with_input(&["fs", "put", "-", "/small"], &noise(1, 60_000)).ok();
+    cluster.put("/small", &noise(1, 60_000));
     let content =
         cluster.with_client(async |client| Ok(client.files().stat(&"/small".parse()?).await?.content));
     let Some(Content::Small { partition, extent }) = content else { panic!("it is not small") };
     let ask = Ask::Fetch { partition, extents: vec![extent; 250] };
     let request = Request { id: 1, stamp: Default::default(), ask };
     check_service(&cluster, "before");
-    let before = peak_memory(&cluster);
+    let before = stores_peak(&cluster);
     block_on(async {
         let mut lines = Vec::new();
         for _ in 0..100 {
@@ -154,15 +150,15 @@ fn answers_that_an_observer_never_reads_do_not_pile_up() {
         }
         check_service(&cluster, "during");
     });
-    assert!(peak_memory(&cluster) < before + 2 * BOUND_BYTES);
+    assert!(stores_peak(&cluster) < before + 2 * BOUND_BYTES);
 }
 
 #[test]
 fn two_thousand_workers_that_connect_at_once_all_get_in() {
     let cluster = lone_store();
-    let access = Access::load(cluster.path("worker.toml").as_ref()).unwrap();
+    let access = cluster.access("worker.toml");
     let connect = async |access: Access| {
-        let client = tablestack::global::connect(&access, Duration::from_secs(120)).await;
+        let client = tablestack::global::connect(&access, DEADLINE).await;
         client.unwrap()
     };
     block_on(async {

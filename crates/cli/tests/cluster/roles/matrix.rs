@@ -161,7 +161,7 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
     let cluster = Cluster::start(&["--stores=1", "--partitions=1", "--workers=1"]);
     cluster.with_job("submit", "long", [json!({"id": "task", "sim": {"sleep_ms": FOR_EVER}})]).ok();
     cluster.await_state("long", "task", "running");
-    let access = tablestack_net::Access::load(cluster.path("worker.toml").as_ref()).unwrap();
+    let access = cluster.access("worker.toml");
     let answers: Vec<Answer> = cluster.with_client(async |client| {
         let (job, from, filter) = (client.jobs().get("long").await?.id, 0, TaskFilter::All);
         let page =

@@ -2,13 +2,12 @@
 
 use super::{Line, block_on};
 use crate::driving::FOR_EVER;
-use crate::harness::{Cluster, Outcome, STORES, eventually, files_under};
+use crate::harness::{Cluster, DEADLINE, Outcome, STORES, eventually, files_under};
 use serde_json::json;
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 use tablestack::founding::StoreFile;
-use tablestack_net::{Access, ConnectError, Gate, Role, Service};
+use tablestack_net::{ConnectError, Gate, Role, Service};
 use tablestack_protocol::Refusal;
 use tablestack_sql::client::Client;
 
@@ -19,7 +18,7 @@ fn revoking_ends_live_connections_and_outlasts_a_restart_and_a_wipe() {
     let url = cluster.run_as("alice", &["sql", "--url"]).ok().text();
     block_on(async {
         let mut line = Line::open(&alice, Service::Requests).await.unwrap();
-        let mut session = Client::connect(&alice, Duration::from_secs(120)).await.unwrap();
+        let mut session = Client::connect(&alice, DEADLINE).await.unwrap();
         assert_eq!(
             cluster.run(&["credentials", "revoke", "alice", "--json"]).ok().json()["unaware"],
             json!([])
@@ -106,9 +105,8 @@ fn no_secret_is_in_a_log_a_table_a_data_folder_or_the_arguments_of_a_process() {
     let mut up = cluster.command(&["up", "--dir", &cluster.path(""), "--partitions=2", "--disk-reserve=16M"]);
     Outcome::of(up.env("TABLESTACK_LOG", "debug,raft=warn,sqlparser=warn"), &[]).ok();
     cluster.with_job("run", "job", [json!({"id": "task", "sim": {}})]).ok();
-    let access = Access::load(cluster.path("access.toml").as_ref()).unwrap();
-    let password =
-        block_on(tablestack_sql::client::directions(&access, Duration::from_secs(120))).unwrap().password;
+    let access = cluster.access("access.toml");
+    let password = block_on(tablestack_sql::client::directions(&access, DEADLINE)).unwrap().password;
     let mut secrets = vec![password.rsplit('-').next().unwrap().to_string()];
     for file in ["access.toml", "worker.toml", "store.toml", "authority.toml"] {
         let text = fs::read_to_string(cluster.path(file)).unwrap();

@@ -1,10 +1,11 @@
 //! A query cannot hurt the cluster, and a cluster that is hurt gives no part of an answer.
 
-use crate::harness::{Cluster, STORES, eventually, is_running, noise};
-use rustix::process::{Pid, Signal, kill_process};
+use crate::driving::Background;
+use crate::harness::{Cluster, STORES, eventually, is_running, noise, peak_memory};
+use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -101,12 +102,6 @@ fn query_ticks(cluster: &Cluster) -> u64 {
     stats.filter_map(|stat| stat.split_once("(sql) ")?.1.split(' ').nth(11)?.parse::<u64>().ok()).sum()
 }
 
-fn peak_memory(pid: i32) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let kilobytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
-    kilobytes.parse::<u64>().unwrap() << 10
-}
-
 #[test]
 fn a_query_that_builds_huge_values_loses_its_session_and_hurts_nothing_else() {
     let cluster = Cluster::start(&["--workers=0", "--sql-memory=32M"]);
@@ -159,11 +154,11 @@ fn a_statement_that_is_stuck_in_planning_is_timed_out_cancelled_or_abandoned() {
     let url = cluster.run(&["sql", "--url"]).ok().text();
     for signal in [Signal::INT, Signal::KILL] {
         let before = query_ticks(&cluster);
-        let psql =
-            Command::new("psql").args([url.trim(), "-Xc", STUCK]).stderr(Stdio::piped()).spawn().unwrap();
+        let mut psql =
+            Background::start(Command::new("psql").args([url.trim(), "-Xc", STUCK]).stderr(Stdio::piped()));
         eventually("the statement is stuck", || query_ticks(&cluster) > before + 100);
-        kill_process(Pid::from_child(&psql), signal).unwrap();
-        let said = String::from_utf8(psql.wait_with_output().unwrap().stderr).unwrap();
+        psql.signal(signal);
+        let said = io::read_to_string(psql.0.stderr.take().unwrap()).unwrap();
         assert!(signal == Signal::KILL || said.contains("cancelled at the user's request"), "{said}");
         await_rest(&cluster);
     }
@@ -174,10 +169,9 @@ fn a_statement_that_is_stuck_in_planning_is_timed_out_cancelled_or_abandoned() {
 fn a_query_stops_when_its_client_vanishes() {
     let cluster = Cluster::start(&["--workers=0", "--sql-timeout=1000"]);
     let before = query_ticks(&cluster);
-    let mut client = cluster.command(&["sql", ENDLESS]).stdout(Stdio::null()).spawn().unwrap();
+    let client = Background::start(cluster.command(&["sql", ENDLESS]).stdout(Stdio::null()));
     eventually("the query runs", || query_ticks(&cluster) > before + 100);
-    client.kill().unwrap();
-    client.wait().unwrap();
+    drop(client);
     await_rest(&cluster);
 }
 

@@ -8,10 +8,8 @@ mod subqueries;
 mod tables;
 
 use crate::driving::FOR_EVER;
-use crate::harness::{Cluster, eventually, noise};
+use crate::harness::{Cluster, DEADLINE, eventually, noise};
 use serde_json::json;
-use std::time::Duration;
-use tablestack_net::Access;
 use tablestack_sql::client::{Client, Error};
 use tokio::runtime::{Builder, Runtime};
 
@@ -55,12 +53,9 @@ impl Session {
 
 impl Cluster {
     pub fn session(&self) -> Session {
-        let access = Access::load(self.path("access.toml").as_ref()).unwrap();
+        let access = self.access("access.toml");
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-        Session {
-            client: runtime.block_on(Client::connect(&access, Duration::from_secs(120))).unwrap(),
-            runtime,
-        }
+        Session { client: runtime.block_on(Client::connect(&access, DEADLINE)).unwrap(), runtime }
     }
 
     /// A cluster at rest in the middle of the job `night`, with a task in nearly every state.
@@ -78,7 +73,7 @@ impl Cluster {
             json!({"id": "doomed", "group": "h", "after": ["broken"], "sim": {}}),
         ];
         cluster.with_job("submit", "night", tasks).ok();
-        cluster.run_with_input(&["fs", "put", "-", "/reference/genome"], &noise(1, (2 << 20) + 5)).ok();
+        cluster.put("/reference/genome", &noise(1, (2 << 20) + 5));
         cluster.run(&["mail", "send", "box", "hello", "--from", "me"]).ok();
         let mut session = cluster.session();
         session.await_rows("select done, running, failed, skipped from jobs", "2|1|1|1");

@@ -2,7 +2,7 @@
 //! when partitions are read one by one, so these checks can see a torn snapshot.
 
 use super::Session;
-use crate::harness::{Cluster, STORES, eventually, is_running};
+use crate::harness::{Cluster, STORES, eventually, is_running, report_untested};
 use futures::future::try_join_all;
 use serde_json::json;
 use std::sync::atomic::Ordering::Relaxed;
@@ -142,17 +142,15 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
 }
 
 #[test]
-#[cfg(not(debug_assertions))]
-fn a_release_build_cannot_tear_snapshots() {
-    Cluster::start(&["--workers=0"]).session().fails("set tablestack.snapshot = 'torn'", "42000");
-}
-
-#[test]
-#[cfg(debug_assertions)]
 fn every_invariant_fails_when_partitions_are_read_one_by_one() {
+    const TEAR: &str = "set tablestack.snapshot = 'torn'";
+    if !cfg!(debug_assertions) {
+        Cluster::start(&["--workers=0"]).session().fails(TEAR, "42000");
+        return report_untested("debug assertions");
+    }
     under_load(|cluster| {
         let mut session = cluster.session();
-        session.query("set tablestack.snapshot = 'torn'");
+        session.query(TEAR);
         // The last can be torn only while `pairs` runs.
         for (query, right) in INVARIANTS.into_iter().rev() {
             if query == CAPACITY {

@@ -200,7 +200,7 @@ fn procedures_retry_and_cancel_jobs_and_drain_workers() {
     let cluster = Cluster::start(&["--slots=1"]);
     let mut session = cluster.session();
     cluster.with_job("run", "needy", [json!({"id": "read", "sim": {"reads": ["/input"]}})]).fails(1, "");
-    cluster.run_with_input(&["fs", "put", "-", "/input"], b"here").ok();
+    cluster.put("/input", b"here");
     session.query("call retry_job('needy')");
     session.await_rows("select state, done from jobs", "done|1");
     assert!(session.fails("call retry_job('needy')", "55000").contains("done"));

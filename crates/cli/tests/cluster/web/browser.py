@@ -92,6 +92,8 @@ def read_every_panel():
         click(f"{name} .show-query")
         expect(f"{name} .source pre", "^select .*from ")
         click(f"{name} .source button")
+        # Until its answer has come, the console still shows the one before.
+        expect("#console .run", "Run")
         expect("#console .note", r"^[1-9]\d* rows? in")
         assert not find("#console .problem"), text("#console")
         click(f"{name} .show-query")

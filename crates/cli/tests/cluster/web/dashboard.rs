@@ -21,7 +21,7 @@ fn every_panel_shows_the_cluster_and_the_page_says_when_it_is_down_or_stale() {
     let complaint = json!({"argv": ["sh", "-c", "echo so far so good; echo no such reference >&2; exit 3"]});
     cluster.with_job("run", "broken", [json!({"id": "align", "exec": complaint})]).fails(1, "");
     cluster.with_job("submit", "steady", (0..20_000).map(step).chain([sink])).ok();
-    cluster.run_with_input(&["fs", "put", "-", &format!("/{MARKUP}/file")], b"hello").ok();
+    cluster.put(&format!("/{MARKUP}/file"), b"hello");
     browse(&cluster, &said, "use_everything");
 }
 
@@ -38,6 +38,8 @@ fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-", function]).env("LINK", link).env("MARKUP", MARKUP).env("FOLDER", cluster.path(""));
-    Outcome::of(python.env("TABLESTACK", env!("CARGO_BIN_EXE_tablestack")), include_bytes!("browser.py"))
-        .ok();
+    python.env("TABLESTACK", env!("CARGO_BIN_EXE_tablestack"));
+    // Chromium leaves folders in both.
+    python.env("TMPDIR", cluster.path("")).env("HOME", cluster.path(""));
+    Outcome::of(&mut python, include_bytes!("browser.py")).ok();
 }

@@ -1,12 +1,13 @@
 //! Metrics, with Debian's Prometheus, which `scripts/test` installs; and logs.
 
 use super::{get, send};
+use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, STORES, eventually};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -89,7 +90,10 @@ fn the_alerts_fire_when_they_should() {
     promtool(&["test", "rules", "crates/cli/tests/cluster/web/alerts_test.yml"], "");
 }
 
-struct Prometheus(Child, String);
+struct Prometheus {
+    address: String,
+    _process: Background,
+}
 
 impl Prometheus {
     /// With the configuration in `deploy`, and the commands in the manual.
@@ -105,7 +109,8 @@ impl Prometheus {
             cluster.run(&["dashboard", "--authority"]).ok().stdout,
         )
         .unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        // No other test uses this address, so the port stays free until Prometheus takes it.
+        let address = TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap().to_string();
         let mut command = Command::new("prometheus");
         command.args([
             "--config.file=prometheus.yml",
@@ -113,23 +118,17 @@ impl Prometheus {
             "--web.listen-address",
             &address,
         ]);
-        let prometheus =
-            Prometheus(command.current_dir(cluster.path("")).stderr(Stdio::null()).spawn().unwrap(), address);
-        eventually("Prometheus listens", || TcpStream::connect(&prometheus.1).is_ok());
-        prometheus
+        let process = Background::start(command.current_dir(cluster.path("")).stderr(Stdio::null()));
+        eventually("Prometheus listens", || TcpStream::connect(&address).is_ok());
+        Prometheus { address, _process: process }
     }
 
     fn finds(&self, query: &str) -> bool {
         let query: String = query.bytes().map(|byte| format!("%{byte:02x}")).collect();
-        let reply = send(&self.1, format!("GET /api/v1/query?query={query} HTTP/1.0\r\n\r\n").as_bytes());
+        let reply =
+            send(&self.address, format!("GET /api/v1/query?query={query} HTTP/1.0\r\n\r\n").as_bytes());
         assert_ne!(reply.status, 400, "{}", reply.body);
         reply.status == 200 && !reply.json()["data"]["result"][0].is_null()
-    }
-}
-
-impl Drop for Prometheus {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 

@@ -5,14 +5,14 @@ use crate::harness::{Cluster, eventually, noise};
 use serde_json::json;
 use std::io::Write;
 use std::net::TcpStream;
-use tablestack_net::{Access, Gate};
+use tablestack_net::Gate;
 
 const PATHS: [&str; 6] = ["/", "/main.js", "/metrics", "/sql", "/sign-in", "/nothing"];
 
 /// Also of a role that could not ask a store for its own.
 fn password_of(cluster: &Cluster, file: &str) -> String {
     let store = tablestack::founding::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap();
-    let holder = Access::load(cluster.path(file).as_ref()).unwrap();
+    let holder = cluster.access(file);
     Gate::new(&store.access).password(holder.credential().unwrap())
 }
 
