@@ -35,3 +35,12 @@ With the limit at 1 GiB, two runaway queries were killed at 1.00 and 1.01 GiB, a
 
 **What we had missed.** Parsing 8,000 `union`s takes over 70 MB, before the limit on a statement's parts was looked at.
 Nobody had noticed until real memory was counted. That limit is now taken on the tokens too.
+
+**A runner that weighed as much as its store.** One small query of 22 at once had failed for want of memory. `posix_spawn` lends
+the child its parent's memory, and Linux wakes the parent just before it gives the child its own. Weighed in that moment, a runner was
+as large as its store, and was killed. A loop in C saw this in 2 of 9,000 spawns. On a busy machine, a store of 175 MB with
+`--sql-memory=16M` that was asked 22 queries at a time killed 3 runners in ten minutes. A runner is now weighed only once it has spoken.
+
+Reading on showed two more ways to be blamed for another. A session could be given a runner that still had the last one's memory;
+such a runner is no longer kept. And once the fragments' limit was reached, the next to ask was refused, however little it asked.
+Waiting for room could deadlock queries that each hold a part, so the small have a reserve instead.

@@ -1,5 +1,5 @@
 //! The checks can fail. Each test plants one bug in the real code, and runs seeds until the promise that
-//! the bug breaks is reported as broken.
+//! the bug breaks is reported as broken. A release build has no bugs to plant, and so none of these tests.
 #![cfg(debug_assertions)]
 
 use std::time::Duration;

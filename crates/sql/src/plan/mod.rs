@@ -4,6 +4,7 @@
 //! as far as it is [`tame`], and once its [`subqueries`] have their values.
 
 mod keys;
+mod memory;
 mod mend;
 mod remote;
 mod scan;
@@ -17,7 +18,6 @@ use crate::error::Result;
 use crate::snapshot::Snapshot;
 use crate::tables::TABLES;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::memory_pool::GreedyMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{
     FunctionRegistry, SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
@@ -37,7 +37,7 @@ pub struct Engine {
 impl Engine {
     pub fn new(memory_bytes: usize) -> Result<Engine> {
         let runtime = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(GreedyMemoryPool::new(memory_bytes)))
+            .with_memory_pool(Arc::new(memory::Memory::new(memory_bytes)))
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
         let mut analysis = Analyzer::new().rules;
         analysis.insert(0, Arc::new(subqueries::Prepare));

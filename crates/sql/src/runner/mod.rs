@@ -6,8 +6,9 @@
 //! are over the limit. A runner ends itself when a statement does not stop as it was told to: see
 //! [`alarm`]. Either costs that one session, and nothing else.
 //!
-//! A runner's standard input is a socket on which it takes [`Order`]s, and says how each session ended.
-//! Its standard output is a listening socket, to which its store connects once for each session.
+//! A runner's standard input is a socket on which it takes [`Order`]s, and says that it has started and
+//! how each session ended. Its standard output is a listening socket, to which its store connects once
+//! for each session.
 
 mod alarm;
 mod pool;
@@ -63,6 +64,9 @@ pub struct Greeting {
     pub version: (u16, u16),
 }
 
+#[derive(Serialize, Deserialize)]
+struct Started;
+
 /// An error if the runner has had to end itself.
 type Ending = Result<(), Error>;
 
@@ -78,6 +82,7 @@ pub fn run() -> io::Result<()> {
     one_thread()?.block_on(async {
         let (mut orders, mut reports) = UnixStream::from_std(control)?.into_split();
         let (setup, alarm) = (receive(&mut orders).await?, Arc::new(Alarm::default()));
+        send(&mut reports, &Started).await?;
         let ((ended, mut endings), its_alarm) = (mpsc::channel(1), alarm.clone());
         let work = move || one_thread()?.block_on(serve(setup, listener, its_alarm, ended));
         let worker = thread::Builder::new().name("sql".into()).stack_size(STACK_BYTES).spawn(work)?;

@@ -1,6 +1,6 @@
 //! A store's runners: it starts them, keeps a few for the next sessions, and watches their memory.
 
-use super::{COMMAND, Ending, Greeting, Order, Setup, receive, send};
+use super::{COMMAND, Ending, Greeting, Order, Setup, Started, receive, send};
 use crate::error::Error;
 use crate::lock;
 use std::os::fd::OwnedFd;
@@ -76,8 +76,10 @@ impl Pool {
             _ if runner.process.was_too_large.load(SeqCst) => return Err(Error::OutOfMemory),
             _ => return Err(Error::panicked()),
         }
+        // The next session would be blamed for what this one has left.
+        let is_lean = runner.process.excess().is_none();
         let mut idle = lock(&self.idle);
-        if idle.len() < IDLE_RUNNERS {
+        if is_lean && idle.len() < IDLE_RUNNERS {
             runner.process.is_idle.store(true, SeqCst);
             idle.push(runner);
         }
@@ -97,11 +99,13 @@ impl Pool {
             .stdin(OwnedFd::from(its_control))
             .stdout(OwnedFd::from(net::UnixListener::bind_addr(&address)?))
             .spawn()?;
-        let process = Process { child: child.into(), is_idle: false.into(), was_too_large: false.into() };
+        let process = Process { child: child.into(), is_idle: true.into(), was_too_large: false.into() };
         let process = Arc::new(process);
         lock(&self.processes).push(process.clone());
         let mut runner = Runner { process, address, control: asynchronous(control)? };
         send(&mut runner.control, &self.setup).await?;
+        // Until it speaks it must not be weighed: for a moment after `spawn`, it still has the store's memory.
+        let Started = receive(&mut runner.control).await?;
         Ok(runner)
     }
 }

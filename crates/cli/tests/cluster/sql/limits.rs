@@ -4,11 +4,11 @@ use crate::driving::Background;
 use crate::harness::{Cluster, STORES, eventually, is_running, noise, peak_memory};
 use rustix::process::Signal;
 use serde_json::json;
-use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::{fs, thread};
 
 const ENDLESS: &str = "select sum(value % 7) from generate_series(1, 9000000000000000)";
 
@@ -140,6 +140,22 @@ fn a_query_that_builds_huge_values_loses_its_session_and_hurts_nothing_else() {
     let all = processes(&cluster);
     cluster.kill(&STORES);
     eventually("the runners have followed their stores", || !all.iter().any(|&pid| is_running(pid)));
+}
+
+/// With a limit of one byte, it is as if their neighbours had taken all. And the store has more memory
+/// than a runner may, which a runner that is being started must not be blamed for.
+#[test]
+fn small_queries_are_answered_whatever_the_others_have_taken() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--sql-memory=1"]);
+    let heavy = |n: u32| json!({"id": n.to_string(), "exec": {"argv": ["x".repeat(40_000)]}});
+    cluster.with_job("submit", "job", (0..2000).map(heavy)).ok();
+    let ask = || {
+        let mut session = cluster.session();
+        assert_eq!(session.query("select count(submitted_at) from jobs"), "1");
+        assert_eq!(session.query("select state, count(*) from tasks group by state"), "ready|2000");
+    };
+    thread::scope(|scope| (0..22).for_each(|_| drop(scope.spawn(ask))));
+    cluster.session().fails("select * from generate_series(1, 1000000) order by value % 1001", "53200");
 }
 
 #[test]
