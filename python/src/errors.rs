@@ -25,7 +25,7 @@ impl Raise for ClientError {
         let message = self.to_string();
         match self {
             ClientError::Refused(refusal) => refusal.raise(),
-            ClientError::OutcomeUnknown { .. } => OutcomeUnknown::new_err(message),
+            ClientError::OutcomeUnknown { .. } | ClientError::Halfway(_) => OutcomeUnknown::new_err(message),
             ClientError::NoSuchJob(_) | ClientError::NoSuchTask { .. } => NotFound::new_err(message),
             ClientError::FileChanged(_) => os_error(Errno::ESTALE, message),
             ClientError::FileDamaged(_) => os_error(Errno::EIO, message),

@@ -25,6 +25,9 @@ pub enum Error {
          check before you repeat it"
     )]
     OutcomeUnknown { partition: PartitionId, cause: String },
+    /// A change that takes several calls has stopped after some of them took effect.
+    #[error("a part of the change was made, so check before you repeat it; the rest failed: {0}")]
+    Halfway(Box<Error>),
     #[error("a store's answer made no sense ({0}); is it another version of tablestack?")]
     Garbled(#[from] DecodeError),
 
@@ -46,13 +49,12 @@ pub enum Error {
 impl Error {
     /// Whether the cluster's health is to blame, rather than the request.
     pub fn is_unavailable(&self) -> bool {
-        matches!(
-            self,
-            Error::Unreachable { .. }
-                | Error::Rejected(_)
-                | Error::Unavailable { .. }
-                | Error::OutcomeUnknown { .. }
-        )
+        match self {
+            Error::Unreachable { .. } | Error::Rejected(_) => true,
+            Error::Unavailable { .. } | Error::OutcomeUnknown { .. } => true,
+            Error::Halfway(cause) => cause.is_unavailable(),
+            _ => false,
+        }
     }
 
     /// Whether the credentials are to blame, so that trying again cannot help.

@@ -73,19 +73,22 @@ impl Mailbox {
         self.send_all(sender, &[body.into()]).await
     }
 
-    /// Sends many messages in order, about a megabyte to a transaction. After an error, those that
-    /// were saved are the first so many.
+    /// Sends many messages in order, about a megabyte to a transaction. An error after the first
+    /// transaction is [`Halfway`](Error::Halfway), and those that were saved are then the first so many.
     pub async fn send_all(&self, sender: &str, mut bodies: &[Bytes]) -> Result<()> {
         check_size("a mailbox's name", self.name.len(), MAX_ID_BYTES)?;
         check_size("a sender's name", sender.len(), MAX_ID_BYTES)?;
         bodies.iter().try_for_each(|body| check_size("a message", body.len(), MAX_MESSAGE_BYTES))?;
+        let mut has_saved = false;
         while !bodies.is_empty() {
             let batch;
             (batch, bodies) = bodies.split_at(batch_len(bodies.iter().map(Bytes::len)));
             let mut attachment = Attachment::default();
             let bodies = batch.iter().map(|body| attachment.add_body(body.clone())).collect();
             let send = SendMail { sender: sender.into(), mailbox: self.name.clone(), bodies };
-            self.client.call_with(self.home, send, attachment.into_bytes()).await?;
+            let sent = self.client.call_with(self.home, send, attachment.into_bytes()).await;
+            sent.map_err(|error| if has_saved { Error::Halfway(error.into()) } else { error })?;
+            has_saved = true;
         }
         Ok(())
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error};
-use tablestack_protocol::cluster::{PartitionKind, Store, StoreState};
-use tablestack_protocol::limits::SUSPECT_LOSSES;
+use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
+use tablestack_protocol::limits::{MAX_MESSAGE_BYTES, SUSPECT_LOSSES};
 use tablestack_protocol::membership::{AddStore, SetStoreState};
 use tablestack_protocol::{NodeId, PartitionId, Path};
-use tablestack_replica::{Config, Kernel};
+use tablestack_replica::{Config, Kernel, Shortage};
 use tokio::time::sleep;
 
 fn tell(story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
@@ -298,5 +298,48 @@ fn a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter() {
         let least = sim.world().work_kernels().map(tasks_of).min().unwrap();
         // A third is 1,000. Less shows that it was spared, and over half of that shows that it was not for good.
         assert!((500..950).contains(&least), "it got {least} tasks");
+    });
+}
+
+#[test]
+fn mail_that_was_saved_in_part_is_not_reported_as_refused() {
+    tell(async |sim, client| {
+        let (mailbox, bodies) = (client.mailbox("box"), vec![vec![7; MAX_MESSAGE_BYTES].into(); 100]);
+        let fill_disks = async {
+            mailbox.receive(1).await.unwrap();
+            for (node, _) in client.map().members() {
+                sim.world().store(node).set_shortage(Some(Shortage {
+                    severe: false,
+                    of: Resource::Disk,
+                    node,
+                }));
+            }
+        };
+        let (sent, ()) = tokio::join!(biased; mailbox.send_all("sender", &bodies), fill_disks);
+        assert!(matches!(sent, Err(Error::Halfway(_))), "{sent:?}");
+    });
+}
+
+#[test]
+fn a_directory_that_was_moved_aside_for_removal_is_not_reported_as_unchanged() {
+    tell_with(with_tcp, async |sim, client| {
+        let pairs = links(&processes(sim), &stores(sim));
+        let (files, mut halfway) = (client.files(), 0);
+        for millis in 0..30 {
+            let path = format!("/{millis}").parse().unwrap();
+            files.make_directory(&path, false).await.unwrap();
+            let cut = async {
+                sleep(Duration::from_millis(millis)).await;
+                sim.world().network.cut(&pairs);
+            };
+            let (removed, ()) = tokio::join!(biased; files.remove_empty_directory(&path), cut);
+            sim.world().network.mend(&pairs);
+            match removed {
+                Err(Error::Unavailable { .. }) => assert!(files.stat(&path).await.is_ok(), "{path} is gone"),
+                Err(Error::Halfway(_)) => halfway += 1,
+                _ => {}
+            }
+        }
+        assert!(halfway > 0, "no cut came between the move and the end");
     });
 }

@@ -10,7 +10,7 @@ class Unavailable(Error):
 
 
 class OutcomeUnknown(Unavailable):
-    """A change has taken effect once or not at all, and may yet do so."""
+    """A change has taken effect once or not at all, and may yet do so. Or only its first steps have."""
 
 
 class NotFound(Error):

@@ -2,7 +2,7 @@
 
 use super::{Files, WINDOW};
 use crate::content::{Attachment, Uploads};
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use std::pin::pin;
@@ -61,10 +61,15 @@ impl Files<'_> {
         let aside: Path = aside.parse().map_err(Refusal::malformed)?;
         let rename = FileOp::Rename { from: path.clone(), to: aside.clone(), replace: false };
         self.transact(path, vec![FileOp::Expect { path: path.clone(), inode }, rename]).await?;
-        if self.is_empty(inode).await? {
-            return self.delete(&aside, true).await;
-        }
-        self.rename(&aside, path, false).await.and_then(|()| not_empty())
+        let finish = async {
+            if self.is_empty(inode).await? {
+                return self.delete(&aside, true).await;
+            }
+            self.rename(&aside, path, false).await.and_then(|()| not_empty())
+        };
+        finish
+            .await
+            .map_err(|error| if error.is_unavailable() { Error::Halfway(error.into()) } else { error })
     }
 
     async fn is_empty(self, directory: Inode) -> Result<bool> {
