@@ -22,6 +22,8 @@ It works only while the submitter stays just ahead of the workers, as `run` does
 submitted all at once, as by `submit`, gains nothing.
 
 **What failed.** A paced submitter heard a backlog only in the answer to a chunk, so a spared partition [could stay spared](../docs/separate-machines.md#partitions-that-stayed-spared). It now asks those (`404d8b5`).
+In the simulator, three paced jobs of independent tasks ran on eight partitions, through one power cut, twice each way. Without the asking, the partition that did least had done 1,022 and 1,037 tasks after 29 s,
+where the mean was 1,730; with it, 1,610 and 1,671. Small nights told nothing: one whole group keeps a partition from its next for seconds, spared or not.
 
 ## A partition that is down
 
