@@ -94,8 +94,10 @@ impl Uploads {
             let bytes = bytes?;
             let (size, checksum) = (bytes.len() as u64, codec::checksum(&bytes));
             let call = PutBlock { upload, block: block as u64, checksum };
-            self.client.call_with(stripes[block % stripes.len()], call, bytes).await?;
-            self.client.throttle().saved(size as usize);
+            let (stripe, throttle) = (stripes[block % stripes.len()], self.client.throttle());
+            let _counted = throttle.unsaved.count(stripe, bytes.len());
+            self.client.call_with(stripe, call, bytes).await?;
+            throttle.saved(size as usize);
             Ok::<_, Error>(size)
         };
         let saved = blocks.enumerate().map(put).buffer_unordered(window);
@@ -111,6 +113,7 @@ impl Uploads {
         }
         let first = self.client.random() as usize % bulk.len();
         bulk.rotate_left(first);
+        self.client.throttle().unsaved.sort_least_first(&mut bulk);
         let worthwhile = expected_size.unwrap_or(u64::MAX).div_ceil(BLOCKS_A_STRIPE * BLOCK_BYTES as u64);
         bulk.truncate(worthwhile.clamp(1, MAX_STRIPES as u64) as usize);
         Ok(bulk)

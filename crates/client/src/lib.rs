@@ -22,6 +22,7 @@ pub mod submit;
 pub mod task;
 pub mod throttle;
 mod tls;
+mod unsaved;
 pub mod verify;
 
 pub use client::{Client, Options};

@@ -6,6 +6,7 @@
 //! losses: it falls by every block that is refused, and rises by a small part of every one that is saved.
 
 use crate::link::lock;
+use crate::unsaved::Unsaved;
 use std::sync::Mutex;
 use tokio::sync::Notify;
 
@@ -19,6 +20,7 @@ pub struct Throttle {
     /// Held by the first in line.
     line: tokio::sync::Mutex<()>,
     eased: Notify,
+    pub(crate) unsaved: Unsaved,
 }
 
 struct Flow {
@@ -35,7 +37,7 @@ pub struct Admission<'a> {
 impl Default for Throttle {
     fn default() -> Throttle {
         let bytes = Mutex::new(Flow { admitted: 0, limit: FIRST_LIMIT_BYTES });
-        Throttle { bytes, line: Default::default(), eased: Notify::new() }
+        Throttle { bytes, line: Default::default(), eased: Notify::new(), unsaved: Unsaved::default() }
     }
 }
 
