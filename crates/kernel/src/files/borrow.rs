@@ -89,24 +89,6 @@ impl Kernel {
         }
     }
 
-    /// Sends a file that has just been written here to its home, where other partitions will look for it,
-    /// and which alone can lend it to its likely `readers`.
-    pub(crate) fn pass_around(&mut self, key: Key, readers: &[PartitionId]) {
-        match self.files.loans.get(&key) {
-            None if readers.is_empty() => {}
-            None => self.offer(key, readers),
-            Some(&Loan { lender, state: LoanState::Held(_) })
-                if self.files.demand(&key).is_none() && !self.streams.is_stalled(lender, self.now()) =>
-            {
-                self.give_back(&key);
-                if !readers.is_empty() {
-                    self.post(lender, Record::Offer(key, [readers, &[self.partition]].concat()));
-                }
-            }
-            Some(_) => {}
-        }
-    }
-
     /// Returns a loan that must go back, and asks for one if `demand` is not met.
     pub(super) fn settle_borrowing(&mut self, key: &Key, home: PartitionId, demand: Option<Demand>) {
         let mut lender = home;

@@ -15,9 +15,6 @@ use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::{Inode, PartitionId};
 
-/// How many names a partition remembers having looked up.
-const RECENT_NAMES: usize = 1 << 12;
-
 /// What a task knows about one of its inputs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Input {
@@ -44,19 +41,6 @@ pub struct Asker {
     pub(super) input: u32,
 }
 
-/// Part of the hash of each name that was looked up lately. A newcomer takes the place of whatever was there.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Recent(Vec<u16>);
-
-impl Recent {
-    /// Returns whether it is new.
-    fn insert(&mut self, key: &Key) -> bool {
-        self.0.resize(RECENT_NAMES, 0);
-        let (position, tag) = (key.hash() as usize % RECENT_NAMES, (key.hash() >> 48) as u16);
-        std::mem::replace(&mut self.0[position], tag) != tag
-    }
-}
-
 impl Files {
     pub(super) fn is_good(&self, copy: &FileCopy, directory: Inode) -> bool {
         self.seals.get(&(directory, copy.home)).is_some_and(|seal| seal.serial == copy.seal)
@@ -68,7 +52,7 @@ impl Kernel {
     pub(super) fn look_up(&mut self, key: &Key, asker: Asker) -> bool {
         let home = self.files.home(key);
         let asks =
-            home != self.partition && self.files.looked_up.insert(key) && !self.files.loans.contains(key);
+            home != self.partition && self.files.looked_up.insert(key.hash()) && !self.files.loans.contains(key);
         if asks {
             self.post(home, Record::LookUp(key.clone(), asker));
         }

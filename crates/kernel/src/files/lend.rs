@@ -73,27 +73,6 @@ impl Kernel {
         }
     }
 
-    /// Lends a file to partitions that have not asked for it but are about to, unless others want it.
-    pub(crate) fn offer(&mut self, key: Key, readers: &[PartitionId]) {
-        let is_free = |lent: &Lent| lent.holders.is_empty() && lent.requests.is_empty();
-        if !self.files.lent.get(&key).is_none_or(is_free) || self.files.demand(&key).is_some() {
-            return;
-        }
-        let Some(node) = self.files.entries.get(&key).cloned() else { return };
-        // Nobody could change the file until a reader that is down had come back.
-        let is_able = |&reader: &PartitionId| {
-            reader != self.partition
-                && !self.files.recounting.contains(&reader)
-                && !self.streams.is_stalled(reader, self.now())
-        };
-        for reader in readers.iter().copied().filter(is_able).collect::<Vec<_>>() {
-            let lent = self.files.lent.get_or_insert_with(&key, Lent::default);
-            lent.holders.push(reader);
-            lent.recalled = None;
-            self.post(reader, Record::Lend { key: key.clone(), exclusive: false, node: Some(node.clone()) });
-        }
-    }
-
     /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
     pub(super) fn settle_lending(&mut self, key: &Key, own: Option<Demand>) {
         if own.is_some_and(|own| own.need == Need::Write)

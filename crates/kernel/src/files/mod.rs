@@ -13,8 +13,9 @@
 //! one row the older gets it, and the younger has nothing to undo.
 //!
 //! A loan is too dear for a file that one task reads once. That task gets a [copy](copies) instead, and
-//! a [seal](seals) on the whole directory keeps it true.
+//! a [seal](seals) on the whole directory keeps it true. Names that many tasks are about to read are lent [ahead](ahead).
 
+mod ahead;
 mod borrow;
 mod changes;
 mod copies;
@@ -22,6 +23,7 @@ mod lend;
 mod parked;
 mod plan;
 mod purge;
+mod recent;
 mod recount;
 mod seals;
 mod shortcuts;
@@ -36,6 +38,7 @@ pub(crate) use plan::{Plan, Stop};
 pub use seals::{Seal, Sealed};
 pub(crate) use shortcuts::{Shortcuts, Witness};
 
+use recent::Recent;
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -69,7 +72,9 @@ pub struct Files {
     inodes_made: u64,
     transactions_parked: u64,
     seals_received: u64,
-    looked_up: copies::Recent,
+    /// The names that were looked up, and the directories that were lent ahead, with their readers.
+    looked_up: Recent,
+    lent_ahead: Recent,
     /// Where the search for idle loans goes on.
     next_to_review: Key,
     /// The keys whose loans changed in this entry, which may have brought their rows to hand.
@@ -81,7 +86,7 @@ pub struct Files {
 }
 
 tablestack_tables::persist!(Files {
-    values: recounting, inodes_made, transactions_parked, seals_received, looked_up, next_to_review;
+    values: recounting, inodes_made, transactions_parked, seals_received, looked_up, lent_ahead, next_to_review;
     tables: entries, lent, loans, sealed, seals, parked, claims, spreads, visits;
     scratch: touched, unsettled
 });

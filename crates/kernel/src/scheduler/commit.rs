@@ -20,7 +20,7 @@ use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_LOSSES, OUTAGES_IN_A_LOSS, SUSPECT_LOSSES};
 use tablestack_protocol::mail::{Message, Receiver};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, TaskRef, Ticket};
+use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, TaskRef, Ticket, path};
 
 /// Suspects wait up to this many ticks before they run again, so that they seldom meet.
 const SUSPECT_DELAY_TICKS: u64 = 20;
@@ -39,6 +39,16 @@ enum Verdict {
     Stopped(Stop),
     /// The attempt does not count, for this reason.
     Void(&'static str),
+}
+
+/// Where an attempt has written. Neighbouring files mostly share their directory, which then comes once.
+fn written_directories(effects: &Effects<Content>) -> impl Iterator<Item = &str> {
+    let mut last = None;
+    let directories = effects.files.iter().filter_map(|op| match op {
+        FileOp::Write { path, .. } => Some(path::split(path.as_str())?.0),
+        _ => None,
+    });
+    directories.filter(move |&directory| last.replace(directory) != Some(directory))
 }
 
 impl Kernel {
@@ -64,6 +74,9 @@ impl Kernel {
         let mut value = effects.yields.as_mut().and_then(|yields| yields.value.take());
         match (verdict, outcome) {
             (Verdict::Applied { remote, shared, readers }, Some(Outcome::Done { result })) => {
+                if !readers.is_empty() {
+                    written_directories(&effects).for_each(|path| self.pass_around_directories(path, &readers));
+                }
                 shared.into_iter().for_each(|key| self.pass_around(key, &readers));
                 let remote = self.publish(&lease, effects) | remote;
                 self.record_result(&lease, result, remote, parked.is_some());
