@@ -33,4 +33,4 @@ pub use refusal::Refusal;
 pub use time::{Clock, Epoch, Stamp, Time};
 
 /// The version of all that is stored or sent. Processes and folders of another version are refused.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;

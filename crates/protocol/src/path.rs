@@ -76,6 +76,15 @@ pub fn split(path: &str) -> Option<(&str, &str)> {
     Some((&path[..slash], &path[slash + 1..])).filter(|(_, name)| !name.is_empty())
 }
 
+/// The deepest directory that has all these paths under it, which is empty if that is the root.
+pub fn common_directory<'a>(mut paths: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let first = split(paths.next()?)?.0;
+    paths.try_fold(first, |common, path| {
+        let mut ancestors = std::iter::successors(Some(common), |ancestor| Some(split(ancestor)?.0));
+        ancestors.find(|ancestor| path.strip_prefix(ancestor).is_some_and(|rest| rest.starts_with('/')))
+    })
+}
+
 impl TryFrom<String> for Path {
     type Error = BadPath;
 
@@ -135,6 +144,14 @@ mod tests {
         assert_eq!(Path::check("/a\0"), Err(BadPath::Nul));
         assert_eq!(Path::check(&"/abc".repeat(1025)), Err(BadPath::TooLong));
         assert_eq!(Path::check("/"), Ok(()));
+    }
+
+    #[test]
+    fn a_common_directory_is_made_of_whole_parts() {
+        let common = |paths: &[&'static str]| common_directory(paths.iter().copied());
+        assert_eq!(common(&["/a/b/c/d", "/a/b/e", "/a/b/c/f"]), Some("/a/b"));
+        assert_eq!(common(&["/a/b/c", "/a/bb/c"]), Some("/a"));
+        assert_eq!((common(&["/a/b", "/c"]), common(&[])), (Some(""), None));
     }
 
     #[test]

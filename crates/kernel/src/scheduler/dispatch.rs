@@ -15,7 +15,7 @@ use std::sync::Arc;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber};
+use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, path};
 
 /// How many more tasks may be fetching their inputs than there are free slots.
 const STAGING_AHEAD: u64 = 256;
@@ -101,8 +101,19 @@ impl Kernel {
             self.scheduler.deferred.insert((Until::Room(to), job, place.number), ());
             return false;
         }
-        let inputs = self.find_inputs(None, job, place.number);
-        inputs.and_then(|inputs| self.lease(job, place.number, grant, inputs)).is_some()
+        let Some(inputs) = self.find_inputs(None, job, place.number) else { return false };
+        self.prepare_readers(job, place.number);
+        self.lease(job, place.number, grant, inputs).is_some()
+    }
+
+    /// A task's outputs are unknown until it ends, but are mostly beside its inputs. So the directory
+    /// that holds all of those can travel while it runs.
+    fn prepare_readers(&mut self, job: JobId, number: TaskNumber) -> Option<()> {
+        let pending = self.scheduler.task(job, number)?.pending()?;
+        let readers = Some(pending.likely_readers(self.partition, 1)).filter(|it| !it.is_empty())?;
+        let directory = path::common_directory(pending.spec.reads.iter())?.to_owned();
+        self.pass_around_directories(&directory, &readers);
+        Some(())
     }
 
     /// A task has what it was parked for. It has an `age` if it is still parked, and may need more.

@@ -1,0 +1,90 @@
+//! Tasks that wait for another partition's new file need not ask for the directories above it.
+
+mod story;
+
+use story::Story;
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worker};
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
+use tablestack_protocol::{GrantId, JobId, PartitionId, TaskRef, Time, WorkerId};
+
+const HOME: usize = 1;
+const WRITER: usize = 2;
+const READER: usize = 3;
+const ALL: &[usize] = &[HOME, WRITER, READER];
+const JOB: JobId = JobId(1);
+const OUTPUT: &str = "/night/sample/model";
+
+fn write(path: &str) -> FileOp<NewContent> {
+    FileOp::Write { path: path.parse().unwrap(), content: NewContent::Empty, replace: false }
+}
+
+fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
+    let grant = GrantId { worker: WorkerId(partition as u64), stay: 1 };
+    Exchange { grant, opening, lent: 8, leaving: false, resend_from: None, reports }
+}
+
+/// One task with these `reads` is running, and three wait for it elsewhere. Its partition has made `/night/sample`.
+fn start(reads: &[&str]) -> Story {
+    let mut story = Story::new(3);
+    story.call(HOME, Transact { ops: vec![write("/night/reference")] });
+    story.call(WRITER, Transact { ops: vec![write("/night/sample/a/in"), write("/night/sample/b/in")] });
+    story.settle(ALL);
+    let task = |number, reads: &[&str], after| {
+        let spec = Spec { reads: reads.iter().copied().collect(), after, ..Spec::default() };
+        NewTask { number, id: format!("{number}").into(), slots: 1, spec }
+    };
+    let edges = (0..3).map(|number| (0, TaskRef { partition: PartitionId(READER as u16), number })).collect();
+    story.call(WRITER, Submit { job: JOB, chunk: 0, tasks: vec![task(0, reads, 0)], edges });
+    let tasks = (0..3).map(|number| task(number, &[OUTPUT], 1)).collect();
+    story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() });
+    for partition in [WRITER, READER] {
+        let worker = Worker { name: format!("{partition}").into(), node: "node".into(), slots: 8 };
+        story.call(partition, exchange(partition, Some(Opening { worker, at: Time(1) }), Vec::new()));
+    }
+    story.settle(ALL);
+    story
+}
+
+fn finish(story: &mut Story) {
+    let effects = Effects { files: vec![write(OUTPUT)], ..Effects::default() };
+    let report = Report { ticket: 0, part: 0, effects, outcome: Some(Outcome::Done { result: [0; 32] }) };
+    story.call(WRITER, exchange(WRITER, None, vec![report]));
+}
+
+fn readers_run(story: &Story) -> bool {
+    story.kernels.iter().for_each(|kernel| kernel.check().unwrap());
+    let tasks = &story.kernels[READER].scheduler.parts.get(&JOB).unwrap().tasks;
+    (0..3).all(|number| tasks.get(number).unwrap().state == TaskState::Running)
+}
+
+#[test]
+fn readers_start_with_the_news_if_the_output_is_beside_the_inputs() {
+    let mut story = start(&["/night/sample/a/in", "/night/sample/b/in"]);
+    finish(&mut story);
+    story.call(READER, story.delivery(WRITER, READER));
+    assert!(readers_run(&story));
+}
+
+#[test]
+fn readers_start_a_hop_later_if_it_is_elsewhere() {
+    let mut story = start(&[]);
+    finish(&mut story);
+    for (from, to) in [(WRITER, READER), (WRITER, HOME), (HOME, READER)] {
+        assert!(!readers_run(&story));
+        story.call(to, story.delivery(from, to));
+    }
+    assert!(readers_run(&story));
+}
+
+#[test]
+fn a_directory_that_was_lent_ahead_is_recalled_before_it_moves() {
+    let mut story = start(&["/night/sample/a/in", "/night/sample/b/in"]);
+    let (from, to) = ("/night/sample".parse().unwrap(), "/night/moved".parse().unwrap());
+    story.call(HOME, Transact { ops: vec![FileOp::Rename { from, to, replace: false }] });
+    story.settle(&[HOME, WRITER]);
+    assert!(!story.kernels[HOME].files.parked.is_empty());
+    story.settle(ALL);
+    assert!(story.kernels[HOME].files.parked.is_empty());
+}
