@@ -26,7 +26,7 @@ pub struct Partitioning {
     /// Partitions for tasks, mail, names and small files [default: one for each store, and at least 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub partitions: Option<u16>,
-    /// Partitions for the blocks of large files [default: one for each store, and at least 2]
+    /// Partitions for the blocks of large files [default: two for each store, or one if they share a machine]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub bulk_partitions: Option<u16>,
 }
@@ -100,11 +100,14 @@ pub fn write_credentials(
         host: Store::host_of(address).into(),
         zone: zones.get(position).cloned().unwrap_or_default(),
     };
+    let places: Vec<_> = stores.iter().enumerate().map(place).collect();
+    // A partition has one connection to each follower, and that alone does not fill a network's link.
+    let bulk_each = if places.iter().all(|place| place.host == places[0].host) { 1 } else { 2 };
     let store_file = StoreFile {
-        places: stores.iter().enumerate().map(place).collect(),
+        places,
         replicas,
         partitions: partitioning.partitions.unwrap_or(count.max(16)),
-        bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.max(2)),
+        bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.saturating_mul(bulk_each).max(2)),
         access: authority.issue(Role::Store, stores.clone())?,
     };
     let write = || {

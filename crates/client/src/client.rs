@@ -26,8 +26,10 @@ use tokio::time::{Instant, sleep, timeout};
 const PUSH_QUEUE: usize = 1024;
 /// A connection that has been unused for this long is closed when another is opened.
 const IDLE_LINK: Duration = Duration::from_secs(20);
-/// The most connections that a worker keeps open for calls, and the most for large transfers.
+/// The most connections that a worker keeps open for calls.
 const WORKER_LINKS: usize = 8;
+/// The same for large transfers, which go to any store, and start slowly on a new connection.
+const WORKER_BULK_LINKS: usize = 32;
 /// How long one store is given to tell its status before it is asked again.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 /// How many stores a new client asks for the map at a time, however many it knows of.
@@ -324,7 +326,7 @@ impl Client {
 /// large cluster. Those that a request is waiting on stay.
 fn make_room(links: &mut BTreeMap<Route, Arc<Link>>, bulk: bool) {
     let of_kind = || links.iter().filter(|(route, _)| route.bulk == bulk);
-    let excess = (of_kind().count() + 1).saturating_sub(WORKER_LINKS);
+    let excess = (of_kind().count() + 1).saturating_sub(if bulk { WORKER_BULK_LINKS } else { WORKER_LINKS });
     let unused = of_kind().filter(|(_, link)| Arc::strong_count(link) == 1);
     let mut stalest: Vec<_> = unused.map(|(route, link)| (link.heard_at(), route.clone())).collect();
     stalest.sort_unstable();

@@ -51,8 +51,9 @@ impl Kernel {
     /// Returns whether it has asked. If not, the name is to be borrowed.
     pub(super) fn look_up(&mut self, key: &Key, asker: Asker) -> bool {
         let home = self.files.home(key);
-        let asks =
-            home != self.partition && self.files.looked_up.insert(key.hash()) && !self.files.loans.contains(key);
+        let asks = home != self.partition
+            && self.files.looked_up.insert(key.hash())
+            && !self.files.loans.contains(key);
         if asks {
             self.post(home, Record::LookUp(key.clone(), asker));
         }

@@ -75,7 +75,8 @@ impl Kernel {
         match (verdict, outcome) {
             (Verdict::Applied { remote, shared, readers }, Some(Outcome::Done { result })) => {
                 if !readers.is_empty() {
-                    written_directories(&effects).for_each(|path| self.pass_around_directories(path, &readers));
+                    written_directories(&effects)
+                        .for_each(|path| self.pass_around_directories(path, &readers));
                 }
                 shared.into_iter().for_each(|key| self.pass_around(key, &readers));
                 let remote = self.publish(&lease, effects) | remote;
