@@ -184,8 +184,10 @@ fn when_every_log_is_damaged_the_cluster_says_so_and_waits_to_be_forced() {
     cluster.kill_all();
     STORES.iter().for_each(|store| assert!(damage(&cluster.node(store).data, "raftlog") > 0));
     // The second start finds new logs, and no damage.
-    for _ in 0..2 {
-        cluster.kill_all();
+    for start in 1..=2 {
+        if start == 2 {
+            cluster.kill_all();
+        }
         cluster.up_with(&[]).ok();
         let lost = || {
             let partitions = cluster.status()["partitions"].as_array().unwrap().clone();
