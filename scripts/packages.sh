@@ -1,4 +1,4 @@
-# Sourced by the scripts that need Debian's packages.
+# Sourced by the scripts that need Debian's packages or Python.
 
 as_root() {
     if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
@@ -16,4 +16,11 @@ install_unless() {
 make_venv() {
     install_unless 'python3 -c "import ensurepip"' python3-venv
     [ -x "$1/bin/pip" ] || python3 -m venv "$1"
+}
+
+# Runs a command with a temporary folder of its own, which stays only if the command fails.
+tidily() {
+    local folder
+    folder=$(mktemp --directory)
+    TMPDIR=$folder "$@" && rm --recursive --force --one-file-system "$folder"
 }
