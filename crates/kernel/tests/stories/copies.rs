@@ -1,24 +1,19 @@
 //! A task reads files of another partition without loans, and still notices when they change.
 
-mod story;
-
-use story::Story;
+use crate::story::{self, JOB, Story};
 use tablestack_kernel::Header;
-use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worker};
-use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::files::Transact;
 use tablestack_protocol::procedures::Call;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
-use tablestack_protocol::{GrantId, JobId, Time, WorkerId};
+use tablestack_protocol::{GrantId, Time, WorkerId};
 
 const HOME: usize = 1;
 const READER: usize = 2;
 const ALL: &[usize] = &[1, 2, 3];
-const JOB: JobId = JobId(1);
 
 fn write(path: &str) -> Transact {
-    let write = FileOp::Write { path: path.parse().unwrap(), content: NewContent::Empty, replace: true };
-    Transact { ops: vec![write] }
+    Transact { ops: vec![story::write(path, true)] }
 }
 
 fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
@@ -35,9 +30,9 @@ fn start(reads: &[&str]) -> Story {
         NewTask { number, id: format!("{number}").into(), slots: 1, spec }
     };
     let tasks = (0..).zip(reads).map(task).collect();
-    story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() });
+    story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     let worker = Worker { name: "worker".into(), node: "node".into(), slots: 64 };
-    story.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
+    story.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
     story.settle(ALL);
     story
 }
@@ -45,10 +40,12 @@ fn start(reads: &[&str]) -> Story {
 /// Reports the first task done, and returns its state and attempts.
 fn finish(story: &mut Story) -> (TaskState, u32) {
     let outcome = Some(Outcome::Done { result: [0; 32] });
-    story.call(
-        READER,
-        exchange(None, vec![Report { ticket: 0, part: 0, effects: Effects::default(), outcome }]),
-    );
+    story
+        .call(
+            READER,
+            exchange(None, vec![Report { ticket: 0, part: 0, effects: Effects::default(), outcome }]),
+        )
+        .unwrap();
     story.settle(ALL);
     story.kernels.iter().for_each(|kernel| kernel.check().unwrap());
     let task = story.kernels[READER].scheduler.parts.get(&JOB).unwrap().tasks.get(0).unwrap();
@@ -69,7 +66,7 @@ fn only_a_file_that_several_tasks_read_is_lent() {
 #[test]
 fn a_new_name_does_not_wait_for_the_readers() {
     let mut story = start(&["/d/a"]);
-    story.call(HOME, write("/d/new"));
+    story.entry(HOME, [write("/d/new")]);
     assert!(story.kernels[HOME].files.parked.is_empty());
 }
 
@@ -78,7 +75,7 @@ fn a_task_runs_again_if_its_own_input_was_replaced() {
     for writer in [HOME, READER, 3] {
         for (path, outcome) in [("/d/a", (TaskState::Running, 2)), ("/d/b", (TaskState::Done, 1))] {
             let mut story = start(&["/d/a"]);
-            story.call(writer, write(path));
+            story.entry(writer, [write(path)]);
             story.settle(ALL);
             assert!(story.kernels[writer].files.parked.is_empty());
             assert_eq!(finish(&mut story), outcome, "partition {writer} replaced {path}");
@@ -108,14 +105,14 @@ fn a_task_with_more_inputs_than_are_asked_for_at_once_gets_the_latest_of_each() 
         story.entry(HOME, paths.iter().map(|path| write(path)));
         let spec = Spec { reads: paths.iter().map(String::as_str).collect(), ..Spec::default() };
         let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
-        story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() });
+        story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         let worker = Worker { name: "worker".into(), node: "node".into(), slots: 64 };
-        story.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
+        story.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
         for (from, to) in [(READER, HOME), (HOME, READER)].repeat(rounds_before_a_change) {
-            story.call(to, story.delivery(from, to));
+            story.deliver(from, to);
         }
         let had_started = story.kernels[READER].scheduler.parts[&JOB].leases > 0;
-        story.call(HOME, write("/d/0"));
+        story.entry(HOME, [write("/d/0")]);
         story.settle(ALL);
         let expected = if had_started { (TaskState::Running, 2) } else { (TaskState::Done, 1) };
         assert_eq!(finish(&mut story), expected, "after {rounds_before_a_change} rounds");

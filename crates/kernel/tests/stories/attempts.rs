@@ -1,33 +1,31 @@
 //! Attempts that end as they should not: with their worker, or at the wrong step.
 
+use crate::story::{JOB, Story};
 use tablestack_kernel::{Header, Kernel};
-use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::exchange::{Assignment, Effects, Exchange, Opening, Outcome, Report, Worker};
 use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::procedures::{Call, Invocation};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-use tablestack_protocol::{GrantId, JobId, NodeId, PartitionId, TaskRef, Time, WorkerId, codec};
+use tablestack_protocol::{GrantId, PartitionId, TaskRef, Time, WorkerId, codec};
 
 const HERE: PartitionId = PartitionId(1);
-const JOB: JobId = JobId(1);
 
 /// One partition, and one worker of one slot at a time.
-struct Story {
+struct Workshop {
     kernel: Kernel,
     term: u64,
     grant: GrantId,
 }
 
-impl Story {
-    fn of(specs: Vec<Spec>) -> Story {
-        let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, 1, 0);
+impl Workshop {
+    fn of(specs: Vec<Spec>) -> Workshop {
         let grant = GrantId { worker: WorkerId(0), stay: 1 };
-        let mut story = Story { kernel: Kernel::new(HERE, map), term: 1, grant };
+        let mut workshop = Workshop { kernel: Story::new(1).kernels.remove(1), term: 1, grant };
         let task = |(number, spec)| NewTask { number, id: format!("task-{number}").into(), slots: 1, spec };
         let tasks = (0..).zip(specs).map(task).collect();
-        story.entry(0, Some(Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }.into()));
-        story
+        workshop.entry(0, Some(Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }.into()));
+        workshop
     }
 
     /// Returns the lease that the worker is given, if any.
@@ -76,7 +74,7 @@ impl Story {
 
 #[test]
 fn an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts() {
-    let victims = |with_leader| Story::of(vec![Spec::default()]).count_victims(with_leader);
+    let victims = |with_leader| Workshop::of(vec![Spec::default()]).count_victims(with_leader);
     assert_eq!(victims(false), MAX_LOSSES);
     assert_eq!(victims(true), MAX_LOSSES * OUTAGES_IN_A_LOSS);
 }
@@ -87,18 +85,19 @@ fn a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind() {
     const MESSAGES: u32 = 70_000;
     let collector = TaskRef { partition: HERE, number: 1 };
     let sender = Spec { receivers: (0..MESSAGES).map(|_| collector).collect(), ..Spec::default() };
-    let mut story = Story::of(vec![sender, Spec { messages: MESSAGES, in_steps: true, ..Spec::default() }]);
-    let lease = story.hire().unwrap();
+    let mut workshop =
+        Workshop::of(vec![sender, Spec { messages: MESSAGES, in_steps: true, ..Spec::default() }]);
+    let lease = workshop.hire().unwrap();
     let send = |_| Outgoing { to: Receiver::Task(collector), body: Body::Inline(vec![0; 100].into()) };
     let effects = Effects { sends: (0..MESSAGES).map(send).collect(), ..Effects::default() };
-    let step = story.finish(lease, effects).or_else(|| story.entry(0, None)).unwrap();
+    let step = workshop.finish(lease, effects).or_else(|| workshop.entry(0, None)).unwrap();
     assert!(step.step.as_ref().is_some_and(|step| !step.last));
-    while story.kernel.has_chores() {
-        story.entry(0, None);
+    while workshop.kernel.has_chores() {
+        workshop.entry(0, None);
     }
-    assert_eq!(story.kernel.scheduler.parts.get(&JOB).unwrap().unconsumed, u64::from(MESSAGES));
+    assert_eq!(workshop.kernel.scheduler.parts.get(&JOB).unwrap().unconsumed, u64::from(MESSAGES));
 
-    story.finish(step, Effects::default());
-    let part = story.kernel.scheduler.parts.get(&JOB).unwrap();
+    workshop.finish(step, Effects::default());
+    let part = workshop.kernel.scheduler.parts.get(&JOB).unwrap();
     assert_eq!((part.progress.done, part.unconsumed), (2, 0));
 }

@@ -1,13 +1,10 @@
 //! Tasks read a few names that others replace, move and delete, while parcels arrive in any order that streams
 //! allow. What a task is given, and what it commits on, must be what its paths then name.
 
-#[allow(dead_code)]
-mod story;
-
+use crate::story::{JOB, Story};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use story::Story;
 use tablestack_kernel::files::{Input, Key};
 use tablestack_kernel::record::Record;
 use tablestack_kernel::scheduler::Lease;
@@ -19,14 +16,13 @@ use tablestack_protocol::files::{FileOp, Node, Transact};
 use tablestack_protocol::procedures::Call;
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
-use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, Path, Time, WorkerId};
+use tablestack_protocol::{GrantId, Inode, PartitionId, Path, Time, WorkerId};
 
 const SEEDS: u64 = 32;
 const STEPS: usize = 600;
 const ALL: [usize; 3] = [1, 2, 3];
 const DIRECTORIES: [&str; 5] = ["/a", "/b", "/c", "/a/sub", "/b/sub"];
 const FILES: usize = 8;
-const JOB: JobId = JobId(1);
 const GRANT: GrantId = GrantId { worker: WorkerId(1), stay: 1 };
 
 struct Shuffle {

@@ -1,15 +1,14 @@
 //! How long a repeated call is still known for one.
 
-use tablestack_kernel::{Header, Kernel};
-use tablestack_protocol::cluster::{ClusterMap, Store};
+use crate::story::Story;
+use tablestack_kernel::Header;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::procedures::{CallId, Invocation};
-use tablestack_protocol::{NodeId, PartitionId, Refusal, Stamp, Time, codec};
+use tablestack_protocol::{Refusal, Stamp, Time, codec};
 
 #[test]
 fn an_answer_is_kept_for_five_minutes_of_ticks_however_the_clock_leaps() {
-    let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", "")], 1, 1, 0);
-    let mut kernel = Kernel::new(PartitionId(1), map);
+    let kernel = &mut Story::new(1).kernels[1];
     let ops = vec![FileOp::MakeDirectory { path: "/once".parse().unwrap(), existing_ok: false }];
     let call = Invocation { id: Some(CallId { at: Time(0), nonce: 1 }), call: Transact { ops }.into() };
     let mut repeat_at = |second: u64| {

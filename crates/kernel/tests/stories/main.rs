@@ -1,0 +1,12 @@
+//! Stories about a few kernels, where the teller decides what each entry holds and when parcels arrive.
+
+mod answers;
+mod attempts;
+mod copies;
+mod growing;
+mod late_requests;
+mod lending_ahead;
+mod recount;
+mod shuffled_copies;
+mod story;
+mod submissions;
