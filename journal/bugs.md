@@ -75,3 +75,5 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | A long `send_all` that met a full disk said "refused" with its first messages saved, so a repeat would have doubled them. Removing an empty directory said "unavailable" with the directory already moved aside. Both mean that nothing has changed; they now say `Halfway`. | reading | `sim`: `mail_that_was_saved_in_part_is_not_reported_as_refused`, and the one after it |
 | Under a paced submitter, a partition that had been [spared](sparing.md) stayed so. | nights with faults on separate machines | `sim`: `a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter` |
 | A submitter spaced its looks at the backlogs by the number of jobs on the last partition alone. It now takes the mean. | reading | `client`: `the_looks_are_shared_by_the_jobs_of_all_partitions` |
+| After a retry of a growing job, a new task was skipped for a failure of the round before, if it came after a task that was about to be revived. The job failed again, with no failed task. | reading | `kernel`: `a_new_task_is_not_skipped_for_a_failure_that_is_being_retried` |
+| Three calls trusted their senders: a submitted task's reads were not checked to be paths, a job's flaw could have any length, and a refused exchange had already opened its grant. | reading | `kernel`: the stories in `guards.rs` |

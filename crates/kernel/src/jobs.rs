@@ -7,7 +7,7 @@
 use crate::Kernel;
 use crate::events::EventKind;
 use crate::mail::require_name;
-use crate::procedure::{Query, Run, require};
+use crate::procedure::{Query, Run, abridge, require};
 use crate::record::Record;
 use crate::scheduler::Tally;
 use serde::{Deserialize, Serialize};
@@ -186,7 +186,7 @@ impl Run for StopJob {
         if job.state != JobState::Running {
             return if job.state == state { Ok(()) } else { Err(Refusal::JobIs(job.state)) };
         }
-        job.flaw = self.flaw;
+        job.flaw = self.flaw.map(|flaw| abridge(&flaw).into());
         kernel.end_job(self.job, state);
         kernel.tell_parts(self.job, Record::JobStopped(self.job, state));
         Ok(())

@@ -2,6 +2,7 @@
 
 use crate::Kernel;
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::limits::MAX_ERROR_BYTES;
 use tablestack_protocol::procedures::{Answer, Call, Procedure, Read};
 use tablestack_protocol::{PartitionId, Refusal, codec, with_calls, with_reads};
 
@@ -40,6 +41,11 @@ with_reads!(dispatch_reads);
 /// A guard against what no correct client sends.
 pub(crate) fn require(condition: bool, rule: &str) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(Refusal::malformed(rule)) }
+}
+
+/// As much of a client's account of a failure as is kept.
+pub(crate) fn abridge(error: &str) -> &str {
+    &error[..error.floor_char_boundary(MAX_ERROR_BYTES)]
 }
 
 impl Kernel {

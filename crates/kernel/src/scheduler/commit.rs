@@ -9,6 +9,7 @@ use super::task::{Fate, Task};
 use crate::Kernel;
 use crate::events::EventKind;
 use crate::files::{Age, Input, Key, Plan, Purpose, Stop};
+use crate::procedure::abridge;
 use crate::record::Record;
 use bytes::Bytes;
 use smol_str::format_smolstr;
@@ -17,7 +18,7 @@ use tablestack_protocol::exchange::{Effects, Outcome};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::jobs::Digest;
-use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_LOSSES, OUTAGES_IN_A_LOSS, SUSPECT_LOSSES};
+use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS, SUSPECT_LOSSES};
 use tablestack_protocol::mail::{Message, Receiver};
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, TaskRef, Ticket, path};
@@ -148,7 +149,7 @@ impl Kernel {
     }
 
     pub(super) fn fail_attempt(&mut self, job: JobId, number: TaskNumber, error: &str) {
-        let error = Name::new(&error[..error.floor_char_boundary(MAX_ERROR_BYTES)]);
+        let error = Name::new(abridge(error));
         let Some(task) = self.scheduler.part(job).map(|part| part.tasks.edit(number)) else { return };
         let (id, retries) = (task.id.clone(), task.pending().map_or(0, |pending| pending.spec.retries));
         let Some(history) = task.history_mut() else { return };

@@ -14,12 +14,11 @@ use tablestack_protocol::{GrantId, JobId, Refusal};
 impl Run for Exchange {
     fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
         if let Some(opening) = self.opening.filter(|_| !kernel.scheduler.grants.contains(&self.grant)) {
-            kernel.open_grant(self.grant, opening)?;
+            kernel.open_grant(self.grant, opening, self.lent)?;
         }
         let scheduler = &mut kernel.scheduler;
         let grant = scheduler.grants.get_mut(&self.grant).ok_or(Refusal::GrantClosed)?;
-        let fits = self.lent.saturating_sub(grant.released) <= grant.capacity.into();
-        require(fits, "a worker cannot lend more slots than it has")?;
+        require_slots(self.lent.saturating_sub(grant.released), grant.capacity)?;
 
         grant.renew(kernel.ticks, kernel.header.term);
         grant.lent = grant.lent.max(self.lent);
@@ -39,8 +38,12 @@ impl Run for Exchange {
     }
 }
 
+fn require_slots(lent: u64, capacity: u32) -> Result<(), Refusal> {
+    require(lent <= capacity.into(), "a worker cannot lend more slots than it has")
+}
+
 impl Kernel {
-    fn open_grant(&mut self, id: GrantId, Opening { worker, at }: Opening) -> Result<(), Refusal> {
+    fn open_grant(&mut self, id: GrantId, Opening { worker, at }: Opening, lent: u64) -> Result<(), Refusal> {
         self.require_work_partition()?;
         require_name(&worker.name)?;
         require_name(&worker.node)?;
@@ -52,6 +55,8 @@ impl Kernel {
         if is_repeat {
             return Err(Refusal::GrantClosed);
         }
+        require_slots(lent, worker.slots)?;
+
         let mut grant = Grant { capacity: worker.slots, opened_at: now, ..Grant::default() };
         grant.renew(self.ticks, self.header.term);
         scheduler.grants.insert(id, grant);

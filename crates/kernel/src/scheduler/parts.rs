@@ -129,10 +129,7 @@ impl Kernel {
     pub(crate) fn continue_retry(&mut self, job: JobId, from: TaskNumber) {
         let now = self.now();
         let Some(part) = self.scheduler.part(job).filter(|part| part.is_open()) else { return };
-        let is_stale = |task: &Task| {
-            matches!(task.state, TaskState::Failed | TaskState::Skipped)
-                && task.history().is_some_and(|history| history.ended_in < part.round)
-        };
+        let is_stale = |task: &Task| task.given_up_in().is_some_and(|round| round < part.round);
         let mut rows = part.tasks.iter_from(from);
         let stale: Vec<_> =
             rows.by_ref().take(ROWS_A_STEP).filter(|(_, task)| is_stale(task)).map(|row| row.0).collect();

@@ -8,8 +8,8 @@ use crate::procedure::{Run, require};
 use crate::record::Record;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
-use tablestack_protocol::tasks::{Backlog, NewTask, Submit, TaskState};
-use tablestack_protocol::{JobId, Refusal, TaskNumber, TaskRef};
+use tablestack_protocol::tasks::{Backlog, NewTask, Submit};
+use tablestack_protocol::{JobId, Path, Refusal, TaskNumber, TaskRef};
 
 /// A backlog counts no more jobs than this, so that a crowd of them does not slow each call.
 const JOBS_COUNTED: usize = 64;
@@ -23,6 +23,7 @@ impl Run for Submit {
                 task.number < MAX_TASK_NUMBER && task.slots > 0,
                 "a task's number or slots are out of range",
             )?;
+            task.spec.reads.iter().try_for_each(Path::check).map_err(Refusal::malformed)?;
             task.spec.receivers.iter().try_for_each(|&receiver| kernel.require_task_ref(receiver))?;
         }
         for &(earlier, later) in &self.edges {
@@ -92,8 +93,9 @@ impl Kernel {
             return self.post(later.partition, Record::Satisfied { job, task: later.number });
         };
         pending.followers.push(later);
-        if matches!(task.state, TaskState::Failed | TaskState::Skipped) {
-            let doomed = Record::Doomed { job, task: later.number, round: part.round, cause: task.culprit() };
+        // Its round may be over: a retry revives tasks only by and by.
+        if let Some(round) = task.given_up_in() {
+            let doomed = Record::Doomed { job, task: later.number, round, cause: task.culprit() };
             self.post(later.partition, doomed);
         }
     }

@@ -97,6 +97,12 @@ impl Task {
         matches!(self.state, TaskState::Done | TaskState::Failed | TaskState::Skipped)
     }
 
+    /// The round in which it failed or was skipped, unless it has been revived since.
+    pub(super) fn given_up_in(&self) -> Option<u32> {
+        matches!(self.state, TaskState::Failed | TaskState::Skipped)
+            .then(|| Some(self.history()?.ended_in))?
+    }
+
     pub fn pending(&self) -> Option<&Pending> {
         match &self.fate {
             Fate::Pending(pending) => Some(pending),
