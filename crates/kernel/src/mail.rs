@@ -5,11 +5,11 @@
 //! mail is kept with its job: see [`scheduler`](crate::scheduler).)
 
 use crate::Kernel;
-use crate::procedure::{Query, Run, require};
+use crate::procedure::{Query, Run, require, require_name};
 use crate::record::Record;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tablestack_protocol::limits::{MAILBOX_MESSAGES, MAX_ID_BYTES, MAX_STATE_BYTES, PAGE_ROWS};
+use tablestack_protocol::limits::{MAILBOX_MESSAGES, MAX_STATE_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::{Body, Inbox, Message, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::{Name, PartitionId, Refusal};
 use tablestack_tables::Tree;
@@ -55,13 +55,6 @@ pub(crate) fn page(messages: impl Iterator<Item = Message>) -> impl Iterator<Ite
         bytes += message.body.size();
         fits
     })
-}
-
-pub(crate) fn require_name(name: &str) -> Result<(), Refusal> {
-    require(
-        (1..=MAX_ID_BYTES).contains(&name.len()) && !name.contains('\0'),
-        "a name has 1 to 200 bytes, and no NUL",
-    )
 }
 
 fn full(mailbox: &str) -> Refusal {

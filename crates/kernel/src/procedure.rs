@@ -1,8 +1,11 @@
-//! From a call or a read to the procedure that implements it.
+//! From a call or a read to the procedure that implements it, and the guards that many share.
+//!
+//! Both dispatchers are made from [the protocol's lists](tablestack_protocol::procedures). So a new procedure
+//! is a line there, and an `impl` of [`Run`] or [`Query`] in any file of this crate.
 
 use crate::Kernel;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::limits::MAX_ERROR_BYTES;
+use tablestack_protocol::limits::{MAX_ERROR_BYTES, MAX_ID_BYTES};
 use tablestack_protocol::procedures::{Answer, Call, Procedure, Read};
 use tablestack_protocol::{PartitionId, Refusal, codec, with_calls, with_reads};
 
@@ -41,6 +44,13 @@ with_reads!(dispatch_reads);
 /// A guard against what no correct client sends.
 pub(crate) fn require(condition: bool, rule: &str) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(Refusal::malformed(rule)) }
+}
+
+pub(crate) fn require_name(name: &str) -> Result<(), Refusal> {
+    require(
+        (1..=MAX_ID_BYTES).contains(&name.len()) && !name.contains('\0'),
+        "a name has 1 to 200 bytes, and no NUL",
+    )
 }
 
 /// As much of a client's account of a failure as is kept.

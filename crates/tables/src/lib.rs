@@ -5,6 +5,9 @@
 //!
 //! There are two kinds: an [`Array`] for rows with dense numbers, and a [`Tree`] for rows in key
 //! order. A tree holds its rows in its leaves, so there is no index to freeze, save or rebuild.
+//!
+//! Both [`Persist`]: a checkpoint writes only the pages that no earlier one has, and a [`Patch`] holds only
+//! those by which two images differ.
 
 mod array;
 mod page;

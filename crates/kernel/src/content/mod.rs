@@ -112,9 +112,13 @@ impl Kernel {
     pub(crate) fn free_effects(&mut self, effects: Effects<Content>) {
         self.free_ops(effects.files);
         effects.sends.into_iter().for_each(|send| self.free_body(send.body));
-        effects.log.into_iter().for_each(|log| self.free_log(*log));
+        if let Some(log) = effects.log {
+            self.free_log(*log);
+        }
         if let Some(yields) = effects.yields {
-            yields.value.into_iter().for_each(|value| self.free_body(value));
+            if let Some(value) = yields.value {
+                self.free_body(value);
+            }
             self.free_additions(yields.additions);
         }
     }

@@ -67,7 +67,9 @@ impl Kernel {
             Some(node) if purged => self.destroy(node),
             Some(node) => {
                 // A partition that was forced may have a copy of what it lent exclusively.
-                self.files.entries.insert(key.clone(), node).inspect(|_| self.shortcuts.disturb(&key));
+                if self.files.entries.insert(key.clone(), node).is_some() {
+                    self.shortcuts.disturb(&key);
+                }
             }
             None => {}
         }

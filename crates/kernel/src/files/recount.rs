@@ -25,7 +25,9 @@ impl Kernel {
         self.drop_seals(|_| true);
         let asked: Vec<Key> = self.files.lent.iter().map(|(key, _)| key.clone()).collect();
         for key in asked {
-            self.files.lent.get_mut(&key).into_iter().for_each(|lent| lent.requests.clear());
+            if let Some(lent) = self.files.lent.get_mut(&key) {
+                lent.requests.clear();
+            }
             self.files.touched.push(key);
         }
     }

@@ -13,7 +13,6 @@ use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::sync::Arc;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, path};
 
@@ -179,18 +178,8 @@ impl Kernel {
         *leases_granted += 1;
         (part.leases, part.busy_slots, part.last_lease) =
             (part.leases + 1, part.busy_slots + u64::from(slots), *leases_granted);
-        (grant.next_ticket, grant.busy, grant.last_start) = (ticket + 1, grant.busy + slots, now);
-        grant.tickets.push(ticket);
-        grant.leases.push(Lease {
-            ticket,
-            job,
-            task: number,
-            slots,
-            inputs,
-            witness,
-            messages,
-            finished: None,
-        });
+        let lease = Lease { ticket, job, task: number, slots, inputs, witness, messages, finished: None };
+        grant.add_lease(lease, now);
         notices.push((id, ticket));
         Some(())
     }
@@ -227,7 +216,7 @@ impl Scheduler {
     /// A process runs one suspect at a time, so suspects take turns with all the offers that fit them.
     fn choose_offer(&self, job: JobId, number: TaskNumber, fullest: usize) -> usize {
         match self.task(job, number) {
-            Some(task) if task.history().is_some_and(|history| history.losses >= SUSPECT_LOSSES) => {
+            Some(task) if task.is_suspect() => {
                 (u64::from(number) + u64::from(task.attempts)) as usize % (fullest + 1)
             }
             _ => fullest,
@@ -264,8 +253,10 @@ impl Scheduler {
 impl Part {
     fn count_attempt(&mut self, number: TaskNumber) {
         let task = self.tasks.edit(number);
-        if task.history().is_some_and(|history| history.stepped) {
-            task.history_mut().into_iter().for_each(|history| history.stepped = false);
+        if task.history().is_some_and(|history| history.stepped)
+            && let Some(history) = task.history_mut()
+        {
+            history.stepped = false;
         } else {
             self.progress.reruns += u64::from(task.attempts > 0);
             task.attempts = task.attempts.saturating_add(1);

@@ -1,9 +1,8 @@
 //! The one call that a worker makes.
 
-use super::grants::{Finished, Grant, Presence, Visitor};
+use super::{Finished, Grant, Presence, Visitor};
 use crate::Kernel;
-use crate::mail::require_name;
-use crate::procedure::{Run, require};
+use crate::procedure::{Run, require, require_name};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report};
 use tablestack_protocol::growing::NamedTask;
@@ -27,11 +26,8 @@ impl Run for Exchange {
         scheduler
             .notices
             .push((self.grant, self.resend_from.unwrap_or(grant.next_ticket).min(grant.next_ticket)));
-        if self.leaving
-            && let Some(visitor) =
-                scheduler.visitors.get_mut(&self.grant.worker).filter(|row| row.stay == self.grant.stay)
-        {
-            visitor.presence = Presence::Left;
+        if self.leaving {
+            scheduler.note_presence(self.grant, Presence::Left);
         }
         self.reports.into_iter().for_each(|report| kernel.hear_report(self.grant, report));
         Ok(())
@@ -48,11 +44,7 @@ impl Kernel {
         require_name(&worker.name)?;
         require_name(&worker.node)?;
         let (now, scheduler) = (self.now(), &mut self.scheduler);
-        let is_repeat = match scheduler.visitors.get(&id.worker) {
-            Some(visitor) => id.stay <= visitor.stay,
-            None => at < scheduler.visitor_horizon || (at == scheduler.visitor_horizon && at.0 > 0),
-        };
-        if is_repeat {
+        if scheduler.has_seen(id, at) {
             return Err(Refusal::GrantClosed);
         }
         require_slots(lent, worker.slots)?;
@@ -82,36 +74,22 @@ impl Kernel {
         }
         let job = lease.job;
         let mut finished = lease.finished.take().map_or_else(Finished::default, |staged| *staged);
-        finished.parts += 1;
         finished.outcome = match self.adopt_effects(job, effects, outcome.as_ref()) {
-            Ok(effects) if part == 0 => {
-                finished.effects = effects;
-                outcome
-            }
             Ok(effects) => {
-                finished.set_aside();
-                (finished.effects.files, finished.effects.sends) = (effects.files, effects.sends);
-                finished.effects.log = effects.log;
-                if let Some(more) = effects.yields {
-                    let yields = finished.effects.yields.get_or_insert_default();
-                    yields.additions.constants.extend(more.additions.constants);
-                    yields.additions.tasks.extend(more.additions.tasks);
-                    yields.value = more.value;
-                }
+                finished.add_part(effects);
                 outcome
             }
             // Its effects are incomplete, but the attempt still runs, and so needs its slots.
             Err(_) if outcome.is_none() => {
-                self.scheduler
-                    .grants
-                    .get_mut(&grant)
-                    .into_iter()
-                    .for_each(|grant| grant.cancelled.push(ticket));
+                if let Some(grant) = self.scheduler.grants.get_mut(&grant) {
+                    grant.cancelled.push(ticket);
+                }
                 None
             }
             Err(Refusal::UploadExpired) => Some(Outcome::Abandoned),
             Err(refusal) => Some(Outcome::Failed { error: refusal.to_string() }),
         };
+        finished.parts += 1;
         self.commit(grant, ticket, finished);
     }
 

@@ -3,7 +3,7 @@
 //! Silence is counted in logged ticks, so time without a leader does not count, and a failover
 //! reruns nothing.
 
-use super::{Scheduler, roster};
+use super::{Presence, Scheduler};
 use crate::Kernel;
 use crate::events::EventKind;
 use crate::files::{Age, Witness};
@@ -11,15 +11,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::exchange::{Effects, Outcome, Worker};
+use tablestack_protocol::exchange::{Effects, Outcome};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, QUIET_TICKS};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{GrantId, Inode, JobId, PartitionId, TaskNumber, Ticket, Time, WorkerId};
 
-const REMEMBER_VISITORS: Duration = Duration::from_secs(600);
 const FORGET_EVERY_TICKS: u64 = 100;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,7 +30,7 @@ pub struct Grant {
     /// In no order.
     pub leases: Vec<Lease>,
     /// The ticket of each, apart, so that a search reads a few cache lines.
-    pub(super) tickets: Vec<Ticket>,
+    tickets: Vec<Ticket>,
     /// The leases that the worker must stop.
     pub cancelled: Vec<Ticket>,
     pub next_ticket: Ticket,
@@ -72,16 +70,31 @@ pub struct Lease {
 pub struct Finished {
     pub parts: u32,
     /// The files and mail of the parts before the latest. Shared, so that copying a page does not copy them.
-    pub(super) earlier: Vec<Arc<Effects<Content>>>,
-    pub(super) effects: Effects<Content>,
+    earlier: Vec<Arc<Effects<Content>>>,
+    effects: Effects<Content>,
     pub outcome: Option<Outcome>,
     /// Set while its commit waits for names.
     pub parked: Option<Age>,
 }
 
 impl Finished {
+    pub(super) fn add_part(&mut self, part: Effects<Content>) {
+        if self.parts == 0 {
+            self.effects = part;
+            return;
+        }
+        self.set_aside();
+        (self.effects.files, self.effects.sends, self.effects.log) = (part.files, part.sends, part.log);
+        if let Some(more) = part.yields {
+            let yields = self.effects.yields.get_or_insert_default();
+            yields.additions.constants.extend(more.additions.constants);
+            yields.additions.tasks.extend(more.additions.tasks);
+            yields.value = more.value;
+        }
+    }
+
     /// Takes the files and mail of the latest part out of [`effects`](Self::effects), to make room for the next.
-    pub(super) fn set_aside(&mut self) {
+    fn set_aside(&mut self) {
         let (files, sends) = (mem::take(&mut self.effects.files), mem::take(&mut self.effects.sends));
         self.earlier.push(Arc::new(Effects { files, sends, ..Effects::default() }));
     }
@@ -105,26 +118,6 @@ impl Finished {
     }
 }
 
-/// A worker as this partition last saw it. Of all partitions' rows, the one with the latest stay is true.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Visitor {
-    pub worker: Worker,
-    pub stay: u64,
-    /// When that stay began, by the worker's account.
-    pub since: Time,
-    pub presence: Presence,
-    /// When it last opened or closed a grant here.
-    pub seen_at: Time,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Presence {
-    /// Here, or sent on to another partition.
-    Active,
-    Left,
-    Lost,
-}
-
 impl Grant {
     pub fn free(&self) -> u32 {
         (self.lent - self.released) as u32 - self.busy
@@ -135,10 +128,17 @@ impl Grant {
         !self.draining && ticks - self.heard < QUIET_TICKS
     }
 
-    pub(super) fn position(&self, ticket: Ticket) -> Option<usize> {
+    fn position(&self, ticket: Ticket) -> Option<usize> {
         let stale =
             || self.tickets.iter().position(|&other| other > ticket && Bug::AcceptStaleAttempt.is_planted());
         self.tickets.iter().position(|&other| other == ticket).or_else(stale)
+    }
+
+    /// The lease has the next ticket.
+    pub(super) fn add_lease(&mut self, lease: Lease, now: Time) {
+        (self.next_ticket, self.busy, self.last_start) = (lease.ticket + 1, self.busy + lease.slots, now);
+        self.tickets.push(lease.ticket);
+        self.leases.push(lease);
     }
 
     pub(super) fn take_lease(&mut self, ticket: Ticket) -> Option<Lease> {
@@ -177,6 +177,11 @@ impl Grant {
 }
 
 impl Scheduler {
+    pub(super) fn lease(&self, id: GrantId, ticket: Ticket) -> Option<&Lease> {
+        let grant = self.grants.get(&id)?;
+        grant.position(ticket).map(|position| &grant.leases[position])
+    }
+
     pub(super) fn lease_mut(&mut self, id: GrantId, ticket: Ticket) -> Option<&mut Lease> {
         let grant = self.grants.get_mut(&id)?;
         grant.position(ticket).map(|position| &mut grant.leases[position])
@@ -211,32 +216,6 @@ impl Scheduler {
         let grants = self.grants.iter_from(&GrantId { worker, stay: 0 });
         grants.map_while(move |(id, grant)| (id.worker == worker).then_some(grant))
     }
-
-    pub fn visitors_named<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (WorkerId, &'a Visitor)> {
-        roster::named(&self.visitor_names, name).filter_map(|id| Some((id, self.visitors.get(&id)?)))
-    }
-
-    pub(super) fn welcome(&mut self, id: WorkerId, visitor: Visitor) {
-        let name = visitor.worker.name.clone();
-        let earlier = self.visitors.insert(id, visitor).map(|earlier| earlier.worker.name);
-        if earlier.as_ref() != Some(&name) {
-            earlier.into_iter().for_each(|earlier| _ = self.visitor_names.remove(&(earlier, id)));
-            self.visitor_names.insert((name, id), ());
-        }
-    }
-
-    fn forget_visitors(&mut self, now: Time) {
-        let has_grant = |worker| self.grants_of(worker).next().is_some();
-        let gone = self
-            .visitors
-            .iter()
-            .filter(|(id, visitor)| now.since(visitor.seen_at) > REMEMBER_VISITORS && !has_grant(*id));
-        for (id, Visitor { worker, since, .. }) in gone.cloned().collect::<Vec<_>>() {
-            self.visitors.remove(&id);
-            self.visitor_names.remove(&(worker.name, id));
-            self.visitor_horizon = self.visitor_horizon.max(since);
-        }
-    }
 }
 
 impl Kernel {
@@ -253,7 +232,9 @@ impl Kernel {
 
     pub(crate) fn end_all_grants(&mut self) {
         for id in self.scheduler.grants_where(|_| true) {
-            self.scheduler.grants.get_mut(&id).into_iter().for_each(|grant| grant.deadline = 0);
+            if let Some(grant) = self.scheduler.grants.get_mut(&id) {
+                grant.deadline = 0;
+            }
         }
         self.expire_grants();
     }
@@ -265,10 +246,8 @@ impl Kernel {
             let (tickets, outage) = (grant.tickets.clone(), grant.heard_in != self.header.term);
             tickets.iter().for_each(|&ticket| self.lose(id, ticket, outage));
             self.scheduler.close(id, self.header.stamp.time);
-            if let Some(visitor) = self.scheduler.visitors.get_mut(&id.worker) {
-                if visitor.stay == id.stay {
-                    visitor.presence = Presence::Lost;
-                }
+            self.scheduler.note_presence(id, Presence::Lost);
+            if let Some(visitor) = self.scheduler.visitors.get(&id.worker) {
                 let name = visitor.worker.name.clone();
                 self.log_event(EventKind::WorkerLost, name, format!("{} leases expired", tickets.len()));
             }

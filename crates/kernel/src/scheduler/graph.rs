@@ -70,7 +70,9 @@ impl Kernel {
         let mut dependants: Vec<_> =
             task.pending().into_iter().flat_map(|pending| pending.dependants()).copied().collect();
         dependants.dedup();
-        part.growth.announce(number).into_iter().for_each(|stale| self.free_body(stale));
+        if let Some(stale) = part.growth.announce(number) {
+            self.free_body(stale);
+        }
         for later in dependants {
             self.post(
                 later.partition,

@@ -1,10 +1,9 @@
 //! Reading tasks back.
 
-use super::grants::Presence;
 use super::parts::Part;
 use super::task::{Fate, Task};
 use super::turns::Place;
-use super::{Scheduler, Until};
+use super::{Presence, Scheduler, Until};
 use crate::Kernel;
 use crate::procedure::Query;
 use std::collections::BTreeSet;

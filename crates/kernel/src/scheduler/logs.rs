@@ -13,7 +13,9 @@ impl Kernel {
             Some(part) => part.logs.insert(lease.task, log),
             None => Some(log),
         };
-        dropped.into_iter().for_each(|log| self.free_log(log));
+        if let Some(log) = dropped {
+            self.free_log(log);
+        }
     }
 
     pub(crate) fn free_log(&mut self, log: Log) {

@@ -5,18 +5,19 @@
 //! 1. [`submit`] saves its row in its job's [`Part`].
 //! 2. [`graph`] counts its prerequisites, and [`mailbags`] gathers its mail, until it is ready.
 //! 3. [`dispatch`] finds its inputs and gives it a lease, which [`orders`] sends to the worker.
-//! 4. [`exchange`] hears what the attempt did, and [`commit`] makes that one transaction.
+//! 4. [`exchange`] hears what the attempt did, and [`commit`] makes that one transaction. Otherwise it is a [`failure`].
 //! 5. [`parts`] reports to the map partition, which ends the job.
 //!
-//! [`grants`] keeps the capacity rows and expires the silent ones, and [`market`] moves workers to the
-//! partitions that have a backlog. In a growing job, [`growth`] takes the place of [`submit`], and [`values`]
-//! reads what the tasks have returned. A [`Roster`] finds a worker's tasks.
+//! [`grants`] keeps the capacity rows and expires the silent ones, [`visitors`] remembers their workers,
+//! and [`market`] moves those to the partitions that have a backlog. In a growing job, [`growth`] takes the place of
+//! [`submit`], and [`values`] reads what the tasks have returned. A [`Roster`] finds a worker's tasks.
 
 mod activity;
 mod commit;
 mod dispatch;
 mod drain;
 mod exchange;
+mod failure;
 mod grants;
 mod graph;
 mod growth;
@@ -31,14 +32,16 @@ mod submit;
 mod task;
 mod turns;
 mod values;
+mod visitors;
 
 pub use activity::Second;
-pub use grants::{Finished, Grant, Lease, Presence, Visitor};
+pub use grants::{Finished, Grant, Lease};
 pub use growth::{Share, Tally};
 pub use market::Want;
 pub use parts::Part;
 pub use roster::Roster;
 pub use task::{Fate, Pending, Task};
+pub use visitors::{Presence, Visitor};
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,7 +4,7 @@
 use super::grants::Lease;
 use crate::Kernel;
 use tablestack_protocol::exchange::{Assignment, Input, Orders, StepInput};
-use tablestack_protocol::limits::{CALL_BYTES, SUSPECT_LOSSES};
+use tablestack_protocol::limits::CALL_BYTES;
 use tablestack_protocol::{GrantId, Ticket};
 
 /// About what a receiver or an input adds to a frame, apart from its bytes.
@@ -54,7 +54,7 @@ impl Kernel {
             id: task.id.clone(),
             attempt: task.attempts,
             slots: lease.slots,
-            suspect: task.history().is_some_and(|history| history.losses >= SUSPECT_LOSSES),
+            suspect: task.is_suspect(),
             work: pending.spec.work.clone(),
             receivers: pending.spec.receivers.clone(),
             inputs: lease

@@ -3,8 +3,7 @@
 use super::Scheduler;
 use super::task::Task;
 use crate::Kernel;
-use crate::mail::require_name;
-use crate::procedure::{Run, require};
+use crate::procedure::{Run, require, require_name};
 use crate::record::Record;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;

@@ -4,10 +4,12 @@ use super::mailbags::Bag;
 use crate::files::Input;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tablestack_protocol::limits::SUSPECT_LOSSES;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
 use tablestack_protocol::{Name, PartitionId, TaskNumber, TaskRef, Time, WorkerId};
 use triomphe::Arc;
 
+/// Fewer readers on one partition are not worth lending a file ahead.
 const SEVERAL: usize = 3;
 
 /// Tens of millions of these outlive their tasks, so all that only an unfinished task needs is apart.
@@ -101,6 +103,11 @@ impl Task {
     pub(super) fn given_up_in(&self) -> Option<u32> {
         matches!(self.state, TaskState::Failed | TaskState::Skipped)
             .then(|| Some(self.history()?.ended_in))?
+    }
+
+    /// Whether so many workers have died under it that it may be what kills them.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.history().is_some_and(|history| history.losses >= SUSPECT_LOSSES)
     }
 
     pub fn pending(&self) -> Option<&Pending> {
