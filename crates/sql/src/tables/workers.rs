@@ -123,15 +123,11 @@ impl Question for Visitors {
                     && image.stamp().time.since(visitor.seen_at) > ARRIVES_WITHIN,
             }
         };
-        visitors(image, self.0.as_deref()).map(see).collect()
+        match &self.0 {
+            Some(name) => image.scheduler.visitors_named(name).map(see).collect(),
+            None => image.scheduler.visitors.iter().map(|(id, visitor)| see((*id, visitor))).collect(),
+        }
     }
-}
-
-/// Those of this name, or all.
-fn visitors<'a>(image: &'a Kernel, only: Option<&'a str>) -> impl Iterator<Item = (WorkerId, &'a Visitor)> {
-    let named = only.into_iter().flat_map(|name| image.scheduler.visitors_named(name));
-    let all = only.is_none().then(|| image.scheduler.visitors.iter().map(|(id, visitor)| (*id, visitor)));
-    named.chain(all.into_iter().flatten())
 }
 
 struct LeaseRow<'a> {
@@ -152,8 +148,14 @@ async fn plan(wanted: &Wanted) -> Result<Vec<Piece>> {
 }
 
 fn leases(source: &Source) -> impl Iterator<Item = LeaseRow<'_>> {
-    visitors(&source.image, source.given.keys.text("worker")).flat_map(move |(id, visitor)| {
-        let leases = source.image.scheduler.grants_of(id).flat_map(|grant| &grant.leases);
-        leases.map(move |lease| LeaseRow { source, worker: &visitor.worker.name, lease })
+    let (scheduler, only) = (&source.image.scheduler, source.given.keys.text("worker"));
+    let named = only.into_iter().flat_map(|name| scheduler.visitors_named(name));
+    let named = named.flat_map(|(id, _)| scheduler.grants_of(id).map(move |grant| (id, grant)));
+    // Most of the workers that a partition remembers have moved on.
+    let all = only.is_none().then(|| scheduler.grants.iter().map(|(id, grant)| (id.worker, grant)));
+    let grants = named.chain(all.into_iter().flatten());
+    let grants = grants.filter_map(|(id, grant)| Some((&scheduler.visitors.get(&id)?.worker.name, grant)));
+    grants.flat_map(move |(worker, grant)| {
+        grant.leases.iter().map(move |lease| LeaseRow { source, worker, lease })
     })
 }
