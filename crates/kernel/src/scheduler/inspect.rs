@@ -80,25 +80,36 @@ impl Scheduler {
         let task = part.tasks.get(number)?;
         let pending = task.pending()?;
         let is_queued = || part.ready.contains(&Place::new(pending.spec.priority, task.slots, number));
+        let waits_for_room = || {
+            let mut receivers = pending.spec.receivers.iter();
+            receivers.any(|to| self.deferred.contains(&(Until::Room(to.partition), job, number)))
+        };
+        let waits_for_tick = || {
+            let mut suspects =
+                self.deferred.iter().take_while(|((until, ..), ())| matches!(until, Until::Tick(_)));
+            suspects.any(|&((_, of, other), ())| (of, other) == (job, number))
+        };
         match part.state_of(task) {
             TaskState::Waiting => Some(Obstacle::Prerequisites {
                 tasks: pending.spec.after.saturating_sub(pending.satisfied),
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
-            TaskState::Ready if is_queued() => {
-                let alive = self.visitors.iter().filter(|(_, visitor)| visitor.presence == Presence::Active);
-                let widest_worker = alive.map(|(_, visitor)| visitor.worker.slots).max().unwrap_or(0);
-                let too_wide = task.slots > widest_worker.max(1);
-                Some(if too_wide { Obstacle::TooWide { widest_worker } } else { Obstacle::Slots })
-            }
-            TaskState::Ready => {
-                Some(match self.deferred.iter().find(|((_, of, task), ())| (*of, *task) == (job, number)) {
-                    Some(((Until::Room(_), ..), ())) => Obstacle::Congestion,
-                    Some(((Until::Tick(_), ..), ())) => Obstacle::Slots,
-                    None => Obstacle::Names,
-                })
-            }
+            TaskState::Ready if is_queued() => Some(self.lack_of_slots(task.slots)),
+            TaskState::Ready if waits_for_room() => Some(Obstacle::Congestion),
+            TaskState::Ready if task.is_suspect() && waits_for_tick() => Some(Obstacle::Slots),
+            TaskState::Ready => Some(Obstacle::Names),
             _ => None,
+        }
+    }
+
+    /// A query asks this of every task in a backlog, so it ends at the first worker that is wide enough.
+    fn lack_of_slots(&self, width: u32) -> Obstacle {
+        let alive = || self.visitors.iter().filter(|(_, visitor)| visitor.presence == Presence::Active);
+        let widths = || alive().map(|(_, visitor)| visitor.worker.slots);
+        if width <= 1 || widths().any(|slots| slots >= width) {
+            Obstacle::Slots
+        } else {
+            Obstacle::TooWide { widest_worker: widths().max().unwrap_or(0) }
         }
     }
 }
