@@ -182,11 +182,14 @@ impl CallName {
 }
 
 impl Call {
-    /// Whether running it twice could differ from running it once.
+    /// Whether a repeat could do harm. That is assumed of every call that is not listed here.
     pub fn needs_id(&self) -> bool {
         use CallName::*;
-        let is_of_a_job = matches!(self.name(), OpenJob | BeginJob | Grow | StopJob | RetryJob | RemoveJob);
-        is_of_a_job || matches!(self.name(), Transact | SendMail | Step | RemoveMailbox | SetStoreState)
+        let name = self.name();
+        let is_numbered = matches!(name, Exchange | Deliver | Trim | Submit | PinBlocks | PutBlock);
+        let is_final = matches!(name, SealJob | CloseJob | AddStore | Abandon | Revoke | DrainWorker);
+        let is_harmless = matches!(name, BeginUpload | TouchUploads | OpenEpoch | TendMap);
+        !(is_numbered || is_final || is_harmless)
     }
 
     /// A path is looked up by a call, since its names may have to be borrowed. That changes nothing.
