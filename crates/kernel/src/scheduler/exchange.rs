@@ -49,7 +49,7 @@ impl Kernel {
         }
         require_slots(lent, worker.slots)?;
 
-        let mut grant = Grant { capacity: worker.slots, opened_at: now, ..Grant::default() };
+        let mut grant = Grant::new(worker.slots, now);
         grant.renew(self.ticks, self.header.term);
         scheduler.grants.insert(id, grant);
         let visitor =

@@ -119,6 +119,10 @@ impl Finished {
 }
 
 impl Grant {
+    pub(super) fn new(capacity: u32, opened_at: Time) -> Grant {
+        Grant { capacity, opened_at, ..Grant::default() }
+    }
+
     pub fn free(&self) -> u32 {
         (self.lent - self.released) as u32 - self.busy
     }
