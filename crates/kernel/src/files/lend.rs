@@ -63,15 +63,12 @@ impl Kernel {
         } else if is_back {
             self.files.lent.remove(&key);
         }
-        match node {
-            Some(node) if purged => self.destroy(node),
-            Some(node) => {
-                // A partition that was forced may have a copy of what it lent exclusively.
-                if self.files.entries.insert(key.clone(), node).is_some() {
-                    self.shortcuts.disturb(&key);
-                }
-            }
-            None => {}
+        let Some(node) = node else { return };
+        if purged {
+            self.destroy(node);
+        } else if self.files.entries.insert(key.clone(), node).is_some() {
+            // A partition that was forced may have a copy of what it lent exclusively.
+            self.shortcuts.disturb(&key);
         }
     }
 
