@@ -3,6 +3,7 @@
 mod answers;
 mod attempts;
 mod copies;
+mod directories_ahead;
 mod growing;
 mod guards;
 mod late_requests;

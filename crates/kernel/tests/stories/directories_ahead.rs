@@ -1,24 +1,16 @@
 //! Tasks that wait for another partition's new file need not ask for the directories above it.
 
-mod story;
-
-use story::Story;
-use tablestack_protocol::content::NewContent;
+use crate::story::{JOB, Story, write};
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worker};
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
-use tablestack_protocol::{GrantId, JobId, PartitionId, TaskRef, Time, WorkerId};
+use tablestack_protocol::{GrantId, PartitionId, TaskRef, Time, WorkerId};
 
 const HOME: usize = 1;
 const WRITER: usize = 2;
 const READER: usize = 3;
 const ALL: &[usize] = &[HOME, WRITER, READER];
-const JOB: JobId = JobId(1);
 const OUTPUT: &str = "/night/sample/model";
-
-fn write(path: &str) -> FileOp<NewContent> {
-    FileOp::Write { path: path.parse().unwrap(), content: NewContent::Empty, replace: false }
-}
 
 fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
     let grant = GrantId { worker: WorkerId(partition as u64), stay: 1 };
@@ -28,29 +20,32 @@ fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) ->
 /// One task with these `reads` is running, and three wait for it elsewhere. Its partition has made `/night/sample`.
 fn start(reads: &[&str]) -> Story {
     let mut story = Story::new(3);
-    story.call(HOME, Transact { ops: vec![write("/night/reference")] });
-    story.call(WRITER, Transact { ops: vec![write("/night/sample/a/in"), write("/night/sample/b/in")] });
+    story.entry(HOME, [Transact { ops: vec![write("/night/reference", false)] }]);
+    story.entry(
+        WRITER,
+        [Transact { ops: vec![write("/night/sample/a/in", false), write("/night/sample/b/in", false)] }],
+    );
     story.settle(ALL);
     let task = |number, reads: &[&str], after| {
         let spec = Spec { reads: reads.iter().copied().collect(), after, ..Spec::default() };
         NewTask { number, id: format!("{number}").into(), slots: 1, spec }
     };
     let edges = (0..3).map(|number| (0, TaskRef { partition: PartitionId(READER as u16), number })).collect();
-    story.call(WRITER, Submit { job: JOB, chunk: 0, tasks: vec![task(0, reads, 0)], edges });
+    story.entry(WRITER, [Submit { job: JOB, chunk: 0, tasks: vec![task(0, reads, 0)], edges }]);
     let tasks = (0..3).map(|number| task(number, &[OUTPUT], 1)).collect();
-    story.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() });
+    story.entry(READER, [Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }]);
     for partition in [WRITER, READER] {
         let worker = Worker { name: format!("{partition}").into(), node: "node".into(), slots: 8 };
-        story.call(partition, exchange(partition, Some(Opening { worker, at: Time(1) }), Vec::new()));
+        story.entry(partition, [exchange(partition, Some(Opening { worker, at: Time(1) }), Vec::new())]);
     }
     story.settle(ALL);
     story
 }
 
 fn finish(story: &mut Story) {
-    let effects = Effects { files: vec![write(OUTPUT)], ..Effects::default() };
+    let effects = Effects { files: vec![write(OUTPUT, false)], ..Effects::default() };
     let report = Report { ticket: 0, part: 0, effects, outcome: Some(Outcome::Done { result: [0; 32] }) };
-    story.call(WRITER, exchange(WRITER, None, vec![report]));
+    story.entry(WRITER, [exchange(WRITER, None, vec![report])]);
 }
 
 fn readers_run(story: &Story) -> bool {
@@ -63,7 +58,7 @@ fn readers_run(story: &Story) -> bool {
 fn readers_start_with_the_news_if_the_output_is_beside_the_inputs() {
     let mut story = start(&["/night/sample/a/in", "/night/sample/b/in"]);
     finish(&mut story);
-    story.call(READER, story.delivery(WRITER, READER));
+    story.deliver(WRITER, READER);
     assert!(readers_run(&story));
 }
 
@@ -73,7 +68,7 @@ fn readers_start_a_hop_later_if_it_is_elsewhere() {
     finish(&mut story);
     for (from, to) in [(WRITER, READER), (WRITER, HOME), (HOME, READER)] {
         assert!(!readers_run(&story));
-        story.call(to, story.delivery(from, to));
+        story.deliver(from, to);
     }
     assert!(readers_run(&story));
 }
@@ -82,7 +77,7 @@ fn readers_start_a_hop_later_if_it_is_elsewhere() {
 fn a_directory_that_was_lent_ahead_is_recalled_before_it_moves() {
     let mut story = start(&["/night/sample/a/in", "/night/sample/b/in"]);
     let (from, to) = ("/night/sample".parse().unwrap(), "/night/moved".parse().unwrap());
-    story.call(HOME, Transact { ops: vec![FileOp::Rename { from, to, replace: false }] });
+    story.entry(HOME, [Transact { ops: vec![FileOp::Rename { from, to, replace: false }] }]);
     story.settle(&[HOME, WRITER]);
     assert!(!story.kernels[HOME].files.parked.is_empty());
     story.settle(ALL);
