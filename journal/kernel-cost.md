@@ -20,6 +20,7 @@ machines, already at a working set of 16 MB.
 | one unit of code generation, and thin LTO | 13.1 to 15.8 µs; 37,000 instructions | the first |
 | the system's allocator for mimalloc | 16.5 to 19.8 µs, against 13.1 to 15.8 | no |
 | followers apply 50 to 200 ms of log at once, so that their caches stay warm | 9.1 to 9.6 µs, against 10.0 to 12.5 entry by entry | no |
+| an encoder that pushes short numbers, and calls no `memcpy` for them | as many instructions; 12.5 to 14.0 µs against 12.8 to 15.1, in four pairs on a busy machine | no |
 
 The losers were changes of a few lines, and were not committed. Lazy followers were tried only as a replay
 in the benchmark: they would save a tenth of the store's CPU, and add their lag to every failover.
