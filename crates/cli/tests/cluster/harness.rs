@@ -6,8 +6,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tempfile::TempDir;
@@ -82,7 +83,11 @@ pub struct Node {
 /// It is stopped and deleted when dropped. If the test has failed, its logs are printed first.
 pub struct Cluster {
     folder: TempDir,
+    janitor: Child,
 }
+
+/// It acts when its input closes, and so also when the tests are interrupted or killed.
+const JANITOR: &str = r#"read -r _; "$0" down --dir "$1"; rm -rf --one-file-system "$1""#;
 
 impl Cluster {
     /// Starts a cluster with these flags of `up`. It has few partitions and workers unless they say otherwise.
@@ -100,7 +105,11 @@ impl Cluster {
     }
 
     pub fn unstarted() -> Cluster {
-        Cluster { folder: TempDir::with_prefix("tablestack-test-").unwrap() }
+        let folder = TempDir::with_prefix("tablestack-test-").unwrap();
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR, env!("CARGO_BIN_EXE_tablestack")]).arg(folder.path()).process_group(0);
+        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        Cluster { folder, janitor: janitor.unwrap() }
     }
 
     /// A path in the cluster's folder, where a test may keep its own files too.
@@ -218,7 +227,8 @@ impl Drop for Cluster {
                 eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(40)..].join("\n"));
             }
         }
-        self.down();
+        // Waiting closes its input.
+        let _ = self.janitor.wait();
     }
 }
 
