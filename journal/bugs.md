@@ -77,3 +77,5 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | A submitter spaced its looks at the backlogs by the number of jobs on the last partition alone. It now takes the mean. | reading | `client`: `the_looks_are_shared_by_the_jobs_of_all_partitions` |
 | After a retry of a growing job, a new task was skipped for a failure of the round before, if it came after a task that was about to be revived. The job failed again, with no failed task. | reading | `kernel`: `a_new_task_is_not_skipped_for_a_failure_that_is_being_retried` |
 | Three calls trusted their senders: a submitted task's reads were not checked to be paths, a job's flaw could have any length, and a refused exchange had already opened its grant. | reading | `kernel`: the stories in `guards.rs` |
+| Tasks recorded their results after `CALL cancel_job` had returned, since a partition whose leader was paused had not heard. Python's `cancel` returned as early. Both now wait for the job to settle, as `job cancel` does. | steering jobs under faults | `cli`: `cancelling_returns_only_when_every_partition_has_heard` |
+| After a backup was restored under running workers, `verify` found a worker over its slots. The runbook had stopped only the stores, and now stops everything. | restoring in the middle of a job | none |
