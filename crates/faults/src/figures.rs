@@ -80,7 +80,7 @@ impl Figures {
         {
             self.count("main faults within 2 s after a patch", 1);
         }
-        let stall = longest_pulse(record, event).map_or(0, Event::length);
+        let stall = longest_pulse(record, event).map_or(0, |pulse| pulse.length());
         self.stalls.entry(fault).or_default().push(stall);
         if fault.spares_majority() {
             self.count("stalls over the 3 s target", u64::from(stall > STALL_TARGET));

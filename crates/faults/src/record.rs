@@ -338,13 +338,18 @@ impl<T> From<tablestack_client::Result<T>> for Answer<T> {
     }
 }
 
-/// The longest write to any partition from the beginning of a fault until the recovery from it.
-pub fn longest_pulse<'a>(record: &'a [Event], fault: &Event) -> Option<&'a Event> {
-    let recovery =
-        record.iter().find(|event| matches!(event.what, What::Recovery { .. }) && event.began >= fault.ended);
-    let until = recovery.unwrap_or(fault).ended;
+/// The longest write to any partition from the beginning of a fault until the recovery from it. What a write
+/// had waited until the recovery from the fault before belongs to that one, which may have taken the majority.
+pub fn longest_pulse(record: &[Event], fault: &Event) -> Option<Event> {
+    let recoveries = || record.iter().filter(|event| matches!(event.what, What::Recovery { .. }));
+    let since =
+        recoveries().map(|event| event.ended).filter(|&ended| ended <= fault.began).max().unwrap_or(0);
+    let until = recoveries().find(|event| event.began >= fault.ended).unwrap_or(fault).ended;
     let pulses = record.iter().filter(|event| matches!(event.what, What::Pulse { .. }));
-    pulses.filter(|pulse| pulse.ended > fault.began && pulse.began < until).max_by_key(|pulse| pulse.length())
+    let overlapping = pulses.filter(|pulse| pulse.ended > fault.began && pulse.began < until);
+    overlapping
+        .map(|pulse| Event { began: pulse.began.max(since), ..pulse.clone() })
+        .max_by_key(Event::length)
 }
 
 pub fn save(record: &[Event], path: &Path) -> Result<()> {

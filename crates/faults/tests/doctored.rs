@@ -176,6 +176,19 @@ fn lies_about_jobs_and_the_cluster_are_caught() {
 }
 
 #[test]
+fn a_stall_is_charged_to_a_fault_only_from_the_recovery_before_it() {
+    // The write has waited for ten seconds when that recovery ends.
+    let waited_on_for = |seconds: u64| {
+        let mut story = honest().with("reassignment", What::Recovery { healthy: true });
+        story.event("pulse").began = story.event("reassignment").ended - 10 * SECOND;
+        story.lasting("pulse", 10 + seconds)
+    };
+    assert_eq!(waited_on_for(7).broken_promises(), []);
+    waited_on_for(8).breaks(Promise::RecoversByItself);
+    waited_on_for(7).with("query", What::Fault(Fault::KillLeader)).breaks(Promise::RecoversByItself);
+}
+
+#[test]
 fn a_divergence_is_caught_though_it_has_healed() {
     let diverged = What::Diverged { line: "they differ from the leader's".into() };
     honest().with("query", diverged).breaks(Promise::ReplicasAgree);

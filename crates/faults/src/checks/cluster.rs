@@ -28,8 +28,8 @@ pub fn check(record: &[Event], findings: &mut Findings) {
                 if let Some(pulse) =
                     longest_pulse(record, event).filter(|pulse| pulse.length() >= STALL_LIMIT)
                 {
-                    let detail = format!("a stall in {fault:?}: {:?} {}", pulse.what, timing(record, pulse));
-                    findings.add(Promise::RecoversByItself, pulse, detail);
+                    let detail = format!("a stall in {fault:?}: {:?} {}", pulse.what, timing(record, &pulse));
+                    findings.add(Promise::RecoversByItself, &pulse, detail);
                 }
             }
             What::Recovery { healthy: false } => {
