@@ -69,11 +69,12 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Founding](founding.md) | A token beside each log, so that empty disks found a cluster only once | reasoning |
 | [Deploying](deploying.md) | One script on each machine, which founds only when told to, and only once | reasoning, and following the guide |
 | [Rejoining](rejoining.md) | Every start is suspect, since a store cannot tell an old disk | reasoning |
+| [How long a start takes](start-time.md) | A checkpoint every 20 s of log, which about halves the work of a start | measured |
 | [Membership](membership.md) | The map is Raft's configuration, and no log has one | reasoning |
 | [Slow stores](slow-stores.md) | Each store times itself, and a slow leader hands over | reasoning |
 | [Partial cuts](partial-cuts.md) | A stream goes by way of a third store | reasoning |
 | [Overdue requests](overdue-requests.md) | A client asks who leads, and does not send again | reasoning |
-| [A worker's connections](worker-connections.md) | At most eight of each kind, and cheap handshakes | measured |
+| [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |
 | [A patch that does not fit](divergence.md) | The follower serves nothing until it has the leader's tables | reasoning |
 | [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled | reasoning |
 

@@ -70,7 +70,7 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | On a stock Debian, whose own name is 127.0.1.1, stores listened where nobody could reach them. Under the units, a program could delete the data of a store on its machine. | [following the guide](deploying.md) under systemd | none |
 | `store --found` founded a store again that had lost its disk, even while its cluster served. | reading | `cli`: `a_lost_store_is_not_founded_again_while_its_cluster_serves` |
 | A window that was only queued on a slow link was sent again every half second, until leases expired. | nights of 4,000 workers on separate machines | `replica`: `a_window_that_is_queued_on_a_slow_link_is_not_sent_again` |
-| A follower that had restarted, and was still running its own log, was sent that log again, or a checkpoint. The leader took what it had applied for all that it had. | the logs of [repeated power cuts](rejoining.md#how-long-a-start-takes) | `replica`: `a_follower_that_is_still_running_its_own_log_is_sent_no_checkpoint` |
+| A follower that had restarted, and was still running its own log, was sent that log again, or a checkpoint. The leader took what it had applied for all that it had. | the logs of [repeated power cuts](start-time.md) | `replica`: `a_follower_that_is_still_running_its_own_log_is_sent_no_checkpoint` |
 | A small query was ended for using too much memory. Its runner had been weighed while it was being started, when it [still shared its store's memory](sql-runners.md). One could also be refused because large ones had filled the limit. | 22 queries at once on a large store | `cli`: `small_queries_are_answered_whatever_the_others_have_taken`; it meets the first only by luck |
 | A long `send_all` that met a full disk said "refused" with its first messages saved, so a repeat would have doubled them. Removing an empty directory said "unavailable" with the directory already moved aside. Both mean that nothing has changed; they now say `Halfway`. | reading | `sim`: `mail_that_was_saved_in_part_is_not_reported_as_refused`, and the one after it |
 | Under a paced submitter, a partition that had been [spared](sparing.md) stayed so. | nights with faults on separate machines | `sim`: `a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter` |

@@ -1,6 +1,6 @@
 # One command on each machine
 
-**The problem.** The guide took seven commands for each store, and had never been run. Followed on bare Debian 12 containers,
+**Problem.** The guide took seven commands for each store, and had never been run. Followed on bare Debian 12 containers,
 each with systemd as its first process and a network namespace of its own, it gave no cluster:
 
 | seen | mended by |

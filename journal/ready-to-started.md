@@ -12,4 +12,5 @@ A chain of tasks pays that wait at every hop. Beside a night it took [13 to 31 m
 
 **A wrong guess.** We expected the number of shards to matter, since each syncs its own log. With fewer, each syncs more often, and the disk is as busy.
 
-**Choice.** Nothing was changed. [The benchmarks](../docs/benchmarks.md#ready-to-started) have the figures of today.
+**Choice.** No setting was changed. Since then, [more names are lent ahead](lending-ahead.md), which saves hops.
+[The benchmarks](../docs/benchmarks.md#ready-to-started) have the figures of today.
