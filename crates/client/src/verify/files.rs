@@ -61,14 +61,14 @@ async fn judge(
     partition: PartitionId,
     files: Vec<ExpectedFile>,
 ) -> Result<Vec<(ExpectedFile, Outcome)>> {
-    let together = unless_unavailable(hash_all(&client, partition, &files).await)?;
+    let together = as_finding(hash_all(&client, partition, &files).await)?;
     let mut judged = Vec::with_capacity(files.len());
     for (position, file) in files.into_iter().enumerate() {
         let hash = match &together {
             Ok(hashes) => Ok(hashes[position]),
             Err(_) => {
                 let alone = hash_all(&client, partition, std::slice::from_ref(&file)).await;
-                unless_unavailable(alone)?.map(|hashes| hashes[0])
+                as_finding(alone)?.map(|hashes| hashes[0])
             }
         };
         let outcome = match hash {
@@ -80,11 +80,13 @@ async fn judge(
     Ok(judged)
 }
 
-/// Tells the errors that stop the verifying (outer) from those that are its findings (inner).
-fn unless_unavailable<T>(outcome: Result<T>) -> Result<Result<T>> {
+/// Tells the errors that stop the verifying (outer) from those that are about a file, and so are findings (inner).
+fn as_finding<T>(outcome: Result<T>) -> Result<Result<T>> {
     match outcome {
-        Err(error) if error.is_unavailable() => Err(error),
-        outcome => Ok(outcome),
+        Ok(_)
+        | Err(Error::Refused(Refusal::File(_) | Refusal::NoBytes | Refusal::Malformed(_)))
+        | Err(Error::FileChanged(_) | Error::FileDamaged(_)) => Ok(outcome),
+        Err(error) => Err(error),
     }
 }
 

@@ -3,10 +3,15 @@
 use super::{Line, block_on};
 use crate::driving::FOR_EVER;
 use crate::harness::{Cluster, DEADLINE, Outcome, STORES, eventually, files_under};
+use futures::poll;
 use serde_json::json;
 use std::fs;
+use std::io::Cursor;
+use std::pin::pin;
 use std::process::Command;
 use tablestack::founding::StoreFile;
+use tablestack_client::verify::{Leniency, verify};
+use tablestack_jobfile::expected::Expected;
 use tablestack_net::{ConnectError, Gate, Role, Service};
 use tablestack_protocol::Refusal;
 use tablestack_sql::client::Client;
@@ -62,6 +67,29 @@ fn a_revoked_workers_tasks_run_elsewhere() {
     cluster.session().await_rows("select count(*) from leases where worker like 'fresh/%'", "1");
     eventually("the worker says why", || cluster.log("worker-1").contains("has been revoked"));
     cluster.run_as("worker", &["worker"]).fails(2, "has been revoked");
+}
+
+#[test]
+fn a_verifier_that_is_revoked_does_not_blame_the_files() {
+    let cluster = Cluster::start(&["--stores=1"]);
+    let task = json!({"id": "task", "sim": {"writes": [{"path": "/file", "bytes": 100}]}});
+    cluster.with_job("run", "job", [task]).ok();
+    let expected = Expected::of(Cursor::new(fs::read(cluster.path("job.jsonl")).unwrap())).unwrap();
+    let alice = cluster.issue(Role::Submitter, "alice");
+    block_on(async {
+        let client = tablestack::global::connect(&alice, DEADLINE).await.unwrap();
+        let job = client.jobs().get("job").await.unwrap();
+        let verifying = || verify(&client, &job, &expected, Leniency::default());
+        // This one asks for the tasks' rows, and is held there while another runs from end to end.
+        let mut held = pin!(verifying());
+        cluster.pause("store-1");
+        assert!(poll!(&mut held).is_pending());
+        cluster.resume("store-1");
+        assert_eq!(verifying().await.unwrap().files_read, 1);
+        cluster.run(&["credentials", "revoke", "alice"]).ok();
+        while client.jobs().get("job").await.is_ok() {}
+        assert!(held.await.unwrap_err().is_barred());
+    });
 }
 
 #[test]
