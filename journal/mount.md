@@ -17,9 +17,8 @@ files have none. Directories have a second, which is harmless because each looku
 **Times.** A version's time of creation is its time of modification, and `FileOp::SetTime` sets it, so no row has grown.
 Modes would have added to every file's row, and are not kept.
 
-**`rmdir`.** To list and then delete could take a file that was confirmed in between. A transaction that checks for emptiness
-would have to hold every partition that a directory has spread over. So the directory is moved aside, looked into again,
-and moved back if need be.
+**`rmdir`.** To list and then delete could take a file that was confirmed in between, so the directory is
+[watched while it is listed](removing-directories.md).
 
 **Measured** once each, with three stores on one machine whose load from other work was about 115 on 32 cores.
 

@@ -115,8 +115,7 @@ impl Volume {
             Err(failure)
                 if replace && is_directory && matches!(failure.refusal(), Some(FileError::Exists(_))) =>
             {
-                files.remove_empty_directory(&target).await?;
-                files.transact(&target, ops).await?
+                files.transact(&target, [files.removal_if_empty(&target).await?, ops].concat()).await?
             }
             moved => moved?,
         };

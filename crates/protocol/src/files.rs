@@ -14,15 +14,32 @@ pub struct Node {
     pub content: Option<Content>,
     /// A file never changes, so this serves as its time of modification. [`FileOp::SetTime`] sets it.
     pub created_at: Time,
-    /// The task that made it, if a task did.
-    pub writer: Option<(JobId, TaskRef)>,
+    pub mark: Mark,
+}
+
+/// What else is known of a node. Files and directories share the room, since there is a node for every name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mark {
+    None,
+    /// The task that made it.
+    Writer(JobId, TaskRef),
+    /// No name has been added to this directory since the [watch](FileOp::Watch) with this number began.
+    Watch(u64),
 }
 
 impl Node {
-    pub const ROOT: Node = Node { inode: Inode::ROOT, content: None, created_at: Time(0), writer: None };
+    pub const ROOT: Node = Node { inode: Inode::ROOT, content: None, created_at: Time(0), mark: Mark::None };
 
     pub fn is_directory(&self) -> bool {
         self.content.is_none()
+    }
+
+    pub fn writer(&self) -> Option<(JobId, TaskRef)> {
+        if let Mark::Writer(job, task) = self.mark { Some((job, task)) } else { None }
+    }
+
+    pub fn watch(&self) -> Option<u64> {
+        if let Mark::Watch(number) = self.mark { Some(number) } else { None }
     }
 }
 
@@ -45,6 +62,11 @@ pub enum FileOp<C = NewContent> {
     Expect { path: Path, inode: Inode },
     /// Sets the time of a file or directory: with `None`, to the present.
     SetTime { path: Path, at: Option<Time> },
+    /// Watches a directory, unless somebody does already, and adds its node to the answer. Whoever next adds
+    /// a name to it ends the watch, and notices nothing.
+    Watch { path: Path },
+    /// Deletes a directory, unless that watch has ended. So one that was listed as empty during it is empty still.
+    DeleteWatched { path: Path, watch: u64 },
 }
 
 impl<C> FileOp<C> {
@@ -54,7 +76,7 @@ impl<C> FileOp<C> {
 }
 
 /// Runs `ops` atomically. Any work partition can; the one that holds the names is fastest.
-/// The answer has one item for each `Stat` and `Peek`.
+/// The answer has one item for each `Stat`, `Peek` and `Watch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transact {
     pub ops: Vec<FileOp>,

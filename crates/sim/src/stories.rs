@@ -1,8 +1,10 @@
 //! Bugs that need a whole cluster, and that seeds have found, told as stories that need no luck.
 
 use crate::workers::Workers;
+use crate::workloads::crowd::passing_names;
 use crate::world::{Place, Sim};
 use crate::{Climate, Scenario, record, simulate};
+use futures::TryStreamExt;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +12,11 @@ use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error};
 use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::{MAX_MESSAGE_BYTES, SUSPECT_LOSSES};
 use tablestack_protocol::membership::{AddStore, SetStoreState};
-use tablestack_protocol::{NodeId, PartitionId, Path};
+use tablestack_protocol::{NodeId, PartitionId, Path, Refusal};
 use tablestack_replica::{Config, Kernel, Shortage};
 use tokio::time::sleep;
 
@@ -321,25 +325,75 @@ fn mail_that_was_saved_in_part_is_not_reported_as_refused() {
 }
 
 #[test]
-fn a_directory_that_was_moved_aside_for_removal_is_not_reported_as_unchanged() {
+fn a_removal_that_is_cut_short_is_whole_or_nothing() {
     tell_with(with_tcp, async |sim, client| {
         let pairs = links(&processes(sim), &stores(sim));
-        let (files, mut halfway) = (client.files(), 0);
-        for millis in 0..30 {
+        let (files, mut seen) = (client.files(), [0; 3]);
+        for millis in 0..40 {
             let path = format!("/{millis}").parse().unwrap();
             files.make_directory(&path, false).await.unwrap();
+            let before = files.stat(&path).await.unwrap().inode;
             let cut = async {
                 sleep(Duration::from_millis(millis)).await;
                 sim.world().network.cut(&pairs);
             };
             let (removed, ()) = tokio::join!(biased; files.remove_empty_directory(&path), cut);
             sim.world().network.mend(&pairs);
-            match removed {
-                Err(Error::Unavailable { .. }) => assert!(files.stat(&path).await.is_ok(), "{path} is gone"),
-                Err(Error::Halfway(_)) => halfway += 1,
-                _ => {}
+            match (removed, files.stat(&path).await) {
+                (Err(Error::Unavailable { .. }), Ok(node)) if node.inode == before => seen[0] += 1,
+                (Err(Error::OutcomeUnknown { .. }), _) => seen[1] += 1,
+                (Ok(()), Err(Error::Refused(Refusal::File(FileError::NotFound(_))))) => seen[2] += 1,
+                other => panic!("{path}: {other:?}"),
             }
         }
-        assert!(halfway > 0, "no cut came between the move and the end");
+        assert!(!seen.contains(&0), "the cuts missed a stage: {seen:?}");
+        let names: Vec<_> = files.list(&Path::root()).await.unwrap().try_collect().await.unwrap();
+        assert!(names.iter().all(|entry| entry.name.parse::<u64>().is_ok()), "{names:?}");
+    });
+}
+
+#[test]
+fn of_two_removals_and_a_new_file_exactly_one_wins() {
+    let three = |scenario| Scenario { work_partitions: 3, ..with_tcp(scenario) };
+    tell_with(three, async |sim, client| {
+        let (files, mut wins) = (client.files(), [[0; 2]; 2]);
+        for round in 0..240 {
+            let (path, file): (Path, Path) =
+                (format!("/{round}").parse().unwrap(), format!("/{round}/file").parse().unwrap());
+            let (writer, is_spread) = (PartitionId(1 + round % 3), round % 4 == 0);
+            files.make_directory(&path, false).await.unwrap();
+            let Node { inode, .. } = files.stat(&path).await.unwrap();
+            if is_spread {
+                let ops = passing_names(path.as_str()).collect();
+                client.call(PartitionId(1 + inode.maker().0 % 3), Transact { ops }).await.unwrap();
+                assert!(sim.world().work_kernels().any(|kernel| kernel.files.spreads.contains(&inode)));
+            }
+            let remove = async |millis| {
+                sleep(Duration::from_millis(millis)).await;
+                files.remove_empty_directory(&path).await
+            };
+            let write = async {
+                sleep(Duration::from_millis(u64::from(round / 4).pow(2) / 12)).await;
+                let write = FileOp::Write { path: file.clone(), content: NewContent::Empty, replace: false };
+                client
+                    .call(writer, Transact { ops: vec![FileOp::Stat { path: path.clone() }, write] })
+                    .await
+                    .map(drop)
+            };
+            let outcomes = tokio::join!(biased; write, remove(0), remove(u64::from(round % 7) * 5));
+            let (is_written, outcomes) = (outcomes.0.is_ok(), <[_; 3]>::from(outcomes));
+            let has_lost = |outcome: &&Result<(), Error>| match outcome {
+                Err(Error::Refused(Refusal::File(FileError::NotEmpty(_)))) => is_written,
+                Err(Error::Refused(Refusal::File(FileError::NotFound(_)))) => !is_written,
+                _ => false,
+            };
+            assert_eq!(outcomes.iter().filter(has_lost).count(), 2, "{path}: {outcomes:?}");
+            assert!(outcomes.iter().any(Result::is_ok), "{path}: {outcomes:?}");
+            for name in [&path, &file] {
+                assert_eq!(files.stat(name).await.is_ok(), is_written, "{name}");
+            }
+            wins[usize::from(is_spread)][usize::from(is_written)] += 1;
+        }
+        assert!(!wins.as_flattened().contains(&0), "it was no race: {wins:?}");
     });
 }

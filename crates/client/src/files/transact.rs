@@ -9,7 +9,7 @@ use std::pin::pin;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::ATTACHED_BYTES;
-use tablestack_protocol::{Inode, PartitionId, Path, Refusal, path};
+use tablestack_protocol::{PartitionId, Path};
 
 /// The bytes of a file that has no name yet.
 pub struct Staged {
@@ -43,37 +43,31 @@ impl Files<'_> {
         Ok(Staged { client, partition, content, attachment, _uploads: uploads })
     }
 
-    /// Deletes a directory only if it is empty.
-    ///
-    /// A transaction cannot tell that, since the names may be on many partitions. So the directory is moved
-    /// aside before the last look, and moved back if a name has slipped in. Should its own name have been
-    /// taken by then, it stays beside that as `.removing-…`: nothing that it holds is ever lost.
+    /// Deletes a directory only if it is empty, atomically.
     pub async fn remove_empty_directory(self, path: &Path) -> Result<()> {
-        let not_empty = || Err(FileError::NotEmpty(path.to_string()).into());
-        let (parent, _) = path::split(path.as_str()).ok_or(FileError::Root)?;
-        let Node { inode, content: None, .. } = self.stat(path).await? else {
-            return Err(FileError::NotADirectory(path.to_string()).into());
-        };
-        if !self.is_empty(inode).await? {
-            return not_empty();
-        }
-        let aside = format!("{parent}/.removing-{:016x}", self.0.random());
-        let aside: Path = aside.parse().map_err(Refusal::malformed)?;
-        let rename = FileOp::Rename { from: path.clone(), to: aside.clone(), replace: false };
-        self.transact(path, vec![FileOp::Expect { path: path.clone(), inode }, rename]).await?;
-        let finish = async {
-            if self.is_empty(inode).await? {
-                return self.delete(&aside, true).await;
-            }
-            self.rename(&aside, path, false).await.and_then(|()| not_empty())
-        };
-        finish
-            .await
-            .map_err(|error| if error.is_unavailable() { Error::Halfway(error.into()) } else { error })
+        self.transact(path, self.removal_if_empty(path).await?).await.map(drop)
     }
 
-    async fn is_empty(self, directory: Inode) -> Result<bool> {
-        Ok(pin!(self.list_directory(directory)).try_next().await?.is_none())
+    /// The steps with which a transaction deletes this directory, or fails if it is not empty by then.
+    ///
+    /// A transaction cannot see that for itself, since the names may be on many partitions. So the directory is
+    /// listed here, under a [watch](FileOp::Watch) that any new name would end. Nobody can see a change.
+    pub async fn removal_if_empty(self, path: &Path) -> Result<Vec<FileOp>> {
+        let not_empty = || FileError::NotEmpty(path.to_string());
+        // A watch takes the name from every partition, which a busy directory should be spared.
+        if pin!(self.list(path).await?).try_next().await?.is_some() {
+            return Err(not_empty().into());
+        }
+        let watched = self.transact(path, vec![FileOp::Watch { path: path.clone() }]).await;
+        let watched = watched.map_err(Error::harmless)?.and_then(|node| Some((node.inode, node.watch()?)));
+        let (inode, watch) = watched.ok_or_else(|| FileError::NotFound(path.to_string()))?;
+        if pin!(self.list_directory(inode)).try_next().await?.is_some() {
+            return Err(not_empty().into());
+        }
+        Ok(vec![
+            FileOp::Expect { path: path.clone(), inode },
+            FileOp::DeleteWatched { path: path.clone(), watch },
+        ])
     }
 }
 

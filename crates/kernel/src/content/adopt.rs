@@ -119,6 +119,8 @@ impl Adoption<'_> {
                 FileOp::Peek { directory, name } => FileOp::Peek { directory, name },
                 FileOp::Expect { path, inode } => FileOp::Expect { path, inode },
                 FileOp::SetTime { path, at } => FileOp::SetTime { path, at },
+                FileOp::Watch { path } => FileOp::Watch { path },
+                FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
             })
         };
         ops.into_iter().map(convert).collect()

@@ -73,7 +73,7 @@ fn widen(hash: u32) -> u64 {
 }
 
 pub(crate) struct Applied {
-    /// One for each `Stat` and `Peek`.
+    /// One for each `Stat`, `Peek` and `Watch`.
     pub answers: Vec<Option<Node>>,
     /// Whether it changed a name whose home is elsewhere.
     pub remote: bool,

@@ -6,7 +6,7 @@ use super::{Age, Files, Input, Key, Need, Row, Shortcuts, Witness};
 use crate::Moment;
 use std::iter;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, FileOp, Node};
+use tablestack_protocol::files::{FileError, FileOp, Mark, Node};
 use tablestack_protocol::{Inode, JobId, Name, Path, TaskRef, Time, path};
 
 /// Why a transaction cannot take effect now.
@@ -47,8 +47,10 @@ pub(crate) struct Plan<'a> {
     refusal: Option<FileError>,
     /// The directory that was resolved last. Neighbouring paths mostly share theirs.
     last_directory: (&'a str, Inode),
-    /// Whether it has removed a name, after which paths may not lead where the shortcuts say.
-    has_removed: bool,
+    /// Whether it has removed a name or begun a watch, of which the shortcuts know nothing.
+    avoids_shortcuts: bool,
+    /// Whether it has passed a watched directory, which `last_directory` may then be.
+    has_passed_watch: bool,
 }
 
 impl<'a> Plan<'a> {
@@ -70,7 +72,8 @@ impl<'a> Plan<'a> {
             shortcuts,
             moment,
             writer,
-            has_removed: false,
+            avoids_shortcuts: false,
+            has_passed_watch: false,
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -132,6 +135,8 @@ impl<'a> Plan<'a> {
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
             FileOp::Expect { path, inode } => plan.expect(path, *inode),
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
+            FileOp::Watch { path } => plan.watch(path),
+            FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
             FileOp::Stat { path } => plan.stat(path),
             FileOp::Peek { directory, name } => plan.peek(Key { directory: *directory, name: name.clone() }),
         });
@@ -191,7 +196,7 @@ impl<'a> Plan<'a> {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
         let target = self.vacate(to, replace && !node.is_directory())?;
-        self.remove(source);
+        self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
         Ok(())
     }
@@ -201,7 +206,7 @@ impl<'a> Plan<'a> {
         if node.is_directory() && !recursive {
             return Err(FileError::IsADirectory(path.to_string()).into());
         }
-        self.remove(key);
+        self.change_paths(key, None);
         self.changes.deleted.push(node);
         Ok(())
     }
@@ -215,6 +220,26 @@ impl<'a> Plan<'a> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         self.changes.rows.insert(key, Some(Node { created_at: at.unwrap_or(self.moment.now), ..node }));
         Ok(())
+    }
+
+    fn watch(&mut self, path: &'a Path) -> Result<(), Halt> {
+        let (key, Found { mut node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        if !node.is_directory() {
+            return Err(FileError::NotADirectory(path.to_string()).into());
+        }
+        if node.watch().is_none() {
+            node.mark = Mark::Watch(self.new_inode().0);
+            self.change_paths(key, Some(node.clone()));
+        }
+        self.changes.answers.push(Some(node));
+        Ok(())
+    }
+
+    fn delete_watched(&mut self, path: &'a Path, watch: u64) -> Result<(), Halt> {
+        if self.existing(path.as_str(), Need::Write)?.1.node.watch() != Some(watch) {
+            return Err(FileError::NotEmpty(path.to_string()).into());
+        }
+        self.delete(path, true)
     }
 
     fn stat(&mut self, path: &'a Path) -> Result<(), Halt> {
@@ -248,10 +273,10 @@ impl<'a> Plan<'a> {
         Ok((key, node))
     }
 
-    /// The key of `path`. With [`Need::Create`], parents that are missing are made.
+    /// The key of `path`. With [`Need::Create`], parents that are missing are made, and their watches end.
     fn locate(&mut self, path: &'a str, parents: Need) -> Result<Key, Halt> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
-        if self.last_directory.0 != parent {
+        if self.last_directory.0 != parent || self.has_passed_watch && parents == Need::Create {
             let (inode, witness) = self.resolve(parent, path, parents)?;
             self.changes.witness.include(&witness);
             self.last_directory = (parent, inode);
@@ -263,7 +288,7 @@ impl<'a> Plan<'a> {
     fn resolve(&mut self, directory: &str, path: &str, parents: Need) -> Result<(Inode, Witness), Halt> {
         let (mut inode, mut witness, mut end) = (Inode::ROOT, self.shortcuts.witness(), 0);
         let ancestors = iter::successors(Some(directory), |ancestor| Some(path::split(ancestor)?.0));
-        for ancestor in ancestors.take_while(|ancestor| !ancestor.is_empty() && !self.has_removed) {
+        for ancestor in ancestors.take_while(|ancestor| !ancestor.is_empty() && !self.avoids_shortcuts) {
             if let Some((known, relied_on)) = self.shortcuts.directory(ancestor, self.moment.ticks) {
                 witness.include(relied_on);
                 (inode, end) = (known, ancestor.len());
@@ -280,6 +305,11 @@ impl<'a> Plan<'a> {
             let found = self.get(&key, parents)?;
             witness.rely_on(&key, found.as_ref().map_or(0, |found| found.fresh_until));
             inode = match found {
+                Some(Found { node, .. }) if node.watch().is_some() => {
+                    // A shortcut would lead a later writer past the watch.
+                    witness.rely_on(&key, 0);
+                    self.pass_watch(key, node, parents)?
+                }
                 Some(Found { node, .. }) if node.is_directory() => node.inode,
                 Some(_) => return Err(FileError::NotADirectory(so_far.into()).into()),
                 None if parents == Need::Create => self.new_directory(key),
@@ -288,6 +318,18 @@ impl<'a> Plan<'a> {
             self.shortcuts.remember(so_far, inode, &witness, self.moment.ticks);
         }
         Ok((inode, witness))
+    }
+
+    /// Goes through a watched directory. On the way to a new name, that ends the watch.
+    fn pass_watch(&mut self, key: Key, node: Node, parents: Need) -> Result<Inode, Halt> {
+        let inode = node.inode;
+        if parents == Need::Create {
+            self.get(&key, Need::Write)?;
+            self.changes.rows.insert(key, Some(Node { mark: Mark::None, ..node }));
+        } else {
+            self.has_passed_watch = true;
+        }
+        Ok(inode)
     }
 
     fn get(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
@@ -310,9 +352,10 @@ impl<'a> Plan<'a> {
         Ok(node.map(|node| Found { node: node.clone(), fresh_until }))
     }
 
-    fn remove(&mut self, key: Key) {
-        self.changes.rows.insert(key, None);
-        (self.last_directory, self.has_removed) = (("", Inode::ROOT), true);
+    /// Changes a row that paths may lead through, so that they must be looked up afresh.
+    fn change_paths(&mut self, key: Key, node: Option<Node>) {
+        self.changes.rows.insert(key, node);
+        (self.last_directory, self.avoids_shortcuts) = (("", Inode::ROOT), true);
     }
 
     fn new_directory(&mut self, key: Key) -> Inode {
@@ -324,12 +367,12 @@ impl<'a> Plan<'a> {
     }
 
     fn new_node(&mut self, content: Option<Content>) -> Node {
+        let mark = self.writer.map_or(Mark::None, |(job, task)| Mark::Writer(job, task));
+        Node { inode: self.new_inode(), content, created_at: self.moment.now, mark }
+    }
+
+    fn new_inode(&mut self) -> Inode {
         self.changes.inodes_made += 1;
-        Node {
-            inode: Inode::new(self.moment.here, self.changes.inodes_made),
-            content,
-            created_at: self.moment.now,
-            writer: self.writer,
-        }
+        Inode::new(self.moment.here, self.changes.inodes_made)
     }
 }

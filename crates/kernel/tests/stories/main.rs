@@ -13,3 +13,4 @@ mod retries;
 mod shuffled_copies;
 mod story;
 mod submissions;
+mod watches;

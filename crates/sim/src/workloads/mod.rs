@@ -2,7 +2,7 @@
 //!
 //! They begin new work while the storm lasts, and all of it must end after that.
 
-mod crowd;
+pub mod crowd;
 mod files;
 mod jobs;
 mod mail;

@@ -43,9 +43,9 @@ table! {
         /// When it was written.
         created_at: Timestamp = row.1.node.created_at,
         /// The job of the task that wrote it, if a task did and its job has not been removed.
-        job: Text = row.0.given.jobs.get(&row.1.node.writer?.0)?,
+        job: Text = row.0.given.jobs.get(&row.1.node.writer()?.0)?,
         /// The id of that task.
-        writer: Text = row.1.node.writer.filter(|(job, _)| row.0.given.jobs.contains_key(job)).and_then(|(job, task)| row.0.id_of(job, task))?,
+        writer: Text = row.1.node.writer().filter(|(job, _)| row.0.given.jobs.contains_key(job)).and_then(|(job, task)| row.0.id_of(job, task))?,
     }
 }
 
@@ -123,7 +123,7 @@ impl Question for ForeignWriters {
     type Answer = Vec<(JobId, TaskRef)>;
 
     fn answer(self, image: &Kernel) -> Self::Answer {
-        let writers = self.0.files(image).filter_map(|file| file.node.writer);
+        let writers = self.0.files(image).filter_map(|file| file.node.writer());
         Vec::from_iter(
             writers.filter(|(_, task)| task.partition != image.partition()).collect::<BTreeSet<_>>(),
         )

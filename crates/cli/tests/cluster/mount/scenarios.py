@@ -208,7 +208,7 @@ def racing_removal():
             removal = pool.submit(outcome, os.rmdir, HERE / f"{number}")
             time.sleep(number % 15 / 2000)
             made = outcome(os.mknod, THERE / f"{number}/file")
-            assert (removal.result(), made) in [(None, "ENOENT"), ("ENOTEMPTY", None), ("ENOTEMPTY", "ENOENT")]
+            assert (removal.result(), made) in [(None, "ENOENT"), ("ENOTEMPTY", None)]
             assert (f"{number}" in os.listdir(THERE)) == (removal.result() is not None)
             assert made or (THERE / f"{number}/file").exists()
 
