@@ -72,10 +72,13 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | A window that was only queued on a slow link was sent again every half second, until leases expired. | nights of 4,000 workers on separate machines | `replica`: `a_window_that_is_queued_on_a_slow_link_is_not_sent_again` |
 | A follower that had restarted, and was still running its own log, was sent that log again, or a checkpoint. The leader took what it had applied for all that it had. | the logs of [repeated power cuts](start-time.md) | `replica`: `a_follower_that_is_still_running_its_own_log_is_sent_no_checkpoint` |
 | A small query was ended for using too much memory. Its runner had been weighed while it was being started, when it [still shared its store's memory](sql-runners.md). One could also be refused because large ones had filled the limit. | 22 queries at once on a large store | `cli`: `small_queries_are_answered_whatever_the_others_have_taken`; it meets the first only by luck |
-| A long `send_all` that met a full disk said "refused" with its first messages saved, so a repeat would have doubled them. Removing an empty directory said "unavailable" with the directory already moved aside. Both mean that nothing has changed; they now say `Halfway`. | reading | `sim`: `mail_that_was_saved_in_part_is_not_reported_as_refused`, and the one after it |
+| A long `send_all` that met a full disk said "refused" with its first messages saved, so a repeat would have doubled them. That means that nothing has changed; it now says `Halfway`. Removing an empty directory had the same fault, and [is atomic now](removing-directories.md). | reading | `sim`: `mail_that_was_saved_in_part_is_not_reported_as_refused`, `a_removal_that_is_cut_short_is_whole_or_nothing` |
 | Under a paced submitter, a partition that had been [spared](sparing.md) stayed so. | nights with faults on separate machines | `sim`: `a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter` |
 | A submitter spaced its looks at the backlogs by the number of jobs on the last partition alone. It now takes the mean. | reading | `client`: `the_looks_are_shared_by_the_jobs_of_all_partitions` |
 | After a retry of a growing job, a new task was skipped for a failure of the round before, if it came after a task that was about to be revived. The job failed again, with no failed task. | reading | `kernel`: `a_new_task_is_not_skipped_for_a_failure_that_is_being_retried` |
 | Three calls trusted their senders: a submitted task's reads were not checked to be paths, a job's flaw could have any length, and a refused exchange had already opened its grant. | reading | `kernel`: the stories in `guards.rs` |
 | Tasks recorded their results after `CALL cancel_job` had returned, since a partition whose leader was paused had not heard. Python's `cancel` returned as early. Both now wait for the job to settle, as `job cancel` does. | steering jobs under faults | `cli`: `cancelling_returns_only_when_every_partition_has_heard` |
 | After a backup was restored under running workers, `verify` found a worker over its slots. The runbook had stopped only the stores, and now stops everything. | restoring in the middle of a job | none |
+| An `rmdir` that lost a race had the directory aside for a moment, so the winner could fail too, or find its saved files under a hidden name. It now [changes nothing until it deletes](removing-directories.md). | racing two mounts | `sim`: `of_two_removals_and_a_new_file_exactly_one_wins`; `kernel`: `watches.rs` |
+| `verify` called every file unreadable if its credential was revoked while it read them back. | reading | `cli`: `a_verifier_that_is_revoked_does_not_blame_the_files` |
+| A submission failed as "unavailable" if a spared partition went down after saving all its tasks, because a look at its backlog counted as a chunk. | reading | `sim`: `a_submission_does_not_need_a_spared_partition_that_has_saved_its_tasks` |

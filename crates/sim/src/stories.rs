@@ -306,6 +306,28 @@ fn a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter() {
 }
 
 #[test]
+fn a_submission_does_not_need_a_spared_partition_that_has_saved_its_tasks() {
+    let apart = |scenario| Scenario { work_partitions: 3, stores: 5, replicas: 1, ..with_tcp(scenario) };
+    tell_with(apart, async |sim, client| {
+        let grouped = |id| format!("{{\"id\":\"{id}\",\"group\":\"many\",\"sim\":{{}}}}\n");
+        let single = |id| format!("{{\"id\":\"{id}\",\"sim\":{{}}}}\n");
+        let file: String = (0..1500).map(grouped).chain((1500..2500).map(single)).collect();
+        let pace = Pace { rate: NonZeroU32::new(500), block_lines: NonZeroU32::new(10), ..Pace::default() };
+        let lose_the_group = async {
+            sleep(Duration::from_secs(4)).await;
+            let has_it =
+                |kernel: &&Kernel| kernel.scheduler.parts.values().any(|part| part.progress.tasks == 1500);
+            let spared = sim.world().work_kernels().find(has_it).unwrap().partition();
+            sim.world().crash(client.map().partitions[&spared].replicas[0], true);
+        };
+        let began = sim.now();
+        let (job, ()) = tokio::join!(biased; submit(&client, "job", file.as_bytes(), pace), lose_the_group);
+        assert!(job.unwrap().sealed.is_some());
+        assert!(sim.now() - began < Duration::from_secs(6), "it waited for its look");
+    });
+}
+
+#[test]
 fn mail_that_was_saved_in_part_is_not_reported_as_refused() {
     tell(async |sim, client| {
         let (mailbox, bodies) = (client.mailbox("box"), vec![vec![7; MAX_MESSAGE_BYTES].into(); 100]);

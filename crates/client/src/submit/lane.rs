@@ -1,6 +1,7 @@
 //! The chunks for one partition: a queue, and a few calls in flight. The [window](super::window) makes the calls.
 
 use std::collections::VecDeque;
+use std::mem;
 use tablestack_jobfile::plan::Chunk;
 use tablestack_protocol::tasks::Backlog;
 use tokio::time::Instant;
@@ -20,6 +21,7 @@ pub(super) struct Lane {
     tasks: usize,
     /// Since when it has waited for an answer.
     pub waiting_since: Option<Instant>,
+    is_looking: bool,
     /// The latest answer.
     answer: Option<Backlog>,
 }
@@ -54,8 +56,17 @@ impl Lane {
         self.queue.push_front(chunk);
     }
 
+    /// Returns whether its backlog may be asked for now. If so, `end_look` must follow.
+    pub fn begin_look(&mut self) -> bool {
+        self.has_saved_all() && !mem::replace(&mut self.is_looking, true)
+    }
+
+    pub fn end_look(&mut self, answer: Option<Backlog>) {
+        (self.is_looking, self.answer) = (false, answer.or(self.answer));
+    }
+
     /// Whether it has had chunks, and all of them are saved.
-    pub fn has_saved_all(&self) -> bool {
+    fn has_saved_all(&self) -> bool {
         self.answer.is_some() && self.in_flight == 0 && self.queue.is_empty()
     }
 

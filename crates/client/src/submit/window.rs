@@ -6,6 +6,8 @@
 //! A partition that is down must not hold up the work of the others. So a lane that has long had no answer
 //! is *stuck*, and counts against a far larger bound. Its calls are repeated for as long as the submitter
 //! has anything else to do.
+//!
+//! A *look* asks an idle partition for its backlog. That is only advice, so nothing waits for it, and it may fail.
 
 use super::lane::Lane;
 use crate::task::Owned;
@@ -32,12 +34,14 @@ pub(super) struct Window<'a> {
     job: JobId,
     lanes: BTreeMap<PartitionId, Lane>,
     calls: FuturesUnordered<Owned<(Chunk, Result<Backlog>)>>,
+    /// At most one for each lane.
+    looks: FuturesUnordered<Owned<(PartitionId, Option<Backlog>)>>,
 }
 
 impl<'a> Window<'a> {
     pub fn new(client: &'a Client, job: &Job) -> Window<'a> {
         let lanes = job.partitions.iter().map(|&partition| (partition, Lane::default())).collect();
-        Window { client, job: job.id, lanes, calls: FuturesUnordered::new() }
+        Window { client, job: job.id, lanes, calls: FuturesUnordered::new(), looks: FuturesUnordered::new() }
     }
 
     /// Takes a block's chunks, and returns when there is room for more.
@@ -61,6 +65,9 @@ impl<'a> Window<'a> {
             tokio::select! {
                 biased;
                 Some((chunk, answer)) = self.calls.next() => self.settle(chunk, answer, true)?,
+                Some((partition, answer)) = self.looks.next() => {
+                    self.lanes.entry(partition).or_default().end_look(answer)
+                }
                 outcome = &mut event => return Ok(outcome),
             }
         }
@@ -81,11 +88,13 @@ impl<'a> Window<'a> {
 
     /// Sends each of the `wanted` that is idle a repeat of its first chunk, which it drops unread, and answers.
     pub fn ask_for_backlogs(&mut self, wanted: &[PartitionId]) {
-        let lanes = self.lanes.iter().filter(|&(partition, _)| wanted.contains(partition));
-        let idle = lanes.filter(|(_, lane)| lane.has_saved_all());
-        for partition in idle.map(|(&partition, _)| partition).collect::<Vec<_>>() {
-            let call = Submit { job: self.job, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
-            self.enqueue(Chunk { partition, bytes: 0, call });
+        for (&partition, lane) in &mut self.lanes {
+            if wanted.contains(&partition) && lane.begin_look() {
+                let call = Submit { job: self.job, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
+                let client = self.client.clone();
+                self.looks
+                    .push(Owned::spawn(async move { (partition, client.call(partition, call).await.ok()) }));
+            }
         }
     }
 
