@@ -189,7 +189,10 @@ class Job(Submitter, concurrent.futures.Executor):
         self._is_closed = True
 
     def retry(self) -> None:
-        """Runs again what failed or was skipped in a failed job. `future` gives the new results."""
+        """Runs again what failed or was skipped in a failed job.
+
+        After `wait`, `future` and `completed` give the new results. Before it they may still give the old.
+        """
         self._native.retry()
 
     def remove(self) -> None:
