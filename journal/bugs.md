@@ -82,3 +82,4 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | An `rmdir` that lost a race had the directory aside for a moment, so the winner could fail too, or find its saved files under a hidden name. It now [changes nothing until it deletes](removing-directories.md). | racing two mounts | `sim`: `of_two_removals_and_a_new_file_exactly_one_wins`; `kernel`: `watches.rs` |
 | `verify` called every file unreadable if its credential was revoked while it read them back. | reading | `cli`: `a_verifier_that_is_revoked_does_not_blame_the_files` |
 | A submission failed as "unavailable" if a spared partition went down after saving all its tasks, because a look at its backlog counted as a chunk. | reading | `sim`: `a_submission_does_not_need_a_spared_partition_that_has_saved_its_tasks` |
+| The harness blamed a fault for the ten seconds that a write had waited in the outage before it. A stall now counts from the recovery before its fault. | the fault harness: seed 14071 | `faults`: `a_stall_is_charged_to_a_fault_only_from_the_recovery_before_it` |
