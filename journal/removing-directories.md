@@ -25,3 +25,6 @@ nothing more, and the last step can share a transaction with a rename.
 **The price.** No shortcut may lead through a watched directory, or a writer would pass it unawares. A removal that
 fails may leave its watch, and then paths through that directory are looked up name by name until one is added. A first
 listing, before the watch, keeps that to lost races and dead clients.
+
+**Seen.** Two mounts raced `rmdir` against writing a file 850 times on a busy machine, 402 of them in a run in which 7 stores
+were killed. Exactly one side won each time.
