@@ -5,6 +5,7 @@ use crate::story::{JOB, Story};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
 use tablestack_kernel::files::{Input, Key};
 use tablestack_kernel::record::Record;
 use tablestack_kernel::scheduler::Lease;
@@ -16,7 +17,7 @@ use tablestack_protocol::files::{FileOp, Node, Transact};
 use tablestack_protocol::procedures::Call;
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
-use tablestack_protocol::{GrantId, Inode, PartitionId, Path, Time, WorkerId};
+use tablestack_protocol::{GrantId, Inode, PartitionId, Path, TaskRef, Time, WorkerId};
 
 const SEEDS: u64 = 32;
 const STEPS: usize = 600;
@@ -32,6 +33,9 @@ struct Shuffle {
     random: SmallRng,
     tasks: u32,
     done_on_copies: u32,
+    /// Whether directories are also watched, and tasks have followers elsewhere, to which they lend ahead.
+    is_watchful: bool,
+    watches_ended: u32,
 }
 
 fn write(path: &str) -> FileOp {
@@ -77,10 +81,31 @@ fn inputs_stand(kernels: &[Kernel], lease: &Lease, reads: &[String]) -> bool {
     found.eq(lease.inputs.iter().map(|(inode, _)| Some(*inode)))
 }
 
+/// Each watched directory that has one of the usual paths, with its watch and its usual names.
+fn watched(kernels: &[Kernel]) -> BTreeMap<Inode, (Option<u64>, BTreeSet<String>)> {
+    let child = |parent: Node, name: &str| node(kernels, &Key { directory: parent.inode, name: name.into() });
+    let directories =
+        DIRECTORIES.iter().filter_map(|path| path.split('/').skip(1).try_fold(Node::ROOT, child));
+    let describe = |directory: Node| {
+        let names = (0..FILES).map(|file| file.to_string()).chain(["sub".into()]);
+        let names = names.filter(|name| child(directory.clone(), name).is_some()).collect();
+        (directory.inode, (directory.watch(), names))
+    };
+    directories.filter(|directory| directory.watch().is_some()).map(describe).collect()
+}
+
 impl Shuffle {
     fn new(seed: u64) -> Shuffle {
         let (story, forgetful, random) = (Story::new(3), Story::new(3), SmallRng::seed_from_u64(seed));
-        let mut shuffle = Shuffle { story, forgetful, random, tasks: 0, done_on_copies: 0 };
+        let mut shuffle = Shuffle {
+            story,
+            forgetful,
+            random,
+            tasks: 0,
+            done_on_copies: 0,
+            is_watchful: false,
+            watches_ended: 0,
+        };
         if seed.is_multiple_of(4) {
             // Others' new names make a directory spread.
             shuffle.entry(1, 0, vec![Transact { ops: vec![write("/a/first")] }.into()]);
@@ -114,6 +139,9 @@ impl Shuffle {
 
     fn change(&mut self) -> FileOp {
         let [one, other] = [(); 2].map(|()| self.directory().parse().unwrap());
+        if self.is_watchful && self.random.random_ratio(1, 3) {
+            return FileOp::Watch { path: one };
+        }
         match self.random.random_range(0..8) {
             0 | 1 => write(self.file().as_str()),
             2 => FileOp::Rename { from: self.file(), to: self.file(), replace: true },
@@ -129,12 +157,18 @@ impl Shuffle {
         let spec = Spec { reads: reads.iter().map(Path::as_str).collect(), retries: 2, ..Spec::default() };
         self.tasks += 1;
         let task = NewTask { number: self.tasks, id: self.tasks.to_string().into(), slots: 1, spec };
-        Submit { job: JOB, chunk: self.tasks as _, tasks: vec![task], edges: Vec::new() }.into()
+        // The followers are never submitted.
+        let follower = |number| TaskRef { partition: PartitionId(1 + number as u16 % 3), number };
+        let followers = (0..9).filter(|_| self.is_watchful).map(|it| follower(2 * STEPS as u32 + it));
+        let edges = followers.map(|follower| (self.tasks, follower)).collect();
+        Submit { job: JOB, chunk: self.tasks as _, tasks: vec![task], edges }.into()
     }
 
     fn report(&mut self, at: usize) -> Call {
         let ticket = leases(&self.story.kernels[at]).choose(&mut self.random).map(|lease| lease.ticket);
-        let files = Vec::from_iter(self.random.random_ratio(1, 6).then(|| self.change()));
+        let files = Vec::from_iter(
+            self.random.random_ratio(1, if self.is_watchful { 2 } else { 6 }).then(|| self.change()),
+        );
         let (effects, outcome) = (Effects { files, ..Effects::default() }, Outcome::Done { result: [0; 32] });
         exchange(Vec::from_iter(ticket.map(|ticket| Report {
             ticket,
@@ -182,6 +216,17 @@ impl Shuffle {
         self.story.kernels[at].check().unwrap();
         assert_eq!(self.story.kernels[at].fingerprint(), self.forgetful.kernels[at].fingerprint());
         self.check_leases(&before, at);
+        self.check_watches(&before);
+    }
+
+    fn check_watches(&mut self, before: &[Kernel]) {
+        let after = watched(&self.story.kernels);
+        for (directory, (watch, earlier)) in watched(before) {
+            match after.get(&directory).filter(|it| it.0 == watch) {
+                Some((_, names)) => assert!(names.is_subset(&earlier), "{names:?} came under a watch"),
+                None => self.watches_ended += 1,
+            }
+        }
     }
 
     fn check_leases(&mut self, before: &[Kernel], at: usize) {
@@ -263,4 +308,17 @@ fn no_task_starts_or_commits_on_a_stale_copy_and_nothing_waits_for_ever() {
         done_on_copies += shuffle.done_on_copies;
     }
     assert!(done_on_copies > 100, "only {done_on_copies} tasks were done on copies");
+}
+
+#[test]
+fn no_name_slips_past_a_watch_while_directories_are_lent_ahead() {
+    let mut watches_ended = 0;
+    for seed in 0..SEEDS {
+        println!("seed {seed}");
+        let mut shuffle = Shuffle { is_watchful: true, ..Shuffle::new(seed) };
+        (0..STEPS).for_each(|_| shuffle.step());
+        shuffle.end();
+        watches_ended += shuffle.watches_ended;
+    }
+    assert!(watches_ended > 50, "only {watches_ended} watches ended");
 }
