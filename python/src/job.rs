@@ -190,7 +190,7 @@ impl Job {
     }
 
     fn retry(&self, python: Python<'_>) -> PyResult<()> {
-        self.home.wait(python, self.client.jobs().retry(self.job.id))
+        self.home.wait(python, self.client.jobs().retry(&self.job))
     }
 
     fn remove(&self, python: Python<'_>) -> PyResult<()> {

@@ -30,7 +30,7 @@ def test_a_failure_skips_what_needs_it_and_can_be_retried(cluster, name):
     assert (report.state, report.done, report.failed, report.skipped) == ("failed", 1, 1, 1)
     cluster.files.pipe(f"/{name}", b"late")
     job.retry()
-    assert job.wait().state == "done" and job.future("upper").result() == b"LATE"
+    assert job.future("upper").result() == b"LATE" and job.wait().state == "done"
 
 
 def test_programs_and_functions_mix(cluster, executor, name):

@@ -6,7 +6,7 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use std::pin::pin;
 use std::time::Duration;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::jobs::{GetJob, Job, ListJobs, RemoveJob, RetryJob, StopJob};
+use tablestack_protocol::jobs::{AwaitRound, GetJob, Job, ListJobs, RemoveJob, RetryJob, StopJob};
 use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
@@ -97,9 +97,14 @@ impl<'a> Jobs<'a> {
         self.0.call(PartitionId::MAP, StopJob { job, flaw: None }).await
     }
 
-    /// Runs again what failed or was skipped.
-    pub async fn retry(self, job: JobId) -> Result<()> {
-        self.0.call(PartitionId::MAP, RetryJob { job }).await
+    /// Runs again what failed or was skipped. It returns when all the job's partitions have heard, so that
+    /// no later read is given an ending from before. If one cannot be reached, the error is
+    /// [`Halfway`](Error::Halfway): the job runs again all the same.
+    pub async fn retry(self, job: &Job) -> Result<()> {
+        let round = self.0.call(PartitionId::MAP, RetryJob { job: job.id }).await?;
+        let hear = |&partition| self.0.wait_for(partition, AwaitRound { job: job.id, round });
+        let heard = try_join_all(job.partitions.iter().map(hear)).await;
+        heard.map(drop).map_err(|error| Error::Halfway(error.into()))
     }
 
     /// Frees the rows of a job that has ended. Its files stay.

@@ -50,10 +50,18 @@ pub struct StopJob {
     pub flaw: Option<String>,
 }
 
-/// Runs again what failed or was skipped in a failed job.
+/// Runs again what failed or was skipped in a failed job. The answer is the number of the round that this begins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RetryJob {
     pub job: JobId,
+}
+
+/// Asks one of a job's partitions whether it has heard of a retry. It refuses with
+/// [`NotYet`](crate::Refusal::NotYet) until it has, so that the read can wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRound {
+    pub job: JobId,
+    pub round: u32,
 }
 
 /// Frees the rows of a job that has ended. Its files stay.

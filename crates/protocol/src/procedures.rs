@@ -11,7 +11,9 @@ use crate::files::{FileOp, List, Listing, Node, Transact};
 use crate::growing::{
     BeginJob, CloseJob, Ending, Endings, FindEnding, Grow, ReadEndings, ReadHomes, ReadValues,
 };
-use crate::jobs::{GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, Spared, StopJob};
+use crate::jobs::{
+    AwaitRound, GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, Spared, StopJob,
+};
 use crate::mail::{Body, Inbox, Message, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use crate::membership::{Abandon, AddStore, SetStoreState, TendMap};
 use crate::programs::{Log, ReadLog};
@@ -43,7 +45,7 @@ macro_rules! with_calls {
             PinBlocks -> Vec<Spared> [Submit],
             SealJob -> () [Submit],
             StopJob -> () [Submit],
-            RetryJob -> () [Submit],
+            RetryJob -> u32 [Submit],
             RemoveJob -> () [Submit],
             Transact -> Vec<Option<Node>> [Write],
             BeginUpload -> Inode [Write],
@@ -86,6 +88,7 @@ macro_rules! with_reads {
             ReadValues -> Vec<Body> [Read],
             ReadEndings -> Endings [Watch],
             FindEnding -> Option<Ending> [Watch],
+            AwaitRound -> () [Watch],
         }
     };
 }

@@ -191,8 +191,11 @@ class Job(Submitter, concurrent.futures.Executor):
     def retry(self) -> None:
         """Runs again what failed or was skipped in a failed job.
 
-        After `wait`, `future` and `completed` give the new results. Before it they may still give the old.
+        From then on, `future` and `completed` give the new results.
         """
+        if self.report().state == "failed":
+            # The thread may still hold old endings, which it would give to new futures.
+            self._resolver.finish()
         self._native.retry()
 
     def remove(self) -> None:

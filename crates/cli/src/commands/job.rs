@@ -85,7 +85,7 @@ async fn retry(client: &Client, job: &Job) -> anyhow::Result<()> {
     if job.state != JobState::Failed {
         bail!("job {} is {}, and only a failed job can be retried", job.name, job.state);
     }
-    client.jobs().retry(job.id).await.with_context(|| format!("cannot retry {}", job.name))?;
+    client.jobs().retry(job).await.with_context(|| format!("cannot retry {}", job.name))?;
     eprintln!("job {0} is running again; `tablestack job wait {0}` follows it", job.name);
     Ok(())
 }

@@ -26,7 +26,7 @@ impl Run for StopJob {
 }
 
 impl Run for RetryJob {
-    fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
+    fn run(self, kernel: &mut Kernel) -> Result<u32, Refusal> {
         let row = kernel.jobs.row(self.job)?;
         if row.job.state != JobState::Failed {
             return Err(Refusal::JobIs(row.job.state));
@@ -36,7 +36,7 @@ impl Run for RetryJob {
         row.round += 1;
         let round = row.round;
         kernel.tell_parts(self.job, Record::JobRetried { job: self.job, round });
-        Ok(())
+        Ok(round)
     }
 }
 

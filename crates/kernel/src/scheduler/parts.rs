@@ -8,12 +8,13 @@ use super::task::Task;
 use super::turns::Place;
 use crate::Kernel;
 use crate::jobs::PartReport;
+use crate::procedure::Query;
 use crate::record::Record;
 use serde::Serialize;
-use tablestack_protocol::jobs::{JobState, Progress};
+use tablestack_protocol::jobs::{AwaitRound, JobState, Progress};
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{JobId, PartitionId, TaskNumber};
+use tablestack_protocol::{JobId, PartitionId, Refusal, TaskNumber};
 use tablestack_tables::{Array, Tree};
 
 const ROWS_A_STEP: usize = 4096;
@@ -68,6 +69,11 @@ impl Part {
         self.stopped.is_none() && !self.removed
     }
 
+    /// Whether a task failed or was skipped before the latest retry, which has yet to revive it.
+    pub(super) fn will_revive(&self, task: &Task) -> bool {
+        task.given_up_in().is_some_and(|round| round < self.round)
+    }
+
     fn is_halted(&self) -> bool {
         self.stopped.is_some() && self.leases == 0
     }
@@ -96,6 +102,16 @@ impl Scheduler {
     pub(crate) fn open_part(&mut self, job: JobId) {
         self.parts.entry(job).or_default();
         self.newest_job = self.newest_job.max(job);
+    }
+}
+
+impl Query for AwaitRound {
+    fn answer(&self, Kernel { scheduler, .. }: &Kernel) -> Result<(), Refusal> {
+        let is_behind = match scheduler.parts.get(&self.job) {
+            Some(part) => part.is_open() && part.round < self.round,
+            None => self.job > scheduler.newest_job,
+        };
+        if is_behind { Err(Refusal::NotYet) } else { Ok(()) }
     }
 }
 
@@ -129,10 +145,13 @@ impl Kernel {
     pub(crate) fn continue_retry(&mut self, job: JobId, from: TaskNumber) {
         let now = self.now();
         let Some(part) = self.scheduler.part(job).filter(|part| part.is_open()) else { return };
-        let is_stale = |task: &Task| task.given_up_in().is_some_and(|round| round < part.round);
         let mut rows = part.tasks.iter_from(from);
-        let stale: Vec<_> =
-            rows.by_ref().take(ROWS_A_STEP).filter(|(_, task)| is_stale(task)).map(|row| row.0).collect();
+        let stale: Vec<_> = rows
+            .by_ref()
+            .take(ROWS_A_STEP)
+            .filter(|(_, task)| part.will_revive(task))
+            .map(|row| row.0)
+            .collect();
         let next = rows.map(|(number, _)| number).next();
         for &number in &stale {
             let task = part.tasks.edit(number);

@@ -16,7 +16,7 @@ use tablestack_protocol::{PartitionId, Refusal, TaskNumber};
 
 impl Part {
     fn ending(&self, number: TaskNumber) -> Option<Ending> {
-        let task = self.tasks.get(number).filter(|task| task.has_ended())?;
+        let task = self.tasks.get(number).filter(|task| task.has_ended() && !self.will_revive(task))?;
         Some(Ending {
             id: task.id.clone(),
             state: task.state,

@@ -2,9 +2,11 @@
 
 use crate::story::{JOB, MAP, Story};
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worker};
-use tablestack_protocol::growing::{Additions, BeginJob, CloseJob, Grow, NamedTask, Yield, home};
-use tablestack_protocol::jobs::{JobState, RetryJob};
-use tablestack_protocol::{GrantId, Name, PartitionId, Time, WorkerId};
+use tablestack_protocol::growing::{
+    Additions, BeginJob, CloseJob, Ending, FindEnding, Grow, NamedTask, Yield, home,
+};
+use tablestack_protocol::jobs::{AwaitRound, JobState, RetryJob};
+use tablestack_protocol::{GrantId, Name, PartitionId, Refusal, Time, WorkerId, codec};
 
 const ALL: &[usize] = &[MAP, 1, 2];
 
@@ -60,4 +62,30 @@ fn a_new_task_is_not_skipped_for_a_failure_that_is_being_retried() {
     }
     let job = story.job();
     assert_eq!((job.state, job.progress.done, job.progress.skipped), (JobState::Done, 3, 0));
+}
+
+#[test]
+fn a_partition_that_has_heard_of_a_retry_tells_no_old_failure() {
+    // More than one entry revives.
+    const TASKS: usize = 50_000;
+    let mut story = Story::new(1);
+    story.call(MAP, BeginJob { name: "job".into() }).unwrap();
+    story.settle(&[MAP, 1]);
+    let first = [Name::from("first")];
+    let mut tasks = vec![task(&first[0], &[])];
+    tasks.extend((1..=TASKS).map(|number| task(&number.to_string().into(), &first)));
+    story.call(1, Grow { job: JOB, additions: Additions { constants: Vec::new(), tasks } }).unwrap();
+    story.call(MAP, CloseJob { job: JOB }).unwrap();
+    work(&mut story, 1, &Outcome::Failed { error: "not yet".into() }, Vec::new());
+    while story.job().state == JobState::Running {
+        story.settle(&[MAP, 1]);
+    }
+
+    let round = codec::decode(&story.call(MAP, RetryJob { job: JOB }).unwrap()).unwrap();
+    let has_heard = |story: &Story| story.kernels[1].read(&AwaitRound { job: JOB, round }.into()).map(drop);
+    assert_eq!(has_heard(&story), Err(Refusal::NotYet));
+    story.deliver(MAP, 1);
+    assert_eq!((has_heard(&story), story.kernels[1].has_chores()), (Ok(()), true));
+    let found = story.kernels[1].read(&FindEnding { job: JOB, id: TASKS.to_string().into() }.into());
+    assert!(codec::decode::<Option<Ending>>(&found.unwrap()).unwrap().is_none());
 }

@@ -217,7 +217,7 @@ impl<'a> User<'a> {
     }
 
     async fn retry(&self, job: &Job) {
-        insist(RightResults, || async { or_already(self.client.jobs().retry(job.id).await) }).await;
+        insist(RightResults, || async { or_already(self.client.jobs().retry(job).await) }).await;
     }
 
     async fn audit(&mut self, job: &Job, expected: &Expected, allow_reruns: bool) {

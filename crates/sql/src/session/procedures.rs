@@ -30,7 +30,7 @@ pub async fn call(cluster: &Arc<Cluster>, role: Role, call: &Function) -> Result
         }
         ("retry_job", Some(job)) => {
             allow(CallName::RetryJob)?;
-            Ok(jobs.retry(jobs.get(&job).await?.id).await?)
+            Ok(jobs.retry(&jobs.get(&job).await?).await?)
         }
         ("drain_worker", Some(worker)) => {
             allow(CallName::DrainWorker)?;

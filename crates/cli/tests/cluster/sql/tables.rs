@@ -241,3 +241,16 @@ fn cancelling_returns_only_when_every_partition_has_heard() {
     session.query("call cancel_job('idle')");
     assert_eq!(session.query("select state, count(*) from tasks group by state"), "cancelled|100");
 }
+
+#[test]
+fn retrying_returns_only_when_every_partition_has_heard() {
+    let cluster = Cluster::start(&["--stores=2", "--replicas=1"]);
+    assert_eq!(cluster.leader(0), "store-1");
+    let task = |n: u32| json!({"id": n.to_string(), "sim": {"reads": ["/missing"]}});
+    cluster.with_job("submit", "doomed", (0..100).map(task)).ok();
+    cluster.session().await_rows("select state from jobs", "failed");
+    cluster.kill(&["store-2"]);
+    let mut session = cluster.session();
+    session.query("set statement_timeout = 500");
+    session.fails("call retry_job('doomed')", "57014");
+}
