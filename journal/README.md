@@ -31,6 +31,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Streams](streams.md) | Outboxes and numbered streams, so that no partition waits for another | reasoning |
 | [Borrowing names](borrowing-names.md) | A transaction borrows rows like cache lines, instead of two-phase commit | reasoning |
 | [Lending ahead](lending-ahead.md) | A new file's name travels with the news of it: from 98 and 86 ms at p99 to 66 and 31 | rivals |
+| [Directories ahead](directories-ahead.md) | So do the directories above it: one hop instead of up to five, which halves the p99 on separate machines | rivals |
 | [Copies and seals](copies-and-seals.md) | Inputs are copied under one promise for their directory. With placement, half the work in the worst shapes | rivals |
 | [Very large transactions](large-transactions.md) | They borrow in stretches. Their commit is still one piece | measured |
 | [Snapshots](snapshots.md) | Epochs give a consistent cut with no pause. A query waits for the slowest partition | reasoning |
@@ -48,7 +49,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Where a writer goes](placing-writers.md) | To its first output's directory, for 512 writers | rivals |
 | [Pacing the submitter](submitter-pacing.md) | It stays just ahead of the workers | reasoning |
 | [Slow partitions](sparing.md) | They get less of a job: 371,000 tasks a second against 315,000 | rivals |
-| [Ready to started](ready-to-started.md) | The wait that is left is the disk's. No setting helped | rivals |
+| [Ready to started](ready-to-started.md) | On one machine, a hop's time is the disk's. No setting helped | rivals |
 | [Jobs that grow](growing-jobs.md) | Tasks go by the hash of their id, and vector counters tell the end | reasoning |
 
 ## Disks
@@ -59,6 +60,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Checkpoints](checkpoints.md) | Only changed pages are written | reasoning |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |
 | [Uploads](upload-throttle.md) | A worker sends only what the stores take: from 187 to 263 MB/s | measured |
+| [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store | rivals |
 | [Blocks beside tasks](blocks-beside-tasks.md) | Blocks take turns at the disk. Twelve variants, and none gave both bandwidth and short waits | rivals |
 | [Damage](damage.md) | The tables say which bytes are wanted, and another replica mends them | reasoning |
 

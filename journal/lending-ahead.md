@@ -1,6 +1,6 @@
 # A new file's name is lent ahead to where many tasks wait for it
 
-> Since then, the directories above a new file are lent ahead with it (`5e137cb`), and a directory is sent ahead while the task that will write there runs (`f16963f`).
+> Since then, [the directories above the file travel ahead too](directories-ahead.md).
 
 **Problem.** At two thirds of the top rate, ready to started was over 100 ms at p99. A query by stage showed that 97% of
 the tasks that waited over 50 ms were one kind: the thousands that a single task wakes, all over the cluster, and that all read its one file.

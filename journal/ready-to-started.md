@@ -1,5 +1,7 @@
 # What a ready task waits for
 
+> Since then, [the hops are fewer](directories-ahead.md). This file is about how long each takes.
+
 **Problem.** From ready to started may take 50 ms at p99, at two thirds of the top rate. After [lending ahead](lending-ahead.md) it was 31 ms at 100,000 tasks a second, but 86 at 140,000 (`06f9e33`).
 
 **The wait is the disk's.** Paced at 170,000 tasks a second, the p99 was 34 to 38 ms in five watched runs on an idle machine: with 4 shards, the default, or 16, and with one entry in flight or two.

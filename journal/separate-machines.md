@@ -50,7 +50,9 @@ The goal needs a turn of 122 ms, so stores that are far from full: by arithmetic
 was catching up, and the heir had dropped it after 30 s. Now a leader tells its followers what to keep (`adf629b`).
 
 **Still open.** Three saturated stores hand partitions over 50 to 75 times in 70 s, and twelve 7 to 19 times. One of the first runs had a tail of 17 s; its logs show one task that took 9 s on a store whose host withheld
-a third, and no more. The bytes run gets a third of the link on 12 stores, and why is not known.
+a third, and no more.
+
+**Found later:** why [the bytes run](bytes-across-stores.md) got a third of the link on 12 stores, why [ready tasks waited](directories-ahead.md) over 50 ms, and why [starts took ever longer](start-time.md).
 
 **Wrong guesses.** We suspected the network's bandwidth first, and then too few slots: before the workers settled, twice as many made it *slower*.
 We took the handovers for pure waste, but the night was no faster without them. And we feared that a failover would be much slower now that an heir must run its log; it is not.

@@ -1,6 +1,6 @@
 # A worker uploads only as much as the stores take
 
-> Since then, each upload goes to the bulk partitions where the least is waiting (`3ce2077`), and a store on a machine of its own has two of those (`91353a7`).
+> Since then, [uploads go where the least is waiting](bytes-across-stores.md), and on separate machines more bulk partitions did help.
 
 **Problem.** In the bytes run, blocks were sent about four times, judging by the time that workers spent encrypting. A leader whose queue is full refuses
 a block only after it has arrived, and the worker then sends it again.

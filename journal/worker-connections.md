@@ -1,6 +1,6 @@
 # A worker keeps few connections
 
-> Since `91353a7` a worker keeps 32 connections for blocks, since those go to any store, and start slowly on a new connection.
+> Since then, a worker keeps [32 connections for blocks](bytes-across-stores.md).
 
 **Problem.** Nothing that a worker does should [grow with the cluster](thousand-nodes.md), but workers opened a connection to every store whose files they read. And when all connections break at once,
 the handshakes must not cost elections or leases.
