@@ -79,6 +79,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |
 | [A patch that does not fit](divergence.md) | The follower serves nothing until it has the leader's tables | reasoning |
 | [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled | reasoning |
+| [A restore under running workers](restores.md) | An exchange repeats how often its grant was renewed, so a partition that has gone back refuses it | reasoning |
 
 ## SQL and watching
 

@@ -78,7 +78,7 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | After a retry of a growing job, a new task was skipped for a failure of the round before, if it came after a task that was about to be revived. The job failed again, with no failed task. | reading | `kernel`: `a_new_task_is_not_skipped_for_a_failure_that_is_being_retried` |
 | Three calls trusted their senders: a submitted task's reads were not checked to be paths, a job's flaw could have any length, and a refused exchange had already opened its grant. | reading | `kernel`: the stories in `guards.rs` |
 | Tasks recorded their results after `CALL cancel_job` had returned, since a partition whose leader was paused had not heard. Python's `cancel` returned as early. Both now wait for the job to settle, as `job cancel` does. | steering jobs under faults | `cli`: `cancelling_returns_only_when_every_partition_has_heard` |
-| After a backup was restored under running workers, `verify` found a worker over its slots. The runbook had stopped only the stores, and now stops everything. | restoring in the middle of a job | none |
+| After a backup was restored under running workers, `verify` found a worker over its slots. Worse, a job could hang, or a task be given another's result. An exchange now [shows which history it belongs to](restores.md), and the runbook stops everything. | restoring in the middle of a job | `kernel`: `restores.rs`; `cli`: `a_worker_that_outlives_a_restore_does_not_read_the_undone_file_from_its_cache` |
 | An `rmdir` that lost a race had the directory aside for a moment, so the winner could fail too, or find its saved files under a hidden name. It now [changes nothing until it deletes](removing-directories.md). | racing two mounts | `sim`: `of_two_removals_and_a_new_file_exactly_one_wins`; `kernel`: `watches.rs` |
 | `verify` called every file unreadable if its credential was revoked while it read them back. | reading | `cli`: `a_verifier_that_is_revoked_does_not_blame_the_files` |
 | A submission failed as "unavailable" if a spared partition went down after saving all its tasks, because a look at its backlog counted as a chunk. | reading | `sim`: `a_submission_does_not_need_a_spared_partition_that_has_saved_its_tasks` |

@@ -245,11 +245,11 @@ impl Client {
         key: WorkerKey,
         attachment: Bytes,
         class: Class,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let orders_for = Some(Claim { grant: exchange.grant, key });
         let invocation = Encoded::new(&Invocation { id: None, call: exchange.into() });
         let ask = Ask::Call { partition, class, orders_for, invocation, attachment };
-        Errand::new(self, partition).run(ask).await.map(drop)
+        Ok(codec::decode(&Errand::new(self, partition).run(ask).await?)?)
     }
 
     /// Reads from a leader that has confirmed that it still leads.

@@ -137,7 +137,7 @@ impl Cluster {
             let lent = SLOTS.into();
             self.call(
                 partition,
-                Exchange { grant, opening, lent, leaving: false, resend_from: None, reports },
+                Exchange { grant, opening, lent, leaving: false, resend_from: None, renewals: 0, reports },
             );
         }
     }

@@ -6,7 +6,7 @@
 //! uploaded in blocks to bulk partitions.
 
 use crate::limits::BLOCK_BYTES;
-use crate::{Inode, PartitionId};
+use crate::{Inode, PartitionId, Time};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -43,6 +43,8 @@ pub enum Content {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Striped {
     pub upload: Inode,
+    /// Tells it from an upload that had its number in a history which a restored backup has undone.
+    pub linked_at: Time,
     pub size: u64,
     /// Block `n` is on `stripes[n % stripes.len()]`.
     pub stripes: Vec<PartitionId>,

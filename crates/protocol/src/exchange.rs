@@ -57,6 +57,10 @@ pub struct Claim {
 ///
 /// [`GrantClosed`](crate::Refusal::GrantClosed) means that the grant has drained or expired: the
 /// worker stops whatever it still runs for it, and has all its slots back.
+///
+/// The answer is how often the grant has been renewed, and the next exchange repeats it. A partition that
+/// counts fewer has been restored from a backup, and will give the tickets that the worker knows to other
+/// tasks. It refuses with [`GrantUndone`](crate::Refusal::GrantUndone).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     /// It comes first, so that a store can compare it with the [`Claim`] and decode no further.
@@ -69,6 +73,8 @@ pub struct Exchange {
     pub leaving: bool,
     /// The worker has missed orders, and wants those from this ticket on again.
     pub resend_from: Option<Ticket>,
+    /// The latest answer for this grant, or 0.
+    pub renewals: u64,
     pub reports: Vec<Report>,
 }
 

@@ -37,7 +37,7 @@ pub trait Procedure {
 macro_rules! with_calls {
     ($then:ident) => {
         $then! {
-            Exchange -> () [Work],
+            Exchange -> u64 [Work],
             Deliver -> u64 [Replicate],
             Trim -> () [Replicate],
             Submit -> Backlog [Submit],

@@ -52,6 +52,8 @@ pub enum Refusal {
     JobClosed,
     #[error("the grant is closed")]
     GrantClosed,
+    #[error("the partition has gone back to an earlier state, and has forgotten what it told this worker")]
+    GrantUndone,
 
     #[error(transparent)]
     File(#[from] FileError),

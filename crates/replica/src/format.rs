@@ -80,7 +80,7 @@ fn work() -> Vec<Call> {
     };
     let exchange = |opening, reports| {
         let grant = GrantId { worker: WorkerId(1), stay: 1 };
-        Exchange { grant, opening, lent: 1, leaving: false, resend_from: None, reports }.into()
+        Exchange { grant, opening, lent: 1, leaving: false, resend_from: None, renewals: 0, reports }.into()
     };
     let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
     let report = |ticket, outcome| {

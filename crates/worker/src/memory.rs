@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_protocol::content::Extent;
-use tablestack_protocol::{Inode, PartitionId};
+use tablestack_protocol::{Inode, PartitionId, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What the cache spends on an entry besides its bytes.
@@ -16,7 +16,7 @@ const PETTY_BYTES: usize = 8 << 10;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Key {
     Small(PartitionId, Extent),
-    Block { upload: Inode, block: u64 },
+    Block { upload: Inode, linked_at: Time, block: u64 },
 }
 
 /// Keeps what was read most recently, so that a file which all tasks read is fetched once.
@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn the_cache_keeps_what_is_used_within_its_bound() {
-        let key = |block| Key::Block { upload: Inode(1), block };
+        let key = |block| Key::Block { upload: Inode(1), linked_at: Time(1), block };
         let cache = Cache::new(3 * (1000 + ENTRY_BYTES));
         for block in 0..100 {
             cache.insert(key(block), vec![0; 1000].into());

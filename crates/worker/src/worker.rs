@@ -34,13 +34,13 @@ pub struct Worker {
     pushes: mpsc::Receiver<Push>,
     reports: mpsc::Receiver<(GrantId, Piece)>,
     /// At most one for each grant.
-    exchanges: Vec<(GrantId, BoxFuture<'static, Result<(), Error>>)>,
+    exchanges: Vec<(GrantId, BoxFuture<'static, Result<u64, Error>>)>,
 }
 
 enum Event {
     Pushed(Push),
     Reported(GrantId, Piece),
-    Answered(GrantId, Result<(), Error>),
+    Answered(GrantId, Result<u64, Error>),
     Alarm,
 }
 
@@ -131,10 +131,11 @@ impl Worker {
             }
             Event::Pushed(Push::Disconnected) => self.ledger.disconnected(),
             Event::Reported(grant, piece) => self.ledger.report(grant, piece, now),
-            Event::Answered(grant, Ok(())) => self.ledger.answered(grant, now),
+            Event::Answered(grant, Ok(renewals)) => self.ledger.answered(grant, renewals, now),
             Event::Answered(grant, Err(Error::Refused(Refusal::GrantClosed))) => {
                 self.ledger.closed(grant, now)
             }
+            Event::Answered(grant, Err(Error::Refused(Refusal::GrantUndone))) => self.ledger.undone(grant),
             Event::Answered(_, Err(error)) if error.is_barred() => {
                 tracing::error!(worker = %self.ledger.name(), "stopping: {error}");
                 self.ledger.abandon();
@@ -152,9 +153,9 @@ impl Worker {
             let Dispatch { partition, exchange, key, attachment, class, receipts } = dispatch;
             let (client, grant) = (self.client.clone(), exchange.grant);
             let sending = async move {
-                client.exchange(partition, exchange, key, attachment, class).await?;
+                let renewals = client.exchange(partition, exchange, key, attachment, class).await?;
                 receipts.into_iter().for_each(|receipt| receipt.confirm());
-                Ok(())
+                Ok(renewals)
             };
             self.exchanges.retain(|(other, _)| *other != grant);
             self.exchanges.push((grant, sending.boxed()));

@@ -61,7 +61,8 @@ impl Adoption<'_> {
             NewContent::Uploaded { upload, size } => {
                 let row = self.kernel.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?;
                 require(self.uploads.insert(upload), "an upload can be linked only once")?;
-                Ok(Content::Large(Arc::new(Striped { upload, size, stripes: row.stripes.clone() })))
+                let (linked_at, stripes) = (self.kernel.now(), row.stripes.clone());
+                Ok(Content::Large(Arc::new(Striped { upload, linked_at, size, stripes })))
             }
         }
     }

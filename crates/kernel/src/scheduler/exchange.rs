@@ -11,7 +11,10 @@ use tablestack_protocol::mail::{Outgoing, Receiver};
 use tablestack_protocol::{GrantId, JobId, Refusal};
 
 impl Run for Exchange {
-    fn run(self, kernel: &mut Kernel) -> Result<(), Refusal> {
+    fn run(self, kernel: &mut Kernel) -> Result<u64, Refusal> {
+        if kernel.scheduler.has_forgotten(self.grant, self.renewals) {
+            return Err(Refusal::GrantUndone);
+        }
         if let Some(opening) = self.opening.filter(|_| !kernel.scheduler.grants.contains(&self.grant)) {
             kernel.open_grant(self.grant, opening, self.lent)?;
         }
@@ -20,6 +23,7 @@ impl Run for Exchange {
         require_slots(self.lent.saturating_sub(grant.released), grant.capacity)?;
 
         grant.renew(kernel.ticks, kernel.header.term);
+        let renewals = grant.renewals;
         grant.lent = grant.lent.max(self.lent);
         grant.draining |= self.leaving;
         grant.release_free_slots();
@@ -30,7 +34,7 @@ impl Run for Exchange {
             scheduler.note_presence(self.grant, Presence::Left);
         }
         self.reports.into_iter().for_each(|report| kernel.hear_report(self.grant, report));
-        Ok(())
+        Ok(renewals)
     }
 }
 

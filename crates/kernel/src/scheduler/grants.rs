@@ -41,6 +41,7 @@ pub struct Grant {
     pub dismissed: bool,
     pub opened_at: Time,
     pub last_start: Time,
+    pub renewals: u64,
     /// The tick of its last renewal.
     pub heard: u64,
     /// The term of its last renewal.
@@ -169,7 +170,7 @@ impl Grant {
     }
 
     pub(super) fn renew(&mut self, ticks: u64, term: u64) {
-        self.heard_in = term;
+        (self.heard_in, self.renewals) = (term, self.renewals + 1);
         (self.heard, self.deadline) = (ticks, ticks + LEASE_TICKS);
     }
 
@@ -189,6 +190,17 @@ impl Scheduler {
     pub(super) fn lease_mut(&mut self, id: GrantId, ticket: Ticket) -> Option<&mut Lease> {
         let grant = self.grants.get_mut(&id)?;
         grant.position(ticket).map(|position| &mut grant.leases[position])
+    }
+
+    /// Whether a worker has been told of more `renewals` than happened here. Answers follow commits, so only
+    /// a restored backup or a forcing does that. Such a grant is never renewed again, and so expires.
+    pub(super) fn has_forgotten(&self, id: GrantId, renewals: u64) -> bool {
+        match self.grants.get(&id) {
+            Some(grant) => grant.renewals < renewals,
+            None => {
+                renewals > 0 && self.visitors.get(&id.worker).is_none_or(|visitor| visitor.stay < id.stay)
+            }
+        }
     }
 
     pub(super) fn grants_where(&self, wanted: impl Fn(&Grant) -> bool) -> SmallVec<[GrantId; 8]> {

@@ -41,7 +41,8 @@ impl Workshop {
 
     fn exchange(&mut self, opening: Option<Opening>, reports: Vec<Report>) -> Option<Assignment> {
         let grant = self.grant;
-        let exchange = Exchange { grant, opening, lent: 1, leaving: false, resend_from: None, reports };
+        let exchange =
+            Exchange { grant, opening, lent: 1, leaving: false, resend_from: None, renewals: 0, reports };
         self.entry(0, Some(exchange.into()))
     }
 

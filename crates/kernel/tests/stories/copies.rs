@@ -18,7 +18,7 @@ fn write(path: &str) -> Transact {
 
 fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
     let grant = GrantId { worker: WorkerId(1), stay: 1 };
-    Exchange { grant, opening, lent: 64, leaving: false, resend_from: None, reports }
+    Exchange { grant, opening, lent: 64, leaving: false, resend_from: None, renewals: 0, reports }
 }
 
 /// Has a task running for each of `reads`.

@@ -14,7 +14,7 @@ const OUTPUT: &str = "/night/sample/model";
 
 fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
     let grant = GrantId { worker: WorkerId(partition as u64), stay: 1 };
-    Exchange { grant, opening, lent: 8, leaving: false, resend_from: None, reports }
+    Exchange { grant, opening, lent: 8, leaving: false, resend_from: None, renewals: 0, reports }
 }
 
 /// One task with these `reads` is running, and three wait for it elsewhere. Its partition has made `/night/sample`.

@@ -80,6 +80,7 @@ impl World {
             lent: 1,
             leaving,
             resend_from: None,
+            renewals: 0,
             reports,
         };
         self.call(at, exchange(Some(opening), false, Vec::new())).unwrap();

@@ -22,8 +22,15 @@ fn a_worker_that_lends_more_than_it_has_gets_no_grant() {
     let (mut story, grant) = (Story::new(1), GrantId { worker: WorkerId(1), stay: 1 });
     let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
     let opening = Some(Opening { worker, at: Time(1) });
-    let exchange =
-        Exchange { grant, opening, lent: 2, leaving: false, resend_from: None, reports: Vec::new() };
+    let exchange = Exchange {
+        grant,
+        opening,
+        lent: 2,
+        leaving: false,
+        resend_from: None,
+        renewals: 0,
+        reports: Vec::new(),
+    };
     assert!(story.call(1, exchange).is_err());
     assert!(story.kernels[1].scheduler.grants.is_empty());
 }

@@ -16,7 +16,7 @@ fn entry(story: &mut Story, seconds: u64, call: impl Into<Call>) {
 }
 
 fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
-    Exchange { grant: GRANT, opening, lent: 2, leaving: false, resend_from: None, reports }
+    Exchange { grant: GRANT, opening, lent: 2, leaving: false, resend_from: None, renewals: 0, reports }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod guards;
 mod late_requests;
 mod lending_ahead;
 mod recount;
+mod restores;
 mod retries;
 mod shuffled_copies;
 mod story;

@@ -18,8 +18,15 @@ fn task(id: &Name, after: &[Name]) -> NamedTask {
 /// A new worker comes, ends the task that it is given, if any, and leaves.
 fn work(story: &mut Story, at: usize, outcome: &Outcome, tasks: Vec<NamedTask>) {
     let grant = GrantId { worker: WorkerId(story.kernels[at].scheduler.visitors.len() as u64), stay: 1 };
-    let exchange =
-        Exchange { grant, opening: None, lent: 1, leaving: false, resend_from: None, reports: vec![] };
+    let exchange = Exchange {
+        grant,
+        opening: None,
+        lent: 1,
+        leaving: false,
+        resend_from: None,
+        renewals: 0,
+        reports: vec![],
+    };
     let opening =
         Opening { worker: Worker { name: "worker".into(), node: "node".into(), slots: 1 }, at: Time(1) };
     story.call(at, Exchange { opening: Some(opening), ..exchange.clone() }).unwrap();

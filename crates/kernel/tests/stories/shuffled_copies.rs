@@ -45,7 +45,8 @@ fn write(path: &str) -> FileOp {
 fn exchange(reports: Vec<Report>) -> Call {
     let worker = Worker { name: "worker".into(), node: "node".into(), slots: 8 };
     let opening = Some(Opening { worker, at: Time(1) });
-    Exchange { grant: GRANT, opening, lent: 8, leaving: false, resend_from: None, reports }.into()
+    Exchange { grant: GRANT, opening, lent: 8, leaving: false, resend_from: None, renewals: 0, reports }
+        .into()
 }
 
 fn leases(kernel: &Kernel) -> &[Lease] {

@@ -279,7 +279,10 @@ impl Leader {
         for answer in answers {
             match callers.next() {
                 Some(Caller::Client { asker, orders_for }) => {
-                    closed.extend(orders_for.filter(|_| matches!(answer, Err(Refusal::GrantClosed))));
+                    closed.extend(
+                        orders_for
+                            .filter(|_| matches!(answer, Err(Refusal::GrantClosed | Refusal::GrantUndone))),
+                    );
                     cx.answer(asker, answer);
                 }
                 Some(Caller::Stream(delivery)) => self.receipts.delivered(cx, delivery, &answer),

@@ -20,6 +20,7 @@ fn idle_worker() -> Cluster {
         lent: 1,
         leaving: false,
         resend_from: None,
+        renewals: 0,
         reports: Vec::new(),
     };
     let exchange = cluster.call(A, HOME, exchange, &[]);

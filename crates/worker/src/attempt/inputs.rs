@@ -164,10 +164,10 @@ impl<'a> Reader<'a> {
         let Workshop { host, client, .. } = self.workshop;
         self.room = Room::default();
         let room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
-        let (upload, count) = (striped.upload, striped.blocks());
+        let (upload, linked_at, count) = (striped.upload, striped.linked_at, striped.blocks());
         let source = Arc::new((Blocks::new(client, striped), room));
         let read = move |block| {
-            let (key, source) = (Key::Block { upload, block }, source.clone());
+            let (key, source) = (Key::Block { upload, linked_at, block }, source.clone());
             async move {
                 match host.cache.get(&key) {
                     Some(bytes) => Ok(bytes),

@@ -27,6 +27,8 @@ pub struct Grant<T> {
     opening: Option<Opening>,
     lent: u64,
     released: u64,
+    /// The latest answer, which shows the partition what history this grant belongs to.
+    renewals: u64,
     /// Every ticket below this has been heard.
     heard: Ticket,
     /// Every ticket below this is known to have been issued.
@@ -75,6 +77,7 @@ impl<T: Task> Grant<T> {
             opening: Some(opening),
             lent: 0,
             released: 0,
+            renewals: 0,
             heard: 0,
             issued: 0,
             running: BTreeMap::new(),
@@ -233,6 +236,7 @@ impl<T: Task> Grant<T> {
             lent: self.lent,
             leaving: self.leaving,
             resend_from: (self.heard < self.issued).then_some(self.heard),
+            renewals: self.renewals,
             reports: packed.reports,
         };
         Dispatch {
@@ -245,8 +249,8 @@ impl<T: Task> Grant<T> {
         }
     }
 
-    pub fn answered(&mut self, now: Instant) {
-        (self.opening, self.in_flight) = (None, None);
+    pub fn answered(&mut self, renewals: u64, now: Instant) {
+        (self.opening, self.in_flight, self.renewals) = (None, None, renewals);
         if !self.fenced {
             self.renewed_at = self.sent_at;
         }

@@ -153,9 +153,9 @@ impl<T: Task> Ledger<T> {
     }
 
     /// The exchange that was dispatched last for this grant has been answered.
-    pub fn answered(&mut self, grant: GrantId, now: Instant) {
+    pub fn answered(&mut self, grant: GrantId, renewals: u64, now: Instant) {
         if let Some(grant) = self.grant(grant) {
-            grant.answered(now);
+            grant.answered(renewals, now);
         }
     }
 
@@ -172,6 +172,17 @@ impl<T: Task> Ledger<T> {
             self.end_life(grant);
         }
         self.grants.retain(|other| other.id != grant);
+    }
+
+    /// The partition has gone back to before what it told this grant. Others may have gone back too, and
+    /// count slots that they had released, so the worker is reborn.
+    pub fn undone(&mut self, grant: GrantId) {
+        if let Some(lost) = self.grant(grant) {
+            let (partition, stopped) = (lost.partition, lost.running());
+            tracing::warn!(worker = %self.name(), %partition, stopped, "leases were undone; stopped their tasks");
+            self.end_life(grant);
+            self.grants.retain(|other| other.id != grant);
+        }
     }
 
     /// A connection has broken, and orders may have nowhere to go until the next exchange.

@@ -79,7 +79,7 @@ impl Story {
     /// Sends the exchange that is due, and has it answered.
     fn exchange(&mut self) -> Exchange {
         let exchange = self.send().expect("an exchange is due").exchange;
-        self.ledger.answered(exchange.grant, self.now);
+        self.ledger.answered(exchange.grant, exchange.renewals + 1, self.now);
         exchange
     }
 
@@ -166,7 +166,7 @@ fn a_lone_report_goes_at_once_and_overtakes_a_heartbeat_but_not_another_report()
 
     story.finish(grant, 1);
     assert!(story.send().is_none());
-    story.ledger.answered(grant, story.now);
+    story.ledger.answered(grant, 1, story.now);
     let next = story.exchange();
     assert_eq!((reports(&next), next.lent), (vec![(1, false)], SLOTS), "freed slots stay lent");
 }
@@ -214,7 +214,7 @@ fn slots_follow_a_worker_only_as_they_are_released() {
     let new = opening.exchange.grant;
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS - 2));
     assert_eq!(new, GrantId { stay: 2, ..old });
-    story.ledger.answered(new, story.now);
+    story.ledger.answered(new, 1, story.now);
 
     story.finish(old, 0);
     story.finish(old, 1);
@@ -234,7 +234,7 @@ fn stays_open_in_order() {
     story.hear(orders(old, 0..1));
     story.hear(sent_on(old, 1, SLOTS - 1));
     assert!(story.send().is_none());
-    story.ledger.answered(old, story.now);
+    story.ledger.answered(old, 1, story.now);
     assert_eq!(story.exchange().grant.stay, 2);
 }
 
@@ -252,7 +252,7 @@ fn the_fence_counts_from_when_the_answered_exchange_was_sent() {
     story.pass(HEARTBEAT);
     story.send().unwrap();
     story.pass(SELF_FENCE - HEARTBEAT - Duration::from_millis(1));
-    story.ledger.answered(grant, story.now);
+    story.ledger.answered(grant, 1, story.now);
     story.pass(HEARTBEAT);
     assert_eq!(story.tasks_alive(), 1);
     story.pass(Duration::from_millis(1));
@@ -312,7 +312,7 @@ fn held_tasks_go_on_only_after_a_prompt_answer_and_nothing_starts_before() {
     story.hear(orders(grant, 2..3));
     story.send().unwrap();
     story.pass(HOLD - HEARTBEAT);
-    story.ledger.answered(grant, story.now);
+    story.ledger.answered(grant, 1, story.now);
     story.pass(HOLD - HEARTBEAT);
     assert_eq!((story.task.held.get(), &story.started[..]), (2, &[0, 1][..]));
 
@@ -340,4 +340,15 @@ fn held_tasks_whose_leases_have_expired_never_go_on() {
     story.ledger.closed(old, story.now);
     assert_eq!((story.tasks_alive(), story.task.held.get()), (0, 2));
     assert_ne!(story.exchange().grant.worker, old.worker);
+}
+
+#[test]
+fn an_exchange_repeats_the_last_answer_and_a_worker_whose_grant_was_undone_is_reborn() {
+    let (mut story, old) = Story::running(0..2);
+    story.pass(HEARTBEAT);
+    assert_eq!(story.send().unwrap().exchange.renewals, 1);
+    story.ledger.undone(old);
+    let next = story.exchange();
+    assert_eq!((story.tasks_alive(), next.renewals, next.lent), (0, 0, SLOTS));
+    assert_ne!(next.grant.worker, old.worker);
 }

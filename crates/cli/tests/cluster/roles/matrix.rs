@@ -169,8 +169,15 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
         let victim = GrantId { worker: page.tasks[0].worker.unwrap(), stay: 1 };
         let outcome = Some(Outcome::Done { result: [0; 32] });
         let reports = vec![Report { ticket: 0, part: 0, effects: Default::default(), outcome }];
-        let finish =
-            Exchange { grant: victim, opening: None, lent: 0, leaving: false, resend_from: None, reports };
+        let finish = Exchange {
+            grant: victim,
+            opening: None,
+            lent: 0,
+            leaving: false,
+            resend_from: None,
+            renewals: 0,
+            reports,
+        };
         let (key, mut line) = (WorkerKey(7), Line::open(&access, Service::Requests).await?);
         let claim = |grant| Some(Claim { grant, key });
         let mut answers = Vec::new();

@@ -41,14 +41,30 @@ impl Story {
         let (grant, lent) = (GrantId { worker: WorkerId(id), stay: self.stays }, slots.into());
         let worker = Worker { name: name.into(), node: "node".into(), slots };
         let opening = Some(Opening { worker, at: Time(1) });
-        self.entry(Exchange { grant, opening, lent, leaving: false, resend_from: None, reports: Vec::new() });
+        self.entry(Exchange {
+            grant,
+            opening,
+            lent,
+            leaving: false,
+            resend_from: None,
+            renewals: 0,
+            reports: Vec::new(),
+        });
         let report = |ticket: u32| {
             let failure = (ticket < failures).then(|| Outcome::Failed { error: "why".into() });
             let outcome = failure.or(Some(Outcome::Done { result: [0; 32] }));
             Report { ticket: ticket.into(), part: 0, effects: Effects::default(), outcome }
         };
         let reports = (0..slots).map(report).collect();
-        self.entry(Exchange { grant, opening: None, lent, leaving: true, resend_from: None, reports });
+        self.entry(Exchange {
+            grant,
+            opening: None,
+            lent,
+            leaving: true,
+            resend_from: None,
+            renewals: 0,
+            reports,
+        });
         self.kernel.check().unwrap();
     }
 
