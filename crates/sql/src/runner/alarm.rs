@@ -6,12 +6,12 @@
 //! The while is counted in processor time, so a runner that merely gets no turn is left alone.
 
 use super::PULSE;
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::lock;
 use std::fs;
 use std::sync::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Two seconds, in the hundredths in which the system counts.
 const GRACE_TICKS: u64 = 200;
@@ -29,11 +29,29 @@ struct State {
 }
 
 impl Alarm {
-    /// Sets it for a statement that begins. The receiver hears if that is cancelled.
-    pub fn set(&self, deadline: Instant, too_late: Error) -> oneshot::Receiver<()> {
+    /// A client's message begins. The receiver hears if that is cancelled.
+    pub fn begin(&self) -> oneshot::Receiver<()> {
         let (cancel, cancelled) = oneshot::channel();
-        *lock(&self.0) = State { due: Some((deadline, too_late)), cancel: Some(cancel), overdue_from: None };
+        *lock(&self.0) = State { due: None, cancel: Some(cancel), overdue_from: None };
         cancelled
+    }
+
+    /// Gives one of the message's statements until `deadline`.
+    pub async fn limit<T>(
+        &self,
+        (deadline, too_late): (Instant, Error),
+        statement: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match &mut *lock(&self.0) {
+            State { cancel: None, .. } => return Err(Error::Cancelled),
+            state => (state.due, state.overdue_from) = (Some((deadline, too_late.clone())), None),
+        }
+        // The statement is polled last, since a busy one uses up the task's turn.
+        tokio::select! {
+            biased;
+            () = sleep_until(deadline) => Err(too_late),
+            outcome = statement => outcome,
+        }
     }
 
     pub(super) fn cancel(&self) {

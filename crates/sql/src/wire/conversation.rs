@@ -18,7 +18,7 @@ use pgwire::messages::{
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 use tokio::net::UnixStream;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::timeout;
 
 /// How long a client may take to read an error, or the end of an answer.
 pub const READS_WITHIN: Duration = Duration::from_secs(10);
@@ -52,14 +52,12 @@ impl Conversation {
             let ends_exchange = matches!(message, Asked::Query(_) | Asked::Sync(_));
             let must_flush = ends_exchange || matches!(message, Asked::Flush(_));
             if !skipping {
-                let (deadline, too_late) = self.session.deadline();
-                let cancelled = alarm.set(deadline, too_late.clone());
-                let answer = AssertUnwindSafe(self.answer(message)).catch_unwind();
+                let cancelled = alarm.begin();
+                let answer = AssertUnwindSafe(self.answer(message, alarm)).catch_unwind();
                 // The answer is polled last, since a busy one uses up the task's turn.
                 let outcome = tokio::select! {
                     biased;
                     _ = cancelled => Err(Error::Cancelled),
-                    () = sleep_until(deadline) => Err(too_late),
                     () = incoming.closed() => return None,
                     outcome = answer => outcome.unwrap_or_else(|_| Err(Error::panicked())),
                 };
@@ -93,9 +91,15 @@ impl Conversation {
         }
     }
 
-    async fn answer(&mut self, message: Asked) -> Result<()> {
+    async fn answer(&mut self, message: Asked, alarm: &Alarm) -> Result<()> {
+        match message {
+            Asked::Query(query) => self.simple_query(&query.query, alarm).await,
+            message => alarm.limit(self.session.deadline(), self.extended_query(message)).await,
+        }
+    }
+
+    async fn extended_query(&mut self, message: Asked) -> Result<()> {
         let reply = match message {
-            Asked::Query(query) => return self.simple_query(&query.query).await,
             Asked::Parse(parse) => self
                 .portals
                 .prepare(parse, &self.session)
@@ -126,19 +130,24 @@ impl Conversation {
         self.outgoing.send(reply).await
     }
 
-    async fn simple_query(&mut self, text: &str) -> Result<()> {
-        let statements = parse(text)?;
+    /// Each statement has a time limit of its own, which those before it may have set.
+    async fn simple_query(&mut self, text: &str, alarm: &Alarm) -> Result<()> {
+        let statements = alarm.limit(self.session.deadline(), async { parse(text) }).await?;
         if statements.is_empty() {
-            return self.outgoing.send(End::Empty.message()).await;
+            return alarm.limit(self.session.deadline(), self.outgoing.send(End::Empty.message())).await;
         }
         for statement in statements {
-            let mut portal = Portal::new(Some(self.session.plan(statement).await?), &[])?;
-            if let Some(description) = self.portals.description(&portal) {
-                self.outgoing.send(description).await?;
-            }
-            self.execute(&mut portal, None).await?;
+            alarm.limit(self.session.deadline(), self.simple_statement(statement)).await?;
         }
         Ok(())
+    }
+
+    async fn simple_statement(&mut self, statement: Statement) -> Result<()> {
+        let mut portal = Portal::new(Some(self.session.plan(statement).await?), &[])?;
+        if let Some(description) = self.portals.description(&portal) {
+            self.outgoing.send(description).await?;
+        }
+        self.execute(&mut portal, None).await
     }
 
     async fn execute(&mut self, portal: &mut Portal, limit: Option<usize>) -> Result<()> {

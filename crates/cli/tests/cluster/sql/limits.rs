@@ -55,6 +55,14 @@ fn sql_writes_nothing_and_survives_what_it_is_sent() {
 }
 
 #[test]
+fn a_timeout_holds_for_the_later_statements_of_its_own_message() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let mut session = cluster.session();
+    let error = session.fails(&format!("set statement_timeout = 100; {ENDLESS}"), "57014");
+    assert!(error.contains("after 100ms"), "{error}");
+}
+
+#[test]
 fn a_transaction_keeps_its_snapshot_for_a_bounded_time() {
     let cluster = Cluster::start(&["--workers=0", "--sql-timeout=2"]);
     let (mut session, count) = (cluster.session(), "select count(*) from mailboxes");
