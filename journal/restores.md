@@ -2,7 +2,7 @@
 
 **Problem.** A restored partition hands out numbers again that a worker already knows. The worker takes a new
 ticket for a repeat, so its task hangs, and a report for an old ticket becomes the result of whichever task has that
-ticket now. Tests showed both. Its cache also named a large file's blocks by an inode, which can be given out again.
+ticket now. Tests showed both. Its cache also named a large file's blocks by an inode, which can be given out again, and a test then read the undone bytes.
 
 **Options.** This choice rests on reasoning.
 
@@ -18,3 +18,4 @@ worker stops its tasks and is reborn. It costs a number each way, and one more l
 
 **Limits.** A grant that got orders in the undone history, but never an answer, shows nothing. For that, the stores or the link must
 have stopped within its first round trip. Mounts and clients have no such check, so the runbook still stops everything.
+A closed grant whose worker's row has been forgotten, as after a jump of the clock, also passes for undone. That costs a rebirth, and no task.
