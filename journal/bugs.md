@@ -85,3 +85,4 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | The harness blamed a fault for the ten seconds that a write had waited in the outage before it. A stall now counts from the recovery before its fault. | the fault harness: seed 14071 | `faults`: `a_stall_is_charged_to_a_fault_only_from_the_recovery_before_it` |
 | Just after Python's `retry`, a future could give the old failure: its partition had not heard, or had not yet revived the task. A retry now waits until all have heard, and a task that is to be revived has no ending. | the runbook's script: seed 14691 | `cli`: `retrying_returns_only_when_every_partition_has_heard`; `kernel`: `a_partition_that_has_heard_of_a_retry_tells_no_old_failure` |
 | `SET statement_timeout` did not hold for the later statements of its own message, which all shared one limit. Each now has its own. | checking the documents | `cli`: `a_timeout_holds_for_the_later_statements_of_its_own_message` |
+| A cancellation was saved, and if the wait for its job to settle then failed, the error was the one that says that nothing has changed. | a probe by hand: seed 15098 | `cli`: `a_cancellation_that_was_saved_is_not_reported_as_no_change` |

@@ -181,9 +181,8 @@ impl Job {
     /// Returns once every partition has heard. It does nothing to a job that has ended.
     fn cancel(&self, python: Python<'_>) -> PyResult<()> {
         self.home.wait(python, async {
-            match self.client.jobs().cancel(self.job.id).await {
-                Ok(()) => self.client.jobs().wait(&self.job, |_| {}).await.map(drop),
-                Err(Error::Refused(Refusal::JobIs(_))) => Ok(()),
+            match self.client.jobs().cancel_and_wait(&self.job).await {
+                Ok(_) | Err(Error::Refused(Refusal::JobIs(_))) => Ok(()),
                 Err(error) => Err(error),
             }
         })

@@ -97,6 +97,13 @@ impl<'a> Jobs<'a> {
         self.0.call(PartitionId::MAP, StopJob { job, flaw: None }).await
     }
 
+    /// Cancels a job, and returns it once it has settled: until then, partitions that have not heard go on with
+    /// its tasks. If that wait fails, the error is [`Halfway`](Error::Halfway): the job is cancelled all the same.
+    pub async fn cancel_and_wait(self, job: &Job) -> Result<Job> {
+        self.cancel(job.id).await?;
+        self.wait(job, |_| {}).await.map_err(|error| Error::Halfway(error.into()))
+    }
+
     /// Runs again what failed or was skipped. It returns when all the job's partitions have heard, so that
     /// no later read is given an ending from before. If one cannot be reached, the error is
     /// [`Halfway`](Error::Halfway): the job runs again all the same.

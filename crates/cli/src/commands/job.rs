@@ -75,10 +75,10 @@ async fn list(client: &Client, global: &Global) -> anyhow::Result<()> {
 
 /// Returns once the job has settled, so that a script can go on to remove it.
 async fn cancel(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
-    if job.state != JobState::Cancelled {
-        client.jobs().cancel(job.id).await.with_context(|| format!("cannot cancel {}", job.name))?;
-    }
-    report::wait(client, job).await
+    let cancelled = client.jobs().cancel_and_wait(job).await;
+    let cancelled = cancelled.with_context(|| format!("cannot cancel {}", job.name))?;
+    let report = JobReport::gather(client, &cancelled).await;
+    report.with_context(|| format!("{} is cancelled, but cannot be shown", job.name))
 }
 
 async fn retry(client: &Client, job: &Job) -> anyhow::Result<()> {

@@ -23,10 +23,7 @@ pub async fn call(cluster: &Arc<Cluster>, role: Role, call: &Function) -> Result
     match (call.name.to_string().to_lowercase().as_str(), only_argument(call)) {
         ("cancel_job", Some(job)) => {
             allow(CallName::StopJob)?;
-            let job = jobs.get(&job).await?;
-            jobs.cancel(job.id).await?;
-            // Until it has settled, partitions that have not heard go on with its tasks.
-            Ok(jobs.wait(&job, |_| {}).await.map(drop)?)
+            Ok(jobs.cancel_and_wait(&jobs.get(&job).await?).await.map(drop)?)
         }
         ("retry_job", Some(job)) => {
             allow(CallName::RetryJob)?;
