@@ -122,4 +122,4 @@ These tell what a trial found, and link to the decisions that followed.
 | [Shapes from another hand](other-shapes.md) | Hostile jobs that ran at half the night's rate, or not at all |
 | [A thousand nodes](thousand-nodes.md) | What 100 stores and 900 workers cost on one machine |
 | [The first runs on separate machines](first-runs.md) | Real power cuts lost files, and after the fix did not |
-| [What stops the night on separate machines](separate-machines.md) | One bottleneck after another, down to the stores' processors |
+| [What stops the night on separate machines](separate-machines.md) | One bottleneck after another, down to the stores' processors, and then a commit's time |

@@ -29,5 +29,6 @@ One store's host withheld a quarter to a half of its time in all five, so 5 rest
 The 98 was another stage, whose tasks all wait for news from one partition. That machine was replaced for [the final runs](../docs/separate-machines.md#faults-at-150000-tasks-a-second).
 
 **The price.** A partition that is lent a directory in vain keeps it for 30 s, and a rename must recall it. Each partition remembers what it has offered to whom, so the top of the tree is not offered with every file.
+With that round's other changes the kernel runs 7% more instructions in a night, and [some shapes that cross much](../docs/shapes.md#shapes-since-directories-are-lent-ahead) lost 8 to 14% of their rate; this change's part in that was not timed apart.
 
 **Wrong guesses.** On one machine we had put the whole wait down to the disk, because it vanished on `tmpfs`. But that only made the five hops short. And we expected the burst of thousands of tasks to be short of workers; every partition had about sixty throughout.
