@@ -76,12 +76,18 @@ pub fn split(path: &str) -> Option<(&str, &str)> {
     Some((&path[..slash], &path[slash + 1..])).filter(|(_, name)| !name.is_empty())
 }
 
+/// A directory and all those above it, nearest first. The last is the root, which is empty.
+#[inline]
+pub fn ancestors(directory: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(directory), |ancestor| Some(split(ancestor)?.0))
+}
+
 /// The deepest directory that has all these paths under it, which is empty if that is the root.
 pub fn common_directory<'a>(mut paths: impl Iterator<Item = &'a str>) -> Option<&'a str> {
     let first = split(paths.next()?)?.0;
     paths.try_fold(first, |common, path| {
-        let mut ancestors = std::iter::successors(Some(common), |ancestor| Some(split(ancestor)?.0));
-        ancestors.find(|ancestor| path.strip_prefix(ancestor).is_some_and(|rest| rest.starts_with('/')))
+        ancestors(common)
+            .find(|ancestor| path.strip_prefix(ancestor).is_some_and(|rest| rest.starts_with('/')))
     })
 }
 

@@ -4,7 +4,6 @@
 
 use super::{Halt, Plan};
 use crate::files::{Key, Need, Row, Witness};
-use std::iter;
 use tablestack_protocol::files::{FileError, Mark, Node};
 use tablestack_protocol::{Inode, Name, path};
 
@@ -36,7 +35,7 @@ impl<'a> Plan<'a> {
     /// The `directory` on the way to `path`, looked up from its nearest ancestor that has a shortcut.
     fn resolve(&mut self, directory: &str, path: &str, parents: Need) -> Result<(Inode, Witness), Halt> {
         let (mut inode, mut witness, mut end) = (Inode::ROOT, self.shortcuts.witness(), 0);
-        let ancestors = iter::successors(Some(directory), |ancestor| Some(path::split(ancestor)?.0));
+        let ancestors = path::ancestors(directory);
         for ancestor in ancestors.take_while(|ancestor| !ancestor.is_empty() && !self.avoids_shortcuts) {
             if let Some((known, relied_on)) = self.shortcuts.directory(ancestor, self.moment.ticks) {
                 witness.include(relied_on);
