@@ -12,6 +12,15 @@ use tablestack_net::Access;
 pub const FOR_EVER: u64 = 3_600_000;
 
 impl Cluster {
+    /// `store-1` has the map and is up. `store-2` has some of the job's tasks, and is down.
+    pub fn with_job_that_cannot_settle(name: &str) -> Cluster {
+        let cluster = Cluster::start(&["--stores=2", "--replicas=1", "--workers=0"]);
+        assert_eq!(cluster.leader(0), "store-1");
+        cluster.with_job("submit", name, (0..100).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
+        cluster.kill(&["store-2"]);
+        cluster
+    }
+
     /// The credentials in one of the cluster's files.
     pub fn access(&self, file: &str) -> Access {
         Access::load(self.path(file).as_ref()).unwrap()

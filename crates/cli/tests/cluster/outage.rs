@@ -56,11 +56,7 @@ fn jobs_go_on_beside_a_partition_that_is_down() {
 
 #[test]
 fn a_cancellation_that_was_saved_is_not_reported_as_no_change() {
-    let cluster = Cluster::start(&["--stores=2", "--replicas=1", "--workers=0"]);
-    assert_eq!(cluster.leader(0), "store-1");
-    cluster.with_job("submit", "doomed", (0..100).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
-    // Without this store the job cannot settle.
-    cluster.kill(&["store-2"]);
+    let cluster = Cluster::with_job_that_cannot_settle("doomed");
     std::thread::scope(|scope| {
         let cancelling = scope.spawn(|| cluster.run(&["job", "cancel", "doomed", "--timeout=8"]));
         let state = || cluster.run(&["job", "list", "--json"]).ok().json()[0]["state"].clone();

@@ -229,10 +229,7 @@ fn procedures_retry_and_cancel_jobs_and_drain_workers() {
 
 #[test]
 fn cancelling_returns_only_when_every_partition_has_heard() {
-    let cluster = Cluster::start(&["--stores=2", "--replicas=1", "--workers=0"]);
-    assert_eq!(cluster.leader(0), "store-1");
-    cluster.with_job("submit", "idle", (0..100).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
-    cluster.kill(&["store-2"]);
+    let cluster = Cluster::with_job_that_cannot_settle("idle");
     let mut session = cluster.session();
     session.query("set statement_timeout = 500");
     session.fails("call cancel_job('idle')", "57014");
