@@ -48,8 +48,15 @@ groups:
         annotations:
           summary: "A replica on {{ $labels.instance }} differed from its leader, and takes the leader's tables. Either may have been wrong: verify recent jobs, test both stores' memory, and report it."
 
-      - alert: TablestackShardSilent
-        expr: tablestack_shards_silent > 0
+      - alert: TablestackClientsCutFromStore
+        expr: tablestack_tunnels > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Workers or clients reach some store only through {{ $labels.instance }}, whose log names them. Mend the network between them."
+
+      - alert: TablestackReplicaThreadSilent
+        expr: tablestack_replica_threads_silent > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -16,12 +16,20 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | --- | --- | --- |
 | [The engine](engine.md) | Our own tables on `raft` and `raft-engine`: 4 µs a task in a trial, against 42 to 528 in four databases. [`spikes/`](spikes) has the programs | rivals |
 | [Tables](tables.md) | Sorted copy-on-write pages, so a clone is a frozen image | reasoning |
+| [Versioned formats](versioned-formats.md) | Pages, entries and batches carry the version, so a row spends no byte on it. An old entry runs wholly in its own format | reasoning; tried with two builds |
 | [Batching](batching.md) | Two entries in flight, and no timer | reasoning |
+| [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost | rivals |
+| [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
+| [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
+| [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
+| [A leader that no worker can reach](workers-cut-from-a-leader.md) | A follower passes the bytes on, since a handover would be undone | tests, and a count in failovers |
 | [A store's threads](threads-and-connections.md) | Sockets on one runtime, and tables on threads that never wait | reasoning |
 | [Tuning the kernel](kernel-cost.md) | From 26 to 18 µs a replica, and then little more: the cost is cache misses | rivals |
+| [Cold rows, a group at a time](cold-rows-in-groups.md) | A finger, a search in strides, and warming the cache: an eighth less, where we aimed for half | rivals |
 | [Patches](patches.md) | Followers take the leader's changed pages, and do not run its calls: from about 90 µs to 55 to 78 | rivals |
 | [How often to patch](store-cost.md) | Every two seconds, for more memory. That left 53 to 59 µs, against a target of 50 | rivals |
 | [Ticks at rest](idle-ticks.md) | Two share an entry with the heartbeats, which halves an idle store's CPU | rivals |
+| [Packed pages](packed-pages.md) | Unpacked rows are only a cache, so a full store starts in less memory than it ran in, and holds three times the tasks | measured |
 | [Memory after a night](memory-after-nights.md) | What stays is fragmentation, not a leak. Two cures failed | rivals |
 
 ## Across partitions
@@ -33,21 +41,33 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Lending ahead](lending-ahead.md) | A new file's name travels with the news of it: from 98 and 86 ms at p99 to 66 and 31 | rivals |
 | [Directories ahead](directories-ahead.md) | So do the directories above it: one hop instead of up to five, which halves the p99 on separate machines | rivals |
 | [Copies and seals](copies-and-seals.md) | Inputs are copied under one promise for their directory. With placement, half the work in the worst shapes | rivals |
+| [Intents](intents.md) | A commit prepares its foreign names at their homes, and borrows only what is contested | rivals |
+| [Turns on a file](file-turns.md) | Tasks that lose a race to replace one file queue for it, so each needs two or three attempts | reasoning |
 | [Very large transactions](large-transactions.md) | They borrow in stretches. Their commit is still one piece | measured |
+| [Cutting to size](cutting-to-size.md) | Long records travel in fragments, long tasks in sections, and orders some at a time | measured |
+| [Staged effects](staged-effects.md) | Stores say how much room they have, and the kernel fails or postpones the attempt that outgrows it | measured |
 | [Snapshots](snapshots.md) | Epochs give a consistent cut with no pause. A query waits for the slowest partition | reasoning |
+| [Clients and the clock](clients-and-the-clock.md) | Stores believe no client's stamp. A client asks for the epoch before it saves | reasoning; its cost is measured |
 
 ## Scheduling
 
 | decision | outcome | rests on |
 | --- | --- | --- |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |
+| [Stuttering leaders](stuttering-leaders.md) | Short pauses count towards a lease, and a stall does not | measured |
+| [Broken workers](broken-workers.md) | A task that may have failed for its worker's fault gets a second opinion, which also judges the worker | reasoning |
 | [Slots](moving-workers.md) | A whole worker stays at one partition at a time | reasoning |
+| [Reserves](reserves.md) | A worker holds tasks ahead of its slots, sizes that reserve in time, and returns what waits too long | measured |
+| [Priority across partitions](urgent-tasks.md) | A partition gives its next free slot to a more urgent task elsewhere | measured |
 | [Asking for workers](asking-for-workers.md) | The nearest partitions first: a third of the wait on 100 stores | measured |
 | [A worker that loses a partition](worker-rebirth.md) | It takes a new identity, so the tables stay true | reasoning |
 | [A partition that is only slow](holding-tasks.md) | The worker holds its tasks still, and does not give them back | measured |
 | [Where a task goes](placement.md) | With its group, up to 2,048 tasks, and then with a neighbour in the graph | rivals |
 | [Where a writer goes](placing-writers.md) | To its first output's directory, for 512 writers | rivals |
 | [Pacing the submitter](submitter-pacing.md) | It stays just ahead of the workers | reasoning |
+| [One submitter](one-submitter.md) | Pins run ahead, by as much as hides their round trip | measured |
+| [Looking ahead](looking-ahead.md) | A block waits for the lines of the tasks that it names | measured |
+| [What a task costs its worker](worker-cost.md) | A small task is done in its worker's turn, and waits in a queue | measured |
 | [Slow partitions](sparing.md) | They get less of a job: 371,000 tasks a second against 315,000 | rivals |
 | [Ready to started](ready-to-started.md) | On one machine, a hop's time is the disk's. No setting helped | rivals |
 | [Jobs that grow](growing-jobs.md) | Tasks go by the hash of their id, and vector counters tell the end | reasoning |
@@ -63,21 +83,25 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store | rivals |
 | [Blocks beside tasks](blocks-beside-tasks.md) | Blocks take turns at the disk. Twelve variants, and none gave both bandwidth and short waits | rivals |
 | [Damage](damage.md) | The tables say which bytes are wanted, and another replica mends them | reasoning |
+| [The refill](refill.md) | Every start verifies the whole blob log, and `status` waits for that | four failed guesses |
 
 ## Failures and membership
 
 | decision | outcome | rests on |
 | --- | --- | --- |
-| [Founding](founding.md) | A token beside each log, so that empty disks found a cluster only once | reasoning |
+| [Founding](founding.md) | A cluster begins only if every replica says that it is new. No disk is a licence to vote | reasoning |
 | [Deploying](deploying.md) | One script on each machine, which founds only when told to, and only once | reasoning, and following the guide |
 | [Rejoining](rejoining.md) | Every start is suspect, since a store cannot tell an old disk | reasoning |
 | [How long a start takes](start-time.md) | A checkpoint every 20 s of log, which about halves the work of a start | measured |
+| [Catching up under load](catching-up.md) | The receiver asks for the bytes that it lacks, and they come faster than new ones are written | measured |
 | [Membership](membership.md) | The map is Raft's configuration, and no log has one | reasoning |
+| [Retired stores](retired-stores.md) | The cluster calls them, they greet before they serve, and a client asks witnesses | reasoning |
+| [Overload](overload.md) | A backlog waits in the leader's queue, where renewals and queries pass it, and a starved store hands over | measured |
 | [Slow stores](slow-stores.md) | Each store times itself, and a slow leader hands over | reasoning |
 | [Partial cuts](partial-cuts.md) | A stream goes by way of a third store | reasoning |
 | [Overdue requests](overdue-requests.md) | A client asks who leads, and does not send again | reasoning |
 | [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |
-| [A patch that does not fit](divergence.md) | The follower serves nothing until it has the leader's tables | reasoning |
+| [Replicas that differ](divergence.md) | They compare a few pages a second. The odd one serves nothing until it has a leader's tables | reasoning |
 | [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled | reasoning |
 | [A restore under running workers](restores.md) | An exchange repeats how often its grant was renewed, so a partition that has gone back refuses it | reasoning |
 
@@ -89,6 +113,10 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [The wire](sql-wire.md) | pgwire's messages, in a loop of our own | reasoning |
 | [Runaway queries](sql-runners.md) | Each session is a process that can be killed, for under 1 ms a query | measured |
 | [Subqueries](sql-subqueries.md) | They run first, and travel as constants | reasoning |
+| [Expressions](sql-expressions.md) | Our own functions and typing, so that an answer is PostgreSQL's or an error | measured |
+| [Shapes of queries](sql-shapes.md) | Two forms of correlated subquery, and an optimizer that is made to forget | measured |
+| [A query's memory in a store](sql-memory.md) | Operators' options are bounded too, and all that waits is counted | reasoning |
+| [The stored tables](sql-stored-tables.md) | Each is a view that the catalog generates; the declared views stay in Rust | reasoning |
 | [A worker's tasks](worker-lookups.md) | Chained through their own rows, which have not grown | measured |
 | [Metrics and the dashboard](watching.md) | Read from the rows, with no counters of their own | reasoning |
 | [A job's size](job-estimates.md) | Estimated from the size of its file | reasoning |
@@ -98,12 +126,14 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | decision | outcome | rests on |
 | --- | --- | --- |
 | [Starting programs](keepers.md) | A pool of small supervisors, which outlive a killed worker and end its programs | reasoning |
+| [A program's deadline](watchdogs.md) | A timer that only a renewal moves, and that runs through a suspend | reasoning |
 | [What a program costs](program-cost.md) | Within twice `xargs` from four slots on. With one, the commit alone is too much | rivals |
 | [A program's log](logs.md) | Its end in a row, and the rest on the tape | reasoning |
 | [Python functions](python-functions.md) | Warm interpreters, with many more slots than those | measured |
 | [Removing an empty directory](removing-directories.md) | List it under a watch that any new name ends | reasoning |
 | [The mount](mount.md) | A file is a local draft until it is saved whole | reasoning |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
+| [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 
 ## Checking
 
@@ -111,6 +141,11 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | --- | --- | --- |
 | [The right answers](expected-results.md) | A second implementation plays the effects on one thread, and hashes on all | reasoning |
 | [The simulator](simulator.md) | One runtime with paused time: 0.44 s of CPU a seed | reasoning |
+| [The fuzzer](fuzzing.md) | Calls are made up through serde, and held to their weight: 92% of the kernel's lines from random samples alone | measured |
+| [A database, with the operating system on top](database-and-services.md) | An application is a list of services behind a trait object, and a service reaches another only through an opaque handle | reasoning; the result was timed |
+| [One declaration of a table](table-declaration.md) | A derive of ours reads names and doc comments, and serde tells the types and values | reasoning |
+| [The field's words](words.md) | The words of the literature replace ours, with a table of old and new | reasoning |
+| [A bank](bank.md) | A second application, with a debit and a credit for each transfer, keeps the database and the simulator's core free of the operating system | reasoning |
 
 ## Records
 
@@ -119,6 +154,8 @@ These tell what a trial found, and link to the decisions that followed.
 | record | found |
 | --- | --- |
 | [Bugs found by faults](bugs.md) | Each bug, what found it, and the test that keeps it away |
+| [The rounds of the independent check](checks.md) | Every run of the trials, scripts and attacks, with its commit and seeds |
+| [What the limits and checks cost](cost-of-hardening.md) | No loss in the night's rate that the noise lets us see, and 5 to 10% more processor time |
 | [Shapes from another hand](other-shapes.md) | Hostile jobs that ran at half the night's rate, or not at all |
 | [A thousand nodes](thousand-nodes.md) | What 100 stores and 900 workers cost on one machine |
 | [The first runs on separate machines](first-runs.md) | Real power cuts lost files, and after the fix did not |

@@ -1,7 +1,8 @@
 # Names across partitions: borrow the row, instead of two-phase commit
 
 > Since then, a task's inputs are mostly [copied, not borrowed](copies-and-seals.md), new files are [lent ahead](lending-ahead.md), and a very large transaction
-> [borrows in stretches](large-transactions.md). Writes, renames and directories still go as told here.
+> [borrows in stretches](large-transactions.md). A task's commit mostly has [intents](intents.md) for the names that it changes.
+> Directories, contested names and clients' calls still go as told here.
 
 **Problem.** A task's renames, writes and result are one transaction, and its names may be on any
 partitions. The night resolves 4.5 paths a task, and nearly all start with the same two directories.

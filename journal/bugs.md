@@ -68,7 +68,7 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | With `--catch-up-rate=0`, a follower that was fed from the log never gained on it. It now gets at least one read a second. | reading | `replica`: `a_follower_catches_up_even_at_a_rate_of_nothing` |
 | An heir had dropped the log that a new replica needed after its checkpoint, so a rebuild under load sent partitions twice. | the logs of [a run on separate machines](separate-machines.md) | `replica`: `an_heir_has_kept_the_log_for_a_follower_that_lives_and_lags` |
 | On a stock Debian, whose own name is 127.0.1.1, stores listened where nobody could reach them. Under the units, a program could delete the data of a store on its machine. | [following the guide](deploying.md) under systemd | none |
-| `store --found` founded a store again that had lost its disk, even while its cluster served. | reading | `cli`: `a_lost_store_is_not_founded_again_while_its_cluster_serves` |
+| `store --found` founded a store again that had lost its disk, even while its cluster served. | reading | `cli`: the tests in `founding.rs` |
 | A window that was only queued on a slow link was sent again every half second, until leases expired. | nights of 4,000 workers on separate machines | `replica`: `a_window_that_is_queued_on_a_slow_link_is_not_sent_again` |
 | A follower that had restarted, and was still running its own log, was sent that log again, or a checkpoint. The leader took what it had applied for all that it had. | the logs of [repeated power cuts](start-time.md) | `replica`: `a_follower_that_is_still_running_its_own_log_is_sent_no_checkpoint` |
 | A small query was ended for using too much memory. Its runner had been weighed while it was being started, when it [still shared its store's memory](sql-runners.md). One could also be refused because large ones had filled the limit. | 22 queries at once on a large store | `cli`: `small_queries_are_answered_whatever_the_others_have_taken`; it meets the first only by luck |
@@ -86,3 +86,227 @@ the fault harness, `scripts/faults`, runs real processes; *reading* and *review*
 | Just after Python's `retry`, a future could give the old failure: its partition had not heard, or had not yet revived the task. A retry now waits until all have heard, and a task that is to be revived has no ending. | the runbook's script: seed 14691 | `cli`: `retrying_returns_only_when_every_partition_has_heard`; `kernel`: `a_partition_that_has_heard_of_a_retry_tells_no_old_failure` |
 | `SET statement_timeout` did not hold for the later statements of its own message, which all shared one limit. Each now has its own. | checking the documents | `cli`: `a_timeout_holds_for_the_later_statements_of_its_own_message` |
 | A cancellation was saved, and if the wait for its job to settle then failed, the error was the one that says that nothing has changed. | a probe by hand: seed 15098 | `cli`: `a_cancellation_that_was_saved_is_not_reported_as_no_change` |
+| A large file's deletion could reach a bulk partition before its link, on another stream. A repeated block that came between the two was then kept for ever. The partition that linked the file now repeats the deletion. | reading | `kernel`: `a_block_that_comes_between_an_uploads_deletion_and_its_link_is_freed` |
+
+## Bugs found by aimed attacks
+
+A million recorded calls under random faults found nothing wrong in `7d4ea00`. Attacks that were aimed by reading it found these.
+Each part says why the simulator and the trials had missed them, and what they have gained.
+
+### Bootstrap, retired stores and damaged logs
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| A copy of a folder from before its first start voted at once, and an acknowledged file was lost. So did a folder that was founded again while no store answered. [The cure](founding.md) | The simulator's founding was an argument of the first start, and on no disk, so no copy could have it. Its faults began after the first writes, as a comment admitted. The trials copied only running stores | `sim`: `--old-disks`, and the planted `VoteWithFoundingDisk`. `faults`: `roll-back-to-founding`. `founding.rs` in `replica` and `cli` |
+| Removed stores that booted again served stale reads, and took writes that were lost. [The cure](retired-stores.md) | Both kept to the rule on disks, which excused it, and never started a removed store from an older disk. Their clients were given the founders' addresses only | `sim`: `--retired`, and the planted `SkipGreeting` and `BelieveFirstMap`. `faults`: `retired-stores`. `retired.rs` in `replica` and `cli` |
+| A store whose tapes were older than its checkpoints was called healthy. Three such restores in a row lost every large file | Both copy a disk at one instant, and the trials damage the tapes of one store only | `cli`: `a_tape_that_is_older_than_its_checkpoint_is_refilled_before_status_is_content`. Neither makes such a copy yet |
+| Damage to what a purge had copied was cut off as a torn tail | The simulator has no files, and the trials took a store that had lost its log's end for an old disk | `store`: `damage_to_what_a_purge_has_copied_is_never_taken_for_a_torn_tail` |
+| Replicas could [differ unseen](divergence.md#the-audit) | No fault makes them differ | `replica`: the stories in `audit.rs`, which spoil a row by hand. Both fail if the audit ever convicts a replica |
+| A clone of a store's machine, given `--join`, added a store to the map before it refused the folder | Nothing cloned a folder | `cli`: `a_clone_of_a_stores_machine_does_not_join` |
+| A read of a file that had just been replaced took 4 s while one store was paused, since it waited for that store twice | It is rare | `sim`: seed 40 came to it, once the founding had shifted every seed |
+| A partition whose tasks were all running told its submitter, from the next tick on, that it had none, and so was hardly spared | The story passed narrowly, on a few lucky answers | `sim`: `a_partition_that_was_spared_gets_its_share_again_from_a_paced_submitter`, once the founding had shifted its ticks |
+
+### Leases and workers
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| A dead worker's task waited 27 s [under a stuttering leader](stuttering-leaders.md), and 20 s while one leader after another was paused | Every pause came once, with seconds of calm after it | `replica`: `leases.rs`; the simulator's `--stutter`; the trials' `stutter-and-kill-worker` |
+| A program [ran beside its next attempt](watchdogs.md) when its worker was cut off and then paused | The simulator has no programs, and takes a paused worker's tasks for stopped. The trials cut or paused a worker, never both, and gave the old attempt 10 s to let go of its lock | `programs/leases.rs`; the trials' `cut-then-pause-worker`, which allows no wait |
+| A program that stopped its keeper outlived its time limit and its job. A keeper that was still cleaning up held up the next task | Tests only killed keepers, and left little litter | `programs/trees.rs` |
+| A program that had [stopped its keeper](watchdogs.md) outlived its lease if its worker was paused or killed. A worker that left did not wait for a program that was slow to die | One fault at a time: the worker was always there to help, and SIGKILL always worked at once | `programs/trees.rs`: `…though_its_worker_is_paused_or_killed`; `programs/leases.rs`: `…slow_to_die`; `worker`: `a_stopped_task_keeps_its_lease…` |
+| [One broken worker](broken-workers.md) failed four tasks in five | All workers were alike, and failed only by dying | `programs/broken.rs`; the trials' `break-worker` |
+| Any worker could read any task's mail, and any Python job's values | The workers of the simulator and the trials ask only for their own. The test of roles asks who may make a request, and not about whose rows | `sim`: a stranger asks for a lease's mail at each exchange. `kernel`: `proofs.rs` |
+| A worker remembered a Python job's partitions by its number, which a restore gives out again | Found by reading. No restore was made under Python jobs | There is no such memory: each lease says. `kernel`: `proofs.rs` |
+| `shutdown(cancel_futures=True)` killed running calls, a failed `map` ran on, and a result that exited while it was unpickled hung all later futures | The simulator has no Python, and the trials' functions are neither mapped nor withdrawn. The tests were written from our executor, and two even relied on the first. None was taken from the standard one's contract | `python/tests/test_executor.py`; the trials' [`--executors`](#three-more-loads-for-the-trials) |
+| fsspec's `mv` of a glob onto itself deleted the only copy. A text or compressed file was saved by half when its block raised | fsspec's own suite has no overlapping move, and our test opened only plain binary files | `python/tests/test_files.py` |
+
+### Snapshots, epochs and the clock
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| One read with a worker's credential and the last epoch made every later snapshot stale, and then impossible. Any writer could move the clock too. | Every client in the simulator and the trials was honest about its stamp. The mutants garbled calls, and not the frame around them. The manual even admitted it | `sim`: calm seeds forge stamps, and `BelieveClients` is planted. `cli`: `no_credential_but_a_stores_moves_the_clock_or_the_epoch` |
+| A snapshot had a message without the file that the same thread had saved before it. Each connection carried its own epoch. | Each actor had one client, and every invariant was about what the cluster itself causes. And among three stores each commit tells the epoch to all, so it takes six or more: the planted bug went unseen in 100 seeds with three | `sim`: two processes save in turn just after an epoch opens, and `SaveWithoutEpoch` is planted among nine stores. `cli`: `no_snapshot_has_a_save_without_the_one_that_another_process_made_before_it` |
+| Across one dead link between two stores, most queries failed, and blamed a missing leader. | The trials made that very cut, but took "unavailable" from a query as a right answer at any time. The simulator has no SQL | `faults`: a query within such a cut must be answered. `cli`: `every_store_answers_queries_across_a_dead_link_and_status_names_the_link` |
+| From the fix of the first: a heartbeat that was refused for being ahead came back as an urgent call. With a slow clock on the leader its partition never came to rest, and deleted bytes waited for the next regular checkpoint. | It was not missed | `sim`: the check for leaks, in one seed of 280 with `--giants`. `client`: the test in `retry.rs` |
+| A store that ran for five seconds with its wall clock 95 years ahead dated everything after that in 2122, for good. | Both set wrong clocks, and checked only that times were in order | `replica`: `one_wrong_wall_clock_changes_nothing` |
+
+### SQL
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| One query with a huge `LIMIT` [aborted a majority of stores](sql-memory.md). | The simulator runs no SQL, and the trials asked only modest queries. The tests of limits tried large values, and no large limits | `cli`: `no_number_in_a_query_makes_a_store_allocate`; a trial with `--meddle` asks such a query |
+| Expressions [silently differed from PostgreSQL's](sql-expressions.md): integers wrapped, casts truncated, and time zones were ignored. | The simulator runs no SQL, and the trials ask a few fixed queries. Every expected answer was written by us, for expressions that we knew to work | `cli`: `sql/postgres/`, which has a real PostgreSQL judge generated queries. The trials' [`--postgres`](#three-more-loads-for-the-trials) does so too |
+| `NOT IN`, and two `IN` lists on one column, lost their nulls. A name in `ORDER BY` could mean another column than in PostgreSQL. | Likewise | the same, and `needed.sql` beside it |
+| A window that built on a named one lost its clauses. `SELECT *` from a `LEFT JOIN … USING` could show a null key. A subquery's order was dropped below a `LIMIT`. Subqueries that depend on the row were wrong with an aggregate under `EXISTS`, an `OFFSET`, a window or an outer join. | The generator varies expressions, within few shapes of query. These came from 200 queries of other shapes, written by hand, so more are likely | `cli`: `clauses_that_would_have_another_meaning_are_refused`, and `needed.sql` |
+| `string_agg`, or any expression, over 2 GiB of text in one batch failed with "the query engine failed". The memory limit did not prevent it, since Arrow checks a repeated constant's offsets before it allocates. Arrow still panics, and the session turns that into an error with the limit | The tests of huge values stayed just below 2 GiB, or met the memory limit first | `sql/limits.rs`: `more_text_than_a_batch_can_hold…` |
+| `path like 'run7/%'`, without its first slash, showed every file of the cluster under that prefix. | Lookups were compared with scans only for absolute paths | `cli`: `lookups_agree_with_scans_and_work_is_done_where_the_rows_are` |
+| Moves nested a tree 80,000 deep, and every unfiltered query on `files` ran out of memory in building its paths. A path is now built only for a query that uses it, and is null beyond 4,096 bytes. | The limit on a path was taken for a limit on depth, but a move cannot know what is below it | `cli`: `a_tree_that_moves_have_nested_beyond_any_path_fails_no_query` |
+
+### The cost of a call
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| One call of 1.8 MB killed a majority, at every start. Each of its edges made a page of 64 tasks, in a job that nobody had opened. So did 20 MB of deep paths, from a worker. | The simulator's garbled calls were small, and judged only by panics and invariants. None of those was about memory, and no machine in the simulator or the trials could run out of it | The invariant that a job has at most four rows for each task, which the simulator also checks after garbled calls. `roles::weights`, and `costs` in the kernel's stories |
+| An observer's lookups killed all stores. Their names had no limit, each name was borrowed for 20 s, and the caller chose to be vital. | Every client in the simulator and the trials was ours, and ours are honest. The tests of abuse sent noise and unread answers, but no valid call that was aimed | `roles::weights`, `costs`, and the invariant that all parked calls are counted. The trials' [`--hostile-observer`](#three-more-loads-for-the-trials) sends such lookups |
+| A full store took steps, renames, jobs and pins without end, and any call that said it was vital. | The test of a full store tried a new file and a deletion, and so did the trials | `admission` in the replica's stories. A procedure is now growth unless it is listed otherwise |
+| 40,000 empty jobs took 1.6 to 2.2 GB a store. | No run had more than a few dozen jobs, and memory was judged only after their removal | The invariant that a part with no rows is not kept, which any simulated job on few partitions would break. `roles::weights` |
+| Each finished job kept about 5 kB on every partition where it had a task, and wrote twenty pages for it into every checkpoint. | The jobs of the first attack were empty | `costs` in the kernel's stories counts the pages. `folding` checks patches and checkpoints of folded tables against a model |
+| Mail or an edge for a partition that is not one of the job's made a part there, which nothing removed. | Honest senders name only the job's partitions, and garbled calls seldom run a task to its end | `strangers` in the kernel's stories. A removal now goes to every work partition |
+
+### The effects of a task
+
+| bug | why it was missed | what would find it now |
+| --- | --- | --- |
+| A fan-out was [one record](cutting-to-size.md), larger than a frame | The simulator had no growing job, and its network no frames. The trials' functions spawn a few small tasks | `Kernel::check` bounds every parcel, so 130 kB is enough to show it. `--giants` adds such jobs under all faults. `sizes.rs` in `crates/os/kernel` |
+| A runaway's [staged effects](staged-effects.md) had no bound | Every workload's tasks ended, and simulated stores had no memory to run out of | With `--giants` they have room for 4 MiB, and tasks that need more must fail alone. `runaways.rs` in `crates/os/kernel`, and `extremes.rs` on real processes |
+| A valid line over 254 MiB was refused, and a push of orders had no bound | The generated shapes have a million short entries in one list at a time | `--giants` has lines of several sections, and the simulator's network bounds each frame of orders. `sizes.rs`, `extremes.rs` |
+| A task whose file was larger than the disks filled them again and again | A simulated disk was full when a fault said so, and never because of what was written | A story in `crates/testing/sim` whose disks are full by their content |
+| Functions went on sending to a full mailbox, and tasks to a partition on a full store | No workload fills a mailbox, and none asked what a store takes in while it is full | `backpressure.rs` in `crates/os/kernel` |
+
+### Starting and catching up
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| Stores at their memory limit needed up to twice as much to start, and so never could. They had held their followers' pages packed, and a start unpacked all. [Unpacked rows are now a cache.](packed-pages.md) | The simulator's stores have no memory to run out of: a shortage is a flag. The trials' stores held a few thousand tasks, and nobody weighed them | `faults`: `--ballast` fills the stores, and weighs them after each recovery. `cli`: the tests of full stores in `room.rs`. `tables`: `packing.rs` |
+| With that mended, one `select count(*) from tasks` took a full store from 760 to 1,750 MiB. Before, it would have done the same after a failover. | It was never tried on a leader whose pages were packed | the same trial, whose queries go on throughout. `cli`: `a_query_over_everything_fits_in_full_stores` |
+| When a task with a million followers ended, their records unpacked every page of a full store within a second. | As the start above. No trial ran a job that was larger than its stores' memory unpacked | `cli`: `full_stores_take_over_from_one_that_dies_and_it_gets_their_checkpoints_beside_its_own`. `tables`: `packing.rs` |
+| With 64 lines of 6 MB an emptied store was never rebuilt, because one page was longer than a frame. | The simulator passes messages without frames, and no workload of either had a line of more than some kilobytes | `faults`: the ballast has such lines. `cli`: `an_emptied_store_is_rebuilt_though_a_page_is_larger_than_a_frame` |
+| A replica that had been down was sent all live bytes, again and again, while clients wrote faster than `--catch-up-rate`. [It now asks for what it lacks.](catching-up.md) | In the simulator a checkpoint arrives within a few fsyncs, whatever its size. The trials wrote far less than the rate, and never the gigabyte at which a leader drops the log | `faults`: `--churn`, with a low rate and a short log. `cli`: `catching_up.rs` |
+| `status` exited with 0 meanwhile, since that replica voted. | The trials took that very exit code for recovery, so they would have missed the bug above even if they had met it | the same. `cli`: `status_fails_and_names_a_replica_that_votes_but_is_behind` |
+| Bytes that a mere tick freed, as when a dead worker had staged them, stayed on the tape until the next regular checkpoint. | The simulator's seed 379 left such a leak once. That seed no longer comes to it, so that this was its cause is a guess | `replica`: `the_bytes_that_a_dead_worker_had_staged_do_not_stay_on_the_tape` |
+
+### Found by the fuzzers
+
+The simulator's clients are honest. It garbles their calls, but only on a copy of one kernel that it then throws away, so it saw no
+leak, no wait for another partition and no cost. [The fuzzer](fuzzing.md) keeps whole clusters of such calls, and deletes everything in the end.
+
+| bug | found by | test |
+| --- | --- | --- |
+| A worker that put a `Peek` into a task's effects could name a partition that does not exist. The loan was asked for ever, and its outbox never emptied. | `calls`: what cannot be deleted | `kernel`: `a_task_that_peeks_into_a_directory_fails` |
+| An upload that was mailed to a task with a size of 0 was never freed, whatever blocks it had. | `calls`: what cannot be deleted | `kernel`: `an_upload_that_is_mailed_as_empty_is_freed_with_its_job` |
+| An imposed map could say that a partition had been forced billions of times, which overflowed its inodes' numbers. From 4,096 times on, they would have been another partition's. | `requests`: a panic | `protocol`: `no_partition_is_forced_until_its_numbers_overflow` |
+| A truncated message at the SQL port, also a stranger's, made [pgwire's decoder](sql-wire.md) panic. That ended only its connection, but wrote to the store's log. | messages cut short at a running store | `cli`: `malformed_messages_get_a_protocol_error_and_nothing_panics` |
+| One task with a number near 2^28 took 32 MiB, in a call of a few bytes. The work on [the cost of a call](#the-cost-of-a-call) mended that at the same time. | `calls`: the bound on memory | `fuzz`: `calls_under_any_role_keep_the_invariants_and_their_bounds` |
+
+### Found by the independent check
+
+Its author wrote none of the system, and aimed by reading. Each name in the last column is a check in [`checks/attacks`](../checks/attacks) that was seen to fail.
+The first eight were in `7d4ea00`. The last three came with the fixes above, or got past them.
+
+| what went wrong | why it was missed | what finds it now |
+| --- | --- | --- |
+| A copy of a running store, whose tapes were older than its checkpoints, voted at once. After one such copy on each store in turn, 6 of 6 saved files were gone. | Old disks were always copies of one moment. Damaged tapes were few bytes, which a read or the scrub mended in time | `parts_are_of_different_moments` |
+| fsspec's `mv` with a trailing slash, a glob or a list deleted the only copy if source and target overlapped. A block that raised saved half a file over the old one, unless it was opened with plain `wb`. | Only the paths that reach our own `rename` and `__exit__` were tried. The simulator has no Python | `a_move_onto`, `a_block_that_raises` |
+| `path like 'nope/%'` returned every file, under an invented path. | Lookups were compared with scans only for keys that exist | `a_lookup` |
+| Steps took the stores to 1,750 MiB at a limit of 300. Tasks put 2.5 million messages in a mailbox that is full at one. | A full store and a full mailbox were each tried with one kind of writer | `steps_do_not_outgrow`, `overfill` |
+| A task with an output larger than the disks filled them, was given back at no cost, and did so again for ever. | Disks were filled from outside, so waiting was always right | `no_disk_could_hold` |
+| A program outlived its timeout and its cancellation while its keeper was stopped. Deep litter held up the next task for over 40 s. | Keepers were killed, and never slow | `stops_its_keeper`, `litter` |
+| One store's wrong clock dated everything in 2122, for good. | Times were only checked to be in order | `wrong_clock` |
+| What a call changed in its `partial` or closure, later calls saw. A global that was bound anew was not sent. | No tested function had state | `what_a_call_changes` |
+| A dead worker's task waited 20 s while each new leader was paused in turn. | The first fix counted a leader's pauses, and not the time between leaders | `one_store_after_another` |
+| 212 of 256 valid tasks failed, because the others had filled the stores. | The bound on staged effects was tried with runaways, which deserve to fail | `modest_tasks` |
+| 3,000 tasks with one report each took the stores to twice their limit. | Only effects in several reports were weighed | `one_report_each` |
+| A job waited for good while all workers were cut from one store that went on leading. They now [use a tunnel](workers-cut-from-a-leader.md). | Workers were cut from all stores or from none | `keeps_its_lease`; `tunnels.rs` |
+
+The checks themselves were wrong four times. One demanded an error that its faults did not always cause. One wrote to a directory whose home was dead.
+One counted snapshots in a fixed time, too few on a busy machine. And the relay took a second to learn who was calling, which made a sound link look dead too.
+
+### Each test without its fix
+
+Each fix was taken out of the mended code by a temporary switch, and its tests were run. Names are the start of a test's name, in `cli` unless a crate is given.
+The trials were not run in this way, so what is said of them above is not shown here, but for [three loads](#three-more-loads-for-the-trials).
+
+| failure | taken out | test | what it said |
+| --- | --- | --- | --- |
+| old disk from the founding | its suspicion | `a_copy_from_before_the_first_start` | `/saved is damaged: no replica has all its bytes intact` |
+| retired stores | the greeting and the witnesses | `a_client_that_can_reach_both`; `they_serve_no_client` | it read `old`; a command that must be refused succeeded |
+| forged epoch | the check of stamps | `no_credential_but_a_stores` | a forged stamp was not refused |
+| slow reassignment | counting pauses | `replica`: `a_lease_ends_on_time_while_all`; `sim`: `--stutter` | 27.5 s; in seed 3 a dead worker had leases after 10 s |
+| a task in two places | the timer, for beats again | `a_program_has_ended_before` | `beside` |
+| snapshots out of order | asking for the epoch | `no_snapshot_has_a_save` | 2 answers of at most 480 were out of order. It is a race, and may be missed |
+| wrong SQL answers | the dialect | `generated_queries_have` | 194 of 2,000 were wrong |
+| | only the check on `bigint + bigint` | `what_operators_need` | `-9223372036854775808`. The generated queries passed |
+| a broken worker | blaming workers | `a_worker_that_lacks_a_program`; `tasks_wait_for_the_only_worker` | the job failed; the worker was never set aside |
+| the Python executor | the changes to `futures.py` and `job.py` | `test_a_result_or_a_callback`; `test_cancelling_futures`; `test_a_map_that_fails` | `TimeoutError`; the other two waited until pytest's timeout, for calls to be spared or withdrawn |
+| restart when full | packed loading and sweeps | `full_stores_load_their_checkpoints` | 397 MiB to start, against 300. With them it takes about 180 |
+| | sweeps | `full_stores_run_a_long_log` | 443 to 447 MiB in four runs, against 428 |
+| never catches up | asking for what it lacks | `a_store_that_was_down_is_sent` | 64 MiB were sent, for 14 |
+| | the pace | `a_store_catches_up_while` | not healthy after 120 s |
+| | `behind` in `status` | `status_fails_and_names` | it did not say so in 120 s |
+| a query kills stores | the bounds on kept rows | `no_number_in_a_query` | the store hung up, at `limit 9999999999999999` |
+| a runaway task | weighing staged effects | `kernel`: `runaways.rs`; `sim`: `--giants` | 6 of 7 failed; in seed 0 no runaway had failed |
+| | | `runaways_fail_alone` | it hung, with stores at about 780 MiB against 571, and was ended after 280 s |
+| a fan-out blocks its stream | shares and fragments | `kernel`: `a_fan_out_travels`; `sim`: `--giants` | a parcel of 3,056,233 bytes; in seed 1, of 257,333 |
+| a giant page | pieces | `tables`: `rows_of_any_size` | a piece was over its limit |
+| | pieces and sections | `an_emptied_store_is_rebuilt` | not healthy after 120 s: `a frame of 282707848 bytes is too large`. Either fix alone passes it |
+| a poison entry | limits, weights and strays | `a_call_that_is_too_heavy` | the call was taken |
+| | strays | `scattered_task_numbers`; `sim`: `--giants` | the store grew by over 256 MiB; in seed 0, `job 1 has far more rows than tasks` |
+| | deriving the class | `replica`: `a_full_store_takes_only` | a full store took a transaction |
+| an observer's lookups | limits, budgets and returning loans | `an_observers_many_lanes` | the store grew by over 256 MiB |
+| many jobs | empty parts and folding | `thousands_of_empty_jobs` | the store grew by over 128 MiB |
+| | empty parts | `sim`: `--giants` | in seed 0, `job 22 has a whole part, and no rows` |
+| a dead link | detours | `every_store_answers_queries` | `partition 1 is unavailable` |
+| anybody's mail | the check of the worker's key | `kernel`: `only_the_holder`; `sim`: `--giants` | the mail was read; in seed 0, `a stranger can read the mail of task 0` |
+| a hurried heartbeat | leaving it unhurried | `client`: `a_heartbeat_is_hurried_when` | its second try could not wait |
+| bytes that a tick frees | counting that tick as busy | `replica`: `the_bytes_that_a_dead_worker` | `store 2 keeps freed bytes` |
+
+Two tests could pass without their fixes. Unpacked, a start from checkpoints took 397 to 439 MiB, and was allowed 428. It is now held to the limit of 300.
+The test of a giant page passed once in five runs, probably with a checkpoint from the middle of its submission. It now demands one that is larger than a frame.
+
+### Three more loads for the trials
+
+Three failures need no fault, and at first only ordinary tests were added for them. Each now has a load in the trials, behind an option so that older seeds do what they did.
+To see that they find the real bugs, we added the same loads to the harness of `7d4ea00`, and ran that against its own binary and Python package.
+
+| failure | option | on `7d4ea00` |
+| --- | --- | --- |
+| wrong SQL answers | `--postgres URL`: generated expressions go to a store and to a real PostgreSQL | Seed 31003, 4 faults: 14 of 35 answers differed. Most did so in their digits or type, and one gave 89.99999976158142 for 90 |
+| the Python executor | `--executors`: a result that exits, `shutdown(cancel_futures=True)` and a `map` that fails, over and over | Seed 31002, 4 faults: all three in the first round. 2 futures hung, 12 calls were cancelled after they had begun, and 48 were left to run |
+| an observer's lookups | `--hostile-observer`: 16 lanes look up 2,000 new names at a time, and the stores are weighed | Seed 31001: a store had 1,081 MiB after 3.6 s, and may have 1,024 |
+
+Our first observer had 4 lanes, and `7d4ea00` passed a trial of 4 faults with it: only 105 lookups were made.
+With the fixes, seeds 31001 to 31003 passed with all three options and 12 faults each. They had 264 answered expressions, 100 rounds of executors and 7,804 lookups, of which half were answered.
+
+A call that was cancelled after it had begun counts only in a trial that loses no worker, since a lost attempt has to begin again. The trials compare only expressions of constants; the test in `cli` also has tables.
+
+## A test that took a stranger for its program
+
+`a_worker_that_leaves_gives_a_task_back…` once said that the first attempt still ran beside the second. Our first guess was that the worker had left before it had killed the program.
+Then 120 runs at a load average of 200 printed the process that they saw. Three failed, and each had seen a thread of another process: with 32,768 numbers and about 2,000 forks a second,
+the dead program's number had been used again. The test now knows the program by its start time too. Its sibling, which must see a suspended program, shows that it still can.
+
+It happened again, to `a_tree_that_has_stopped_its_keeper_ends_all_the_same`, and our first guess was that the worker reported before the tree had gone. Beside the whole suite the test failed 7 times in 128.
+Each time the error was the right one, and all 13 "survivors" were strangers, such as a store's threads. The machine made 7,000 threads a second, so its 32,768 ids went round in under 5 s.
+The first mend had been made in one test only. Now the harness has a `Process`, which is an id and a start time, and every assertion that a process has ended uses it.
+
+## Two tests that raced with the system
+
+**`packed_pages_give_the_same_answers`** once counted 56,020 waiting tasks before a restart and 57,101 after. It took two equal answers in a row to mean that nothing would change any more.
+But workers that get no answer while they leave let their leases expire, and for those five seconds nothing changes. Starving eight runs of processor time did not bring that about. Pausing the stores while the workers left did:
+the wait ended with about 2,000 tasks `running`, and they became `ready` without any restart. When the second look came before the expiry, packed pages gave the same answers (4 runs of 4). When it came after,
+that one count differed and no other (3 of 3). The test now waits until there is no lease, and no batch that may tell of a task. Our first condition, that no batch at all be unconfirmed,
+never held: a partition that has ready tasks keeps asking for workers.
+
+**`a_store_that_was_down_is_sent_only…`** wanted its two damaged blocks to come with the checkpoint. Since every start verifies the blob log, the refill may fetch them first, and at a load average of 130 it did.
+The test now counts both ways. A second test damages a store that is only paused, where the transfer alone must find the blocks.
+
+## A hole that a later blob hid
+
+The attack `parts_are_of_different_moments` gave each store in turn an old blob log, and 1,239 acknowledged bytes ended as zeros on all three. It had passed before.
+A store saw the holes when it started, then wrote the blobs of later entries again, and then looked for holes anew to fill them. Holes are whole blocks, so a lost extent in the block of a later blob
+was no longer in one, and `status` was content. The test of the refill had waited until checkpoints covered everything, so it had no later blobs.
+`a_lost_blob_is_refilled…` has such a blob.
+
+To widen each hole by a block is not enough, since no hole need be left, and nor is it to remember the first look, since the store may die in between. Our first fix also read the last 256 KiB before the checkpoint's end.
+The next check lost a file all the same, by deleting 600 kB between that file and the end, and killing the store before its refill.
+Our second fix read the last *live* extents, wherever they lay, and `a_lost_blob_is_refilled…` gained that case.
+A third attack had the store write a new checkpoint before it could refill, which moved the last extents away from the loss. Our third fix kept a marker on disk until the refill had ended.
+
+A fourth reader broke that in four ways. Each is an attack in [`test_disks.py`](../checks/attacks/test_disks.py) that was seen to fail. We then gave up guessing where a loss may be: [a start verifies everything](refill.md).
+
+| what went wrong | attack |
+| --- | --- |
+| Zeros that were far from the end, with no hole, were not looked for. After one such disk on each store in turn, **a saved file was lost** | `zeros_far` |
+| The refill gave up after 15 passes in which the map called all replicas up. But without a majority the map cannot change, so it gave up exactly when the others were down | `the_silence` |
+| A replica took a checkpoint whose sender lacked an extent, while the third was out of reach. It never asked again | `a_checkpoints_sender` |
+| A leader that could not mend a committed entry sent its zeros, and the follower did not know | `an_entrys_sender` |

@@ -1,6 +1,6 @@
 # Checkpoints write only the pages that have changed
 
-> Since then, a busy partition also takes one [about every 20 s](start-time.md), so that a start has little log to run.
+> Since then, a busy partition also takes one [about every 20 s](start-time.md), so that a start has little log to run. Its pages [stay packed](packed-pages.md) when it is loaded, and a replica that is sent one [asks only for the bytes that it lacks](catching-up.md).
 
 **Problem.** A log cannot be kept for ever, and a restart must not run all of it. But a partition's tables grow through the night, most of
 their rows are of finished tasks and never change again, and the disk is shared with the log, whose syncs every task waits for.

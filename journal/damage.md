@@ -24,13 +24,22 @@ truncate an older file that it has opened for reading; and it panics if an older
 batches. The last cannot be seen beforehand, so the panic marks the log, and costs one more start. Brief runs
 of the fuzzer, on logs of one file, had found none of these.
 
-**A torn tail, or damage.** The engine cuts its newest file at the first bad record. Batches carry [serial numbers](../crates/store/src/disk/serial.rs), which give away a
+**A torn tail, or damage.** The engine cuts its newest file at the first bad record. Batches carry [serial numbers](../crates/db/store/src/disk/serial.rs), which give away a
 cut that takes saved ones. At first we let the engine cut, compared afterwards, and saved the file again from memory; a store that died
 in between had lost it. Putting the cut off until the engine has opened would not do either, since it writes a new header at once. So our
 own file system refuses it. That must know the log's *badge*, a random mark that stands beside each serial number, before the engine has read anything, so the badge has a file of its own.
 
 A log that is damaged for one partition is copied to `damaged/`, and not moved. Moving it would harm the shard's other
 partitions, so that unrelated damage on two stores could stop one. Hard links would not keep it, since files are written over.
+
+**A purge's copies** have no serial numbers, so damage in the newest file of them was still cut off. Only a purge that is under way can tear that file. So each purge that ends
+notes how far the file goes, in a file of its own, and no cut may go below that.
+
+*[The refill](refill.md) has overturned the next paragraph, and the rule above on committed entries.*
+
+**A tape that is older than its checkpoint**, as in a copy of a running store's folder, was trusted until the scrub came to it. `status` was content meanwhile, and three such restores in a row
+lost every large file. Reading the tape at each start would take hours. Setting the checkpoint aside would stop a partition over one file that all replicas lack, and a tape rightly lacks what was freed
+while its checkpoint was on its way. So a start only looks for holes and short files under the checkpoint's extents. The store fills those at once, and calls the replica behind until it has.
 
 **Limits.** Damage to the very end of a log looks like a torn tail, and is cut off. With replicas that is an old disk, which is safe.
 The scrub reads through the page cache, so it sees the disk only once a page has left that. It

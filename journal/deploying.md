@@ -18,7 +18,7 @@ each with systemd as its first process and a network namespace of its own, it ga
 
 The script must not [found](founding.md) twice. Founding whenever the folder is empty would do so after each lost disk. So it founds only when
 told to, and only if `/etc` shows no earlier store; and the store itself first asks whether the cluster already serves. That leaves one case to the
-operator: a replaced machine, given `--found`, while a partition has no leader.
+operator: a replaced machine, given `--found`, while a partition has no leader. [That is harmless now](founding.md).
 
 **Checked by hand**, on six such containers: the guide's commands, with `scp` and `ssh` replaced by `cp` and `nsenter`. Then, under a night that verified:
 `kill -9` of a store, stopping a worker, rebooting a store and a worker, installing again with `--found` with and without the store's data, and joining a fourth store.

@@ -25,7 +25,7 @@ while the writer's partition still had the only copy: ask the home, recall, retu
 | 4 | 35 to 63 | 18,869 | 37% |
 | 4 and 5 | 29 to 43 | 3,192 | 24% |
 
-One store's host withheld a quarter to a half of its time in all five, so 5 rests as much on the count of hops, which [a test](../crates/kernel/tests/stories/directories_ahead.rs) pins down, as on these.
+One store's host withheld a quarter to a half of its time in all five, so 5 rests as much on the count of hops, which [a test](../crates/os/kernel/tests/scenarios/directories_ahead.rs) pins down, as on these.
 The 98 was another stage, whose tasks all wait for news from one partition. That machine was replaced for [the final runs](../docs/separate-machines.md#faults-at-150000-tasks-a-second).
 
 **The price.** A partition that is lent a directory in vain keeps it for 30 s, and a rename must recall it. Each partition remembers what it has offered to whom, so the top of the tree is not offered with every file.

@@ -25,7 +25,7 @@ call in flight, what is saved is always a prefix.
 **When it has ended.** The first idea was to add up "spawned" and "ended" over the partitions' reports. That is wrong, because the reports are of different
 times: a parent's partition may not yet have told of it or its child, while the child's has told of the child's end, and the sums agree. So each
 partition counts what it has posted to each other one and what it has received, and the counts must agree for every receiver, with every
-partition idle and closed. This is Mattern's method of vector counters. `crates/kernel/tests/stories/growing.rs` delays parcels at random, and fails on its first seed if only the totals are compared.
+partition idle and closed. This is Mattern's method of vector counters. `crates/os/kernel/tests/stories/growing.rs` delays parcels at random, and fails on its first seed if only the totals are compared.
 
 **What the night pays.** A report has one more empty field, and a commit three more branches. A task's row is as it was. `cargo bench -p tablestack-kernel -- night 500000`
 logs 795 bytes a task, against 794 before. On a very busy machine it took 17.8, 16.9 and 15.4 µs a task, against 12.7, 17.6 and 16.7, and 634 to 642 MB, against 616 to 654.

@@ -1,5 +1,7 @@
 # A pool of keepers starts programs, and ends them
 
+> Since then, a keeper goes by [its lease's deadline](watchdogs.md), and not by its worker's silence.
+
 **Problem.** A program's whole tree must end when its worker dies by `kill -9` or is paused beyond its lease,
 and in both cases the worker can do nothing. The program must not reach the worker's credentials. And a task may
 cost at most twice what it does under `xargs -P`. A worker is often neither root nor given a cgroup.

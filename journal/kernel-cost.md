@@ -1,6 +1,7 @@
 # Tuning the kernel
 
 > Tuning did not reach the target. What removed the factor of three was [followers that do not run calls at all](patches.md).
+> A finger and a search in strides were [kept later](cold-rows-in-groups.md), when they could be measured.
 
 **Problem.** The first whole system spent about 100 µs of store CPU on a task of the night, against a
 target of 50. Profiles put three quarters of that in the kernel, which each of three replicas then ran, and 2% of
@@ -14,7 +15,7 @@ machines, already at a working set of 16 MB.
 | change | effect on one replica | kept |
 | --- | --- | --- |
 | the first version (`a01566d`) | 26 µs, on a busy machine | |
-| [shortcuts](../crates/kernel/src/files/shortcuts.rs) for names, and [bags](../crates/kernel/src/scheduler/mailbags.rs) for mail | 18 µs on the same; 15.6 to 18.0 on idle ones; 41,000 instructions | yes |
+| [shortcuts](../crates/os/files/src/tables/path_cache.rs) for names, and [bags](../crates/os/scheduler/src/tables/mailbags.rs) for mail | 18 µs on the same; 15.6 to 18.0 on idle ones; 41,000 instructions | yes |
 | leases found by a list of tickets; cheaper paths; a search in strides; a finger on the last leaf | 14.3 to 17.2 µs | the first two |
 | a binary search with branches, or without; leaves of 2 kB, or 4 | all 12.1 to 17.7 µs, in no order | no |
 | one unit of code generation, and thin LTO | 13.1 to 15.8 µs; 37,000 instructions | the first |

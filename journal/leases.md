@@ -1,5 +1,7 @@
 # Leases are timed by ticks in the log
 
+> Since then, [short pauses and repeated elections count too](stuttering-leaders.md).
+
 **Problem.** A dead worker's tasks must run elsewhere within 10 s, and no task may run in two places. Yet a worker is also silent while its partition has no leader, and a failover should
 rerun nothing. Safety must rest on no wall clock.
 

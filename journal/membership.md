@@ -4,7 +4,7 @@
 stay sound: a store may come back with a disk from before any number of moves, and must then ask the right
 replicas. A store also has to start and drop replicas, which no entry in their own logs can tell it to do.
 
-**Options.** This choice rests on reasoning, on [scripted tests](../crates/replica/tests/stories/moving.rs), and on the simulator.
+**Options.** This choice rests on reasoning, on [scripted tests](../crates/testing/replication/tests/scenarios/moving.rs), and on the simulator.
 
 1. *Configuration entries in each log*, as Raft's authors describe. An old disk then has an old configuration,
    perhaps an uncommitted one, a truncation must undo one, and a removed replica must keep its last for ever
@@ -45,7 +45,8 @@ disk, and C is wiped. Both start from the founding map on A's side of the cut. O
 but two of the founders, and nothing on that side can know of the move. They do know that their disks are empty, so
 they [clear nobody](rejoining.md). If one of them has an old *copy* instead, the three see exactly what they would if there
 had been no move and one disk were lost, and then they must go on. So the rule on disks still covers every generation:
-a former replica with a lost or old disk counts as harmed until it has learned the current map.
+a former replica with a lost or old disk counts as harmed until it has learned the current map. [Retired stores](retired-stores.md) has since closed
+the hole wherever anybody can know of the move.
 
 **What the simulator found.** A client with an old map asked a store that had dropped its replica and was now its
 learner again. That said "no bytes", and the client reported damage: 4 of the first 600 seeds. Only a voter

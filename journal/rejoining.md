@@ -6,7 +6,7 @@ with B's vote, and the write is gone. `raft` adds a trap of its own. A heartbeat
 check of terms, so an old disk with an overwritten tail silently applies stale entries
 (`spikes/raft-rs-old-disk`).
 
-**Options.** This choice rests on reasoning, and on the *stories* in [`crates/replica/tests`](../crates/replica/tests/stories), which are scripted tests of a few replicas.
+**Options.** This choice rests on reasoning, and on the *stories* in [`crates/db/replica/tests`](../crates/testing/replication/tests/scenarios), which are scripted tests of a few replicas.
 
 1. *Detect the old disk*, by a counter or a clean-shutdown mark. Whatever is on the disk is copied with it.
 2. *Catch up from a leader before voting.* Safe, but after a power cut nobody may vote, so there is no leader.

@@ -1,10 +1,12 @@
 # Leadership leaves a slow store
 
+> Since then, [late commits and a lack of CPU count too](overload.md).
+
 **Problem.** A leader commits only what its own disk has, so that it can serve every committed byte, and every
 entry crosses its link. One slow store thus slows all that it leads, though a healthy majority stands by. The
 first rule moved leadership only off a disk that finished nothing for a second.
 
-**Options.** This choice rests on reasoning and on [scripted tests](../crates/replica/tests/stories/slowness.rs), or *stories*. The thresholds were not tuned.
+**Options.** This choice rests on reasoning and on [scripted tests](../crates/testing/replication/tests/scenarios/slowness.rs), or *stories*. The thresholds were not tuned.
 
 1. *Commit without the leader's disk.* It does nothing for a slow link, and the leader's tape would lag its rows.
 2. *The leader compares its followers' acknowledgements.* It cannot tell its own slow link from two slow followers.

@@ -1,5 +1,7 @@
 # One snapshot of everything, by epochs
 
+[Clients and the clock](clients-and-the-clock.md) has since changed what a client's frames are believed about.
+
 **Problem.** Every query must see one serializable state of all partitions, and one comes every second of a night. A message on its way, or a name on loan, must appear exactly once.
 But [no partition may wait for another](streams.md), so none may be paused, and safety must rest on no wall clock.
 

@@ -1,6 +1,7 @@
 # SQL: send the bottom of the physical plan to the images
 
 > Since then, [each session is a process](sql-runners.md), and only operators that are known to be cheap are sent to the rows. [Subqueries run first](sql-subqueries.md).
+> [What a store allocates is bounded](sql-memory.md), and [expressions are our own](sql-expressions.md).
 
 **Problem.** A count by state over 10 million tasks must take under a second, and a query every second
 must cost a night under 5%. The rows are in frozen images on several stores. Sent to one store as they are,

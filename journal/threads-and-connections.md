@@ -1,6 +1,6 @@
 # A store's threads: sockets apart from tables
 
-> The figures are from before [patches](patches.md), when every replica ran every call. [These](store-cost.md) are later.
+> The figures are from before [patches](patches.md), when every replica ran every call. [These](store-cost.md) are later, and sockets now have [half as many threads](gathering.md).
 
 **Problem.** A partition's tables belong to one thread, and that thread must never wait: a stall of
 a second is an election, and one of five seconds expires leases. Yet a store has thousands of TLS
@@ -39,6 +39,9 @@ so an idle machine spends its cores on latency. Letting shards rest between poll
 **How many shards.** With four shards a store on 32 cores, a night ran at 107,000 tasks a second and ended in a long
 tail, as the busiest shard finished alone; with eight at 152,000; with sixteen no faster. A store now takes as many as
 its share of the cores, rounded down to a power of two, and at most 16.
+
+**A worker process's threads.** It took one for every four cores, so that four processes could share a machine with the stores. Alone on a machine of 8 cores it then had two, which cost a fifth of the night's rate.
+It now takes every core, and `up` divides the cores among the processes that it starts. That rests on reasoning.
 
 **Wrong guesses.**
 

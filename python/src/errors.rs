@@ -4,8 +4,11 @@ use nix::errno::Errno;
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::{PyErr, import_exception};
 use std::sync::Arc;
-use tablestack_client::Error as ClientError;
+use tablestack_client::files::Unreadable;
+use tablestack_client::{Error as ClientError, jobs};
 use tablestack_protocol::files::FileError;
+use tablestack_protocol::jobs::JobRefusal;
+use tablestack_protocol::mail::MailRefusal;
 use tablestack_protocol::{Path, Refusal};
 
 import_exception!(tablestack.errors, Error);
@@ -26,10 +29,6 @@ impl Raise for ClientError {
         match self {
             ClientError::Refused(refusal) => refusal.raise(),
             ClientError::OutcomeUnknown { .. } | ClientError::Halfway(_) => OutcomeUnknown::new_err(message),
-            ClientError::NoSuchJob(_) | ClientError::NoSuchTask { .. } => NotFound::new_err(message),
-            ClientError::FileChanged(_) => os_error(Errno::ESTALE, message),
-            ClientError::FileDamaged(_) => os_error(Errno::EIO, message),
-            ClientError::TooLarge { .. } => PyValueError::new_err(message),
             ClientError::Local(error) => std::io::Error::new(error.kind(), message).into(),
             _ if self.is_unavailable() => Unavailable::new_err(message),
             _ => Error::new_err(message),
@@ -40,20 +39,39 @@ impl Raise for ClientError {
 impl Raise for Refusal {
     fn raise(&self) -> PyErr {
         let message = self.to_string();
+        if let Some(number) = errno(self) {
+            return os_error(number, message);
+        }
         match self {
-            Refusal::File(FileError::NotFound(_)) => os_error(Errno::ENOENT, message),
-            Refusal::File(FileError::Exists(_)) => os_error(Errno::EEXIST, message),
-            Refusal::File(FileError::NotADirectory(_)) => os_error(Errno::ENOTDIR, message),
-            Refusal::File(FileError::IsADirectory(_)) => os_error(Errno::EISDIR, message),
-            Refusal::File(FileError::NotEmpty(_)) => os_error(Errno::ENOTEMPTY, message),
-            Refusal::File(_) => os_error(Errno::EINVAL, message),
-            Refusal::Malformed(why) => PyValueError::new_err(why.clone()),
-            Refusal::MailboxChanged(_) => MailboxChanged::new_err(message),
-            Refusal::JobExists(_) => JobExists::new_err(message),
-            Refusal::NoSuchJob => NotFound::new_err(message),
+            Refusal::Malformed(why) => PyValueError::new_err(why.to_string()),
+            Refusal::TooLarge(_) => PyValueError::new_err(message),
+            _ if matches!(self.named(), Some(MailRefusal::MailboxChanged(_))) => {
+                MailboxChanged::new_err(message)
+            }
+            _ if matches!(self.named(), Some(JobRefusal::Exists(_))) => JobExists::new_err(message),
+            _ if self.is(JobRefusal::NoSuchJob) => NotFound::new_err(message),
+            _ if self.named::<jobs::NotFound>().is_some() => NotFound::new_err(message),
             _ => Error::new_err(message),
         }
     }
+}
+
+/// The number of a refusal that is about a file.
+fn errno(refusal: &Refusal) -> Option<Errno> {
+    if let Some(unreadable) = refusal.named() {
+        return Some(match unreadable {
+            Unreadable::Changed(_) => Errno::ESTALE,
+            Unreadable::Damaged(_) => Errno::EIO,
+        });
+    }
+    Some(match refusal.named()? {
+        FileError::NotFound(_) => Errno::ENOENT,
+        FileError::Exists(_) => Errno::EEXIST,
+        FileError::NotADirectory(_) => Errno::ENOTDIR,
+        FileError::IsADirectory(_) => Errno::EISDIR,
+        FileError::NotEmpty(_) => Errno::ENOTEMPTY,
+        FileError::IntoItself { .. } | FileError::Root | FileError::Changed(_) => Errno::EINVAL,
+    })
 }
 
 impl Raise for tablestack_sql_client::Error {

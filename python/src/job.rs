@@ -12,13 +12,16 @@ use pyo3::types::PyBytes;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tablestack_client::growing::{self, Ended, Feeder, Value};
+use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
+use tablestack_protocol::Name;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Striped;
+use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{ConstantId, NamedTask};
+use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::tasks::Work;
-use tablestack_protocol::{Name, Refusal, jobs};
 
 /// What a task asks of the scheduler.
 #[pyclass(frozen, module = "tablestack._native")]
@@ -99,8 +102,8 @@ impl Job {
         let value = match value {
             None => python.None(),
             Some(Value::Small(bytes)) => PyBytes::new(python, &bytes).into_py_any(python)?,
-            Some(Value::Large(striped)) => {
-                LargeValue { home: self.home, client: self.client.clone(), striped }.into_py_any(python)?
+            Some(Value::Large(stored)) => {
+                LargeValue { home: self.home, client: self.client.clone(), stored }.into_py_any(python)?
             }
         };
         Ok((id.into(), state.as_str(), error.map(Into::into), value))
@@ -109,7 +112,7 @@ impl Job {
     /// Tasks that were never saved will never end. If the job was stopped, its follower finds that out.
     async fn feeder_failure(&self) -> Arc<Error> {
         let failure = self.feeder.failure().await;
-        let is_stopped = matches!(*failure, Error::Refused(Refusal::JobIs(_)));
+        let is_stopped = matches!(failure.named(), Some(JobRefusal::Is(_)));
         if is_stopped || self.has_told_failure.swap(true, Ordering::Relaxed) {
             std::future::pending::<()>().await;
         }
@@ -165,7 +168,11 @@ impl Job {
 
     fn report(&self, python: Python<'_>) -> PyResult<Report> {
         let found = self.home.wait(python, self.client.jobs().get(&self.job.name))?;
-        if found.id == self.job.id { Ok(report(found)) } else { Err(Error::NoSuchJob(found.name).raise()) }
+        if found.id == self.job.id {
+            Ok(report(found))
+        } else {
+            Err(Error::refused(NotFound::Job(found.name)).raise())
+        }
     }
 
     /// `None` if it has not settled in time.
@@ -182,10 +189,15 @@ impl Job {
     fn cancel(&self, python: Python<'_>) -> PyResult<()> {
         self.home.wait(python, async {
             match self.client.jobs().cancel_and_wait(&self.job).await {
-                Ok(_) | Err(Error::Refused(Refusal::JobIs(_))) => Ok(()),
-                Err(error) => Err(error),
+                Err(error) if matches!(error.named(), Some(JobRefusal::Is(_))) => Ok(()),
+                cancelled => cancelled.map(drop),
             }
         })
+    }
+
+    fn withdraw(&self, python: Python<'_>, ids: Vec<PyBackedStr>) -> PyResult<()> {
+        let ids: Vec<_> = ids.iter().map(|id| Name::new(&**id)).collect();
+        self.home.wait(python, self.client.jobs().withdraw(&self.job, ids))
     }
 
     fn retry(&self, python: Python<'_>) -> PyResult<()> {
@@ -223,17 +235,17 @@ impl Follower {
 pub struct LargeValue {
     home: Home,
     client: Client,
-    striped: Arc<Striped>,
+    stored: Encrypted<Arc<Striped>>,
 }
 
 #[pymethods]
 impl LargeValue {
     fn read<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
-        PyBytes::new_with(python, self.striped.size as usize, |mut room| {
+        PyBytes::new_with(python, self.stored.content.size as usize, |mut room| {
             let fill = |block: Bytes| {
                 std::future::ready(std::io::Write::write_all(&mut room, &block).map_err(Error::from))
             };
-            self.home.wait(python, self.client.stream_value(self.striped.clone()).try_for_each(fill))
+            self.home.wait(python, self.client.stream_value(self.stored.clone()).try_for_each(fill))
         })
     }
 }

@@ -11,11 +11,10 @@ use pyo3::types::PyBytes;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use tablestack_client::Error;
 use tablestack_protocol::codec;
 use tablestack_protocol::growing::{ConstantId, ValueName};
 use tablestack_protocol::interpreter::{INTERPRETER_VERSION, ToInterpreter, ToWorker, frame};
-use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::limits::{self, MAX_ID_BYTES};
 
 #[pyclass(module = "tablestack._native")]
 pub struct Worker {
@@ -123,11 +122,7 @@ impl Worker {
     }
 
     fn send(&mut self, mailbox: &str, body: &[u8]) -> PyResult<()> {
-        if body.len() > MAX_MESSAGE_BYTES {
-            return Err(
-                Error::TooLarge { what: "a message", size: body.len(), limit: MAX_MESSAGE_BYTES }.raise()
-            );
-        }
+        limits::MESSAGE.check(body.len()).map_err(|refusal| refusal.raise())?;
         if !(1..=MAX_ID_BYTES).contains(&mailbox.len()) || mailbox.contains('\0') {
             return Err(PyValueError::new_err("a mailbox's name has 1 to 200 bytes, and no NUL"));
         }

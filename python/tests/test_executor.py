@@ -42,9 +42,71 @@ def test_a_map_raises_in_order_and_can_time_out_or_be_cancelled(cluster):
     with pytest.raises(concurrent.futures.TimeoutError):
         next(executor.map(time.sleep, [1000], timeout=0.01))
     sleeps = executor.map(time.sleep, [1000])
-    executor.shutdown(cancel_futures=True)
+    executor.cancel()
+    executor.shutdown()
     with pytest.raises(concurrent.futures.CancelledError):
         next(sleeps)
+
+
+def note_and_wait(folder, number):
+    (folder / f"began-{number}").touch()
+    while not (folder / "go").exists():
+        time.sleep(0.01)
+    return number
+
+
+def test_cancelling_futures_spares_the_calls_that_have_begun(cluster, tmp_path):
+    executor = cluster.executor()
+    futures = [executor.submit(note_and_wait, tmp_path, number) for number in range(300)]
+    later = executor.submit(id, futures[0])
+    until(lambda: any(tmp_path.iterdir()))
+    executor.shutdown(wait=False, cancel_futures=True)
+    until(lambda: sum(not future.cancelled() for future in futures) == len(list(tmp_path.iterdir())))
+    (tmp_path / "go").touch()
+    began = sorted(int(path.name.split("-")[1]) for path in tmp_path.glob("began-*"))
+    assert [future.result() for future in futures if not future.cancelled()] == began
+    assert later.cancelled()
+
+
+def test_a_map_that_fails_withdraws_its_other_calls_and_no_others(cluster, tmp_path):
+    with cluster.executor() as executor:
+        results = executor.map(note_and_wait, [tmp_path] * 300, range(300), timeout=0)
+        other = executor.submit(abs, -1)
+        with pytest.raises(concurrent.futures.TimeoutError):
+            next(results)
+        until(lambda: executor.report().skipped + len(list(tmp_path.iterdir())) == 300)
+        (tmp_path / "go").touch()
+    assert other.result() == 1
+
+
+class Exits:
+    def __reduce__(self):
+        return sys.exit, (2,)
+
+
+def test_a_result_or_a_callback_that_exits_hangs_no_other_future(executor):
+    with pytest.raises(tablestack.Error, match="cannot be loaded"):
+        executor.submit(Exits).result(60)
+    sleep = executor.submit(time.sleep, 0.5)
+    sleep.add_done_callback(lambda _: threading.current_thread() is threading.main_thread() or sys.exit())
+    sleep.result(60)
+    assert executor.submit(abs, -1).result(60) == 1
+
+
+def test_no_call_sees_what_another_did_to_its_function(executor):
+    def push(items, item):
+        items.append(item)
+        return len(items)
+
+    assert list(executor.map(functools.partial(push, []), range(50))) == [1] * 50
+
+
+def test_a_function_sees_a_global_that_hides_a_builtin_later(executor):
+    notebook = {"__name__": "__main__"}
+    exec("def read(): return max", notebook)
+    assert executor.submit(notebook["read"]).result() is max
+    notebook["max"] = 3
+    assert executor.submit(notebook["read"]).result() == 3
 
 
 def test_threads_may_share_it(executor):
@@ -158,7 +220,8 @@ def test_cancelling_ends_the_interpreter_and_its_children(cluster, tmp_path):
     until((tmp_path / "pids").exists)
     with pytest.raises(concurrent.futures.TimeoutError):
         future.result(0.01)
-    executor.shutdown(cancel_futures=True)
+    executor.cancel()
+    executor.shutdown()
     assert future.cancelled() and later.cancelled()
     until(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
     with pytest.raises(RuntimeError, match="no more tasks"):

@@ -85,6 +85,51 @@ def test_a_write_that_is_given_up_leaves_the_old_file(files, name):
     assert files.cat(name) == b"new"
 
 
+def test_a_block_that_raises_leaves_the_old_file_whatever_wraps_it(files, name):
+    files.pipe(name, b"old")
+    url = f"tablestack:///{name}"
+    for opener in [
+        lambda: files.open(name, "w"),
+        lambda: files.open(name, "wb", compression="gzip"),
+        lambda: fsspec.open(url, "wb"),
+        lambda: fsspec.open(url, "w", compression="gzip"),
+    ]:
+        with pytest.raises(KeyError), opener() as file:
+            file.write("half" if hasattr(file, "encoding") else b"half")
+            raise KeyError
+        assert files.cat(name) == b"old"
+    file = files.open(name, "w")
+    try:
+        file.write("meant")
+        raise KeyError
+    except KeyError:
+        file.close()
+    assert files.cat(name) == b"meant"
+
+
+def test_a_move_onto_its_own_source_loses_nothing(files, name):
+    folder = f"/{name}/d"
+    files.pipe({f"{folder}/f": b"only", f"{folder}/g": b"g", f"{folder}/deep/f": b"other"})
+    for source, target in [
+        (f"{folder}/", folder),
+        (f"{folder}/*", f"{folder}/"),
+        ([f"{folder}/f"], f"{folder}/"),
+    ]:
+        files.mv(source, target, recursive=True)
+    for source, target in [
+        (f"{folder}/", f"{folder}/in"),
+        ([f"{folder}/f", f"{folder}/deep/f"], f"/{name}/"),
+    ]:
+        with pytest.raises(OSError, match="would overwrite"):
+            files.mv(source, target, recursive=True)
+    files.mv(f"{folder}/", f"/{name}/new/", recursive=True, maxdepth=1)
+    assert files.cat(files.find(name)) == {
+        f"/{name}/new/f": b"only",
+        f"/{name}/new/g": b"g",
+        f"{folder}/deep/f": b"other",
+    }
+
+
 def test_errors_are_those_of_any_file_system(files, name):
     files.pipe(f"/{name}/file", b"")
     assert abs(files.modified(f"/{name}/file") - datetime.now(timezone.utc)) < timedelta(hours=1)

@@ -17,9 +17,10 @@ def test_tasks_arrive_in_pandas_with_their_types(cluster, name):
 def test_values_and_nulls(cluster):
     rows = "(1, 0.5, true, 'a', date '2020-02-03'), (null, null, null, null, null), (2, 1.5, false, '', null)"
     table = cluster.query(f"select * from (values {rows})")
-    kinds = [pyarrow.int64(), pyarrow.float64(), pyarrow.bool_(), pyarrow.string(), pyarrow.date32()]
+    kinds = [pyarrow.int32(), pyarrow.float64(), pyarrow.bool_(), pyarrow.string(), pyarrow.date32()]
     assert table.schema.types == kinds
     assert table[2].to_pylist() == [True, None, False] and table[3].to_pylist() == ["a", None, ""]
+    assert cluster.query("select sum(9007199254740993)")[0].to_pylist() == [9007199254740993]
     assert cluster.query("select job, tasks from jobs where false").shape == (0, 2)
     with pytest.raises(tablestack.QueryError, match="nowhere"):
         cluster.query("select * from nowhere")

@@ -7,11 +7,10 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::AsFd;
 use std::path::Path;
+use tablestack_client::Client;
 use tablestack_client::submit::{Pace, Submission};
-use tablestack_client::{Client, Error};
 use tablestack_jobfile::generate::Recipe;
-use tablestack_protocol::Refusal;
-use tablestack_protocol::jobs::Job;
+use tablestack_protocol::jobs::{Job, JobRefusal};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -43,7 +42,9 @@ pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
 pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Job> {
     let name = submission.job().name.clone();
     match submission.send(input).await {
-        Err(error @ Error::Refused(Refusal::DifferentFile(_))) => Err(Exit::Usage.because(error)),
+        Err(error) if matches!(error.named(), Some(JobRefusal::DifferentFile(_))) => {
+            Err(Exit::Usage.because(error))
+        }
         sent => {
             sent.with_context(|| format!("job {name} is not fully saved; submit it again with --name {name}"))
         }

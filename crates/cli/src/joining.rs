@@ -1,14 +1,14 @@
 //! How a store that is starting finds out which one it is.
 //!
-//! A founding store is in its file, and one that has run before is in its folder's map. Only a later
-//! store with an empty folder has to ask the cluster.
+//! One of the cluster's initial stores is listed in `store.toml`, and a store that has run before is in the map in
+//! its data folder. Only a later store with an empty folder has to ask the cluster.
 
+use crate::bootstrap::StoreFile;
 use crate::commands::store::Args;
-use crate::founding::StoreFile;
 use crate::global::connect;
 use crate::{Exit, Global, block_on};
+use tablestack_protocol::admin::AddStore;
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Store};
-use tablestack_protocol::membership::AddStore;
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_store::StoreError;
 
@@ -18,10 +18,13 @@ pub fn identify(
     file: &StoreFile,
     global: &Global,
 ) -> anyhow::Result<(NodeId, Option<ClusterMap>)> {
+    if let Some(address) = &args.join {
+        tablestack_store::check_joining(&args.data, address, &file.map())?;
+    }
     let (named, member) = (args.node.map(NodeId), tablestack_store::member_in(&args.data)?);
-    let is_founder = named.is_some_and(|node| node.0 as usize <= file.access.stores.len());
+    let is_initial_store = named.is_some_and(|node| node.0 as usize <= file.access.stores.len());
     match named.or(member) {
-        Some(node) if is_founder || member.is_some() || args.found => Ok((node, None)),
+        Some(node) if is_initial_store || member.is_some() || args.bootstrap => Ok((node, None)),
         _ => block_on(ask_cluster(args, file, global)).map(|(node, map)| (node, Some(map))),
     }
 }
@@ -31,12 +34,14 @@ async fn ask_cluster(args: &Args, file: &StoreFile, global: &Global) -> anyhow::
     if global.cluster.is_some() {
         access.stores.extend(global.access()?.stores);
     }
+    // No map has this one yet, and it does not answer.
+    access.stores.retain(|address| Some(address) != args.join.as_ref());
     let client = connect(&access, global.timeout).await?;
     let find = |map: &ClusterMap| match &args.join {
         Some(address) => map.store_at(address),
         None => args.node.map(NodeId).filter(|node| map.stores.contains_key(node)),
     };
-    // Any store's word will do for one that was wiped, since the map partition may be waiting for it.
+    // A store that was wiped takes the map from any store, since the map partition may be waiting for its return.
     let mut map = ClusterMap::clone(&client.map());
     if find(&map).is_none() {
         if let Some(address) = &args.join {

@@ -6,7 +6,7 @@ use serde::Serialize;
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
 
-/// Rows and disk are given back in the background, and are taken to be once nothing has for this long.
+/// Rows and disk are freed in the background. That counts as finished once nothing is freed for this long.
 const SETTLED: Duration = Duration::from_secs(20);
 
 /// Of all stores together.

@@ -3,9 +3,10 @@
 //! Data goes to standard output, through [`output`]; progress and logs go to standard error. A command
 //! fails by returning an error, and [`exit`] chooses the exit code.
 
+pub mod bootstrap;
+mod catalog;
 pub mod commands;
 pub mod exit;
-pub mod founding;
 pub mod global;
 mod issuer;
 pub mod job_file;

@@ -1,14 +1,16 @@
 //! Joins a store, its SQL service and its HTTP port, none of which starts another.
 
+use crate::catalog::CATALOG;
 use futures::future::BoxFuture;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use tablestack_engine::Database;
 use tablestack_net::{Access, Connection, Gate};
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::{Epoch, PartitionId, Refusal};
-use tablestack_sql::{Kernel, Limits, Server};
-use tablestack_store::{Images, Instruments, QUERY_THREADS, Queries, Settings};
+use tablestack_sql::{Limits, Server};
+use tablestack_store::{Instruments, QUERY_THREADS, Queries, Settings, Snapshots};
 
 struct Service {
     sql: Server,
@@ -17,7 +19,7 @@ struct Service {
     gate: Gate,
 }
 
-struct StoreImages(Images);
+struct StoreSnapshots(Snapshots);
 
 /// `addresses` are for SQL and for HTTP. One that is missing is any port of the host at which the store listens.
 pub fn start(
@@ -37,6 +39,7 @@ pub fn start(
     let (sql, http, access, gate) = (sql?, http?, store.access.clone(), gate.clone());
     tracing::info!(sql = %sql.local_addr()?, http = %http.local_addr()?, "serving SQL and HTTP");
     let settings = tablestack_sql::Settings {
+        catalog: &CATALOG,
         access: access.clone(),
         gate: gate.clone(),
         node: store.node,
@@ -49,8 +52,8 @@ pub fn start(
 }
 
 impl Queries for Service {
-    fn serve(&self, connection: Connection, images: Images) -> BoxFuture<'_, ()> {
-        Box::pin(async move { self.sql.serve(connection, &StoreImages(images)).await })
+    fn serve(&self, connection: Connection, snapshots: Snapshots) -> BoxFuture<'_, ()> {
+        Box::pin(async move { self.sql.serve(connection, &StoreSnapshots(snapshots)).await })
     }
 
     fn watch(&self, instruments: Instruments) -> io::Result<()> {
@@ -62,8 +65,12 @@ impl Queries for Service {
     }
 }
 
-impl tablestack_sql::Images for StoreImages {
-    fn image(&self, partition: PartitionId, epoch: Epoch) -> BoxFuture<'_, Result<Arc<Kernel>, Refusal>> {
+impl tablestack_sql::Snapshots for StoreSnapshots {
+    fn snapshot(
+        &self,
+        partition: PartitionId,
+        epoch: Epoch,
+    ) -> BoxFuture<'_, Result<Arc<Database>, Refusal>> {
         Box::pin(self.0.get(partition, epoch))
     }
 

@@ -37,7 +37,7 @@ impl Usage {
         Usage { cpu_micros: own.cpu_micros.map(|own| own + of_children), ..own }
     }
 
-    /// The peak stays that of the processes' whole lives.
+    /// The peak is still that since the processes started.
     pub fn since(self, earlier: Usage) -> Usage {
         let growth = |now: Option<u64>, before: Option<u64>| now?.checked_sub(before?);
         Usage {

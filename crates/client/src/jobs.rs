@@ -1,20 +1,25 @@
 //! Watching and steering jobs that have been submitted.
 
+use crate::cipher;
 use crate::{Client, Error, Result};
+use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use std::pin::pin;
 use std::time::Duration;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::jobs::{AwaitRound, GetJob, Job, ListJobs, RemoveJob, RetryJob, StopJob};
+use tablestack_protocol::encrypted::Encrypted;
+use tablestack_protocol::jobs::{
+    AwaitRound, GetJob, Job, JobRefusal, ListJobs, RemoveJob, RetryJob, StopJob,
+};
 use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
 };
-use tablestack_protocol::{JobId, PartitionId, Refusal, TaskRef};
+use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
 use tokio::time::timeout;
 
-/// Stands for the newest job, unless a job has this very name.
+/// The name that stands for the newest job, unless a job is really called that.
 pub const LAST: &str = "last";
 /// How often [`Jobs::wait`] reports progress.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
@@ -23,6 +28,16 @@ const BLOCKERS_NAMED: usize = 20;
 
 #[derive(Clone, Copy)]
 pub struct Jobs<'a>(pub(crate) &'a Client);
+
+refusals! {
+    /// A name that the caller gave, and that no partition knows.
+    pub enum NotFound as Declined {
+        #[error("there is no job named {0}; see `tablestack job list`")]
+        Job(Name),
+        #[error("job {job} has no task {task}")]
+        Task { job: Name, task: Name },
+    }
+}
 
 /// Where a task is, and what it waits for.
 #[derive(Clone, Debug)]
@@ -52,11 +67,11 @@ impl Client {
 impl<'a> Jobs<'a> {
     pub async fn get(self, name: &str) -> Result<Job> {
         let found = match self.0.read(PartitionId::MAP, GetJob { name: name.into(), settled: false }).await {
-            Err(Error::Refused(Refusal::NoSuchJob)) if name == LAST => self.list().await?.pop(),
-            Err(Error::Refused(Refusal::NoSuchJob)) => None,
+            Err(error) if error.is(JobRefusal::NoSuchJob) && name == LAST => self.list().await?.pop(),
+            Err(error) if error.is(JobRefusal::NoSuchJob) => None,
             found => Some(found?),
         };
-        found.ok_or_else(|| Error::NoSuchJob(name.into()))
+        found.ok_or_else(|| Error::refused(NotFound::Job(name.into())))
     }
 
     /// All jobs, oldest first.
@@ -77,8 +92,8 @@ impl<'a> Jobs<'a> {
         let get = |settled| GetJob { name: job.name.clone(), settled };
         let same_job = |found: Result<Job>| match found {
             Ok(found) if found.id == job.id => Ok(found),
-            Ok(_) | Err(Error::Refused(Refusal::NoSuchJob)) => Err(Error::NoSuchJob(job.name.clone())),
-            Err(error) => Err(error),
+            Err(error) if !error.is(JobRefusal::NoSuchJob) => Err(error),
+            _ => Err(Error::refused(NotFound::Job(job.name.clone()))),
         };
         let mut settled = pin!(self.0.wait_for(PartitionId::MAP, get(true)));
         loop {
@@ -181,9 +196,11 @@ impl<'a> Jobs<'a> {
     }
 
     async fn printed(self, printed: Printed) -> Result<Vec<u8>> {
-        let start = match printed.start {
-            Content::Small { partition, extent } => self.0.fetch(partition, &[extent]).await?.concat(),
-            Content::Empty | Content::Large(_) => Vec::new(),
+        let start = match printed.start.as_deref() {
+            Some(&Encrypted { content: Content::Small { partition, extent }, key }) => {
+                cipher::apply(key, self.0.fetch(partition, &[extent]).await?.swap_remove(0))
+            }
+            _ => Bytes::new(),
         };
         Ok([&start[..], &printed.end].concat())
     }
@@ -195,11 +212,12 @@ impl<'a> Jobs<'a> {
             (partition, self.0.read(partition, ExplainTask { job: job.id, id: task.into() }).await)
         };
         let mut answers: stream::FuturesUnordered<_> = job.partitions.iter().map(ask).collect();
-        let mut failure = Error::NoSuchTask { job: job.name.clone(), task: task.into() };
+        let mut failure = Error::refused(NotFound::Task { job: job.name.clone(), task: task.into() });
         while let Some((partition, answer)) = answers.next().await {
             match answer {
                 Ok(Some(explanation)) => return Ok((partition, explanation)),
-                Ok(None) | Err(Error::Refused(Refusal::NoSuchJob)) => {}
+                Ok(None) => {}
+                Err(error) if error.is(JobRefusal::NoSuchJob) => {}
                 Err(error) => failure = error,
             }
         }

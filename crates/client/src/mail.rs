@@ -17,13 +17,12 @@
 //! # }
 //! ```
 
-use crate::content::{Attachment, batch_len};
-use crate::{Client, Error, Result};
+use crate::content::{Blob, batch_len};
+use crate::{Client, Error, Result, cipher};
 use bytes::Bytes;
-use tablestack_protocol::content::Content;
-use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
+use tablestack_protocol::content::{Content, NewContent};
 use tablestack_protocol::mail::{self, Body, Inbox, Message, Receive, RemoveMailbox, SendMail};
-use tablestack_protocol::{Name, PartitionId, Refusal};
+use tablestack_protocol::{Name, PartitionId, Refusal, limits};
 
 /// A mailbox exists from its first use.
 #[derive(Clone)]
@@ -63,7 +62,16 @@ pub struct Step {
 
 impl Client {
     pub fn mailbox(&self, name: &str) -> Mailbox {
-        Mailbox { client: self.clone(), name: name.into(), home: self.map().mailbox_home(name) }
+        Mailbox { client: self.clone(), name: name.into(), home: self.map().home_of(name) }
+    }
+
+    /// A message's body or a constant: inline if it is small, and otherwise encrypted in `blob`.
+    pub(crate) fn pack_body(&self, blob: &mut Blob, body: Bytes) -> Body<NewContent> {
+        if body.len() <= limits::INLINE_BODY_BYTES {
+            return Body::Inline(body);
+        }
+        let fill = |room: &mut [u8]| room.copy_from_slice(&body);
+        Body::Stored(cipher::add_encrypted(blob, self.new_content_key(), body.len(), fill))
     }
 }
 
@@ -76,17 +84,17 @@ impl Mailbox {
     /// Sends many messages in order, about a megabyte to a transaction. An error after the first
     /// transaction is [`Halfway`](Error::Halfway), and those that were saved are then the first so many.
     pub async fn send_all(&self, sender: &str, mut bodies: &[Bytes]) -> Result<()> {
-        check_size("a mailbox's name", self.name.len(), MAX_ID_BYTES)?;
-        check_size("a sender's name", sender.len(), MAX_ID_BYTES)?;
-        bodies.iter().try_for_each(|body| check_size("a message", body.len(), MAX_MESSAGE_BYTES))?;
+        limits::NAME.check(self.name.len())?;
+        limits::NAME.check(sender.len())?;
+        bodies.iter().try_for_each(|body| limits::MESSAGE.check(body.len()))?;
         let mut has_saved = false;
         while !bodies.is_empty() {
             let batch;
             (batch, bodies) = bodies.split_at(batch_len(bodies.iter().map(Bytes::len)));
-            let mut attachment = Attachment::default();
-            let bodies = batch.iter().map(|body| attachment.add_body(body.clone())).collect();
+            let mut blob = Blob::default();
+            let bodies = batch.iter().map(|body| self.client.pack_body(&mut blob, body.clone())).collect();
             let send = SendMail { sender: sender.into(), mailbox: self.name.clone(), bodies };
-            let sent = self.client.call_with(self.home, send, attachment.into_bytes()).await;
+            let sent = self.client.call_with(self.home, send, blob.into_bytes()).await;
             sent.map_err(|error| if has_saved { Error::Halfway(error.into()) } else { error })?;
             has_saved = true;
         }
@@ -104,14 +112,15 @@ impl Mailbox {
     }
 
     /// Takes a step, and returns the mailbox's new version. If another receiver has taken one since the
-    /// delivery, this is refused with [`MailboxChanged`](Refusal::MailboxChanged), and does nothing.
+    /// delivery, this is refused with [`MailboxChanged`](mail::MailRefusal::MailboxChanged), and does nothing.
     pub async fn commit(&self, Step { version, consume, state, sends }: Step) -> Result<u64> {
-        check_size("a mailbox's state", state.len(), MAX_STATE_BYTES)?;
-        sends.iter().try_for_each(|(_, body)| check_size("a message", body.len(), MAX_MESSAGE_BYTES))?;
-        let mut attachment = Attachment::default();
-        let sends = sends.into_iter().map(|(to, body)| (to, attachment.add_body(body))).collect();
+        limits::STATE.check(state.len())?;
+        sends.iter().try_for_each(|(_, body)| limits::MESSAGE.check(body.len()))?;
+        let mut blob = Blob::default();
+        let sends =
+            sends.into_iter().map(|(to, body)| (to, self.client.pack_body(&mut blob, body))).collect();
         let step = mail::Step { mailbox: self.name.clone(), version, consume: consume as u32, state, sends };
-        self.client.call_with(self.home, step, attachment.into_bytes()).await
+        self.client.call_with(self.home, step, blob.into_bytes()).await
     }
 
     /// Deletes the mailbox, with its state and messages.
@@ -136,17 +145,19 @@ impl Mailbox {
     }
 
     async fn open(&self, messages: Vec<Message>) -> Result<Vec<Letter>> {
-        let stored = messages.iter().filter_map(|message| match message.body {
-            Body::Stored(Content::Small { partition, extent }) => Some((partition, extent)),
+        let stored = messages.iter().filter_map(|message| match message.body.stored() {
+            Some(&Content::Small { partition, extent }) => Some((partition, extent)),
             _ => None,
         });
         let mut fetched = self.client.fetch_scattered(&stored.collect::<Vec<_>>()).await?.into_iter();
         let letter = |Message { sender, seq, body }| {
             let body = match body {
                 Body::Inline(bytes) => Some(bytes),
-                Body::Stored(Content::Empty) => Some(Bytes::new()),
-                Body::Stored(Content::Small { .. }) => fetched.next(),
-                Body::Stored(Content::Large(_)) => None,
+                Body::Stored(stored) => match stored.content {
+                    Content::Empty => Some(Bytes::new()),
+                    Content::Small { .. } => fetched.next().map(|bytes| cipher::apply(stored.key, bytes)),
+                    Content::Large(_) => None,
+                },
             };
             Ok(Letter { sender, seq, body: body.ok_or(Refusal::NoBytes)? })
         };
@@ -181,8 +192,4 @@ impl Step {
         self.sends.push((mailbox.into(), body.into()));
         self
     }
-}
-
-fn check_size(what: &'static str, size: usize, limit: usize) -> Result<()> {
-    if size > limit { Err(Error::TooLarge { what, size, limit }) } else { Ok(()) }
 }

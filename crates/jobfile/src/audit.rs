@@ -39,6 +39,8 @@ pub enum Violation {
     EarlyStart { task: Name, earlier: Name, by: Duration },
     #[error("task {task:?} held its slots for {held:?}, though it must sleep for {sleep_ms} ms")]
     ShortSleep { task: Name, held: Duration, sleep_ms: u64 },
+    #[error("task {0:?} was recorded before its work had ended")]
+    EarlyResult(Name),
     #[error("worker {worker} has {slots} slots, but was using {busy} when task {task:?} started")]
     Overfull { worker: Name, slots: u32, busy: u64, task: Name },
     #[error("file {0} has the wrong bytes")]
@@ -88,7 +90,9 @@ struct Row {
 #[derive(Clone, Copy)]
 struct Lease {
     worker: WorkerId,
+    leased_at: Time,
     started_at: Time,
+    ended_at: Time,
     finished_at: Time,
 }
 
@@ -151,17 +155,19 @@ impl<'a> Audit<'a> {
             return Err(Violation::NotDone { task, state: found.state });
         }
         let worker = found.worker.filter(|worker| self.workers.contains_key(worker));
-        let (Some(worker), Some(started_at), Some(finished_at)) =
-            (worker, found.started_at, found.finished_at)
+        let (Some(worker), Some(leased_at), Some(started_at), Some(ended_at), Some(finished_at)) =
+            (worker, found.leased_at, found.started_at, found.ended_at, found.finished_at)
         else {
             return Err(Violation::Incomplete(task));
         };
-        row.lease = Some(Lease { worker, started_at, finished_at });
-        let held = finished_at.since(started_at);
+        row.lease = Some(Lease { worker, leased_at, started_at, ended_at, finished_at });
+        let held = ended_at.since(started_at);
         if found.result != Some(expected.result) {
             Err(Violation::WrongResult(task))
-        } else if finished_at < started_at || held < Duration::from_millis(expected.sleep_ms) {
+        } else if ended_at < started_at || held < Duration::from_millis(expected.sleep_ms) {
             Err(Violation::ShortSleep { task, held, sleep_ms: expected.sleep_ms })
+        } else if finished_at < ended_at {
+            Err(Violation::EarlyResult(task))
         } else if found.attempts == 0 || (found.attempts > 1 && !self.allow_reruns) {
             Err(Violation::Attempts { task, attempts: found.attempts })
         } else {
@@ -169,20 +175,22 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// A task is given its inputs with its lease. So a lease that is too early counts, however long it then lay in a reserve.
     fn check_order(&mut self) {
         let lease = |index: u32| self.rows[index as usize].and_then(|row| row.lease);
         let id = |index: u32| self.expected.tasks[index as usize].id.clone();
         for &(earlier, later) in &self.expected.edges {
             if let (Some(first), Some(second)) = (lease(earlier), lease(later))
-                && second.started_at < first.finished_at
+                && let began = second.leased_at.min(second.started_at)
+                && began < first.finished_at
             {
-                let by = first.finished_at.since(second.started_at);
+                let by = first.finished_at.since(began);
                 self.findings.add(Violation::EarlyStart { task: id(later), earlier: id(earlier), by });
             }
         }
     }
 
-    /// Replays each worker's leases in order of time. A slot may be taken at the instant it is freed.
+    /// Replays each worker's tasks in order of time. A slot may be taken at the instant it is freed.
     fn check_capacity(&mut self) {
         let mut leases: HashMap<WorkerId, Vec<u32>> = HashMap::default();
         for (index, row) in (0..).zip(&self.rows) {
@@ -203,7 +211,7 @@ impl<'a> Audit<'a> {
         for &index in tasks {
             let lease = self.rows[index as usize]?.lease?;
             let slots = i64::from(self.expected.tasks[index as usize].slots);
-            changes.extend([(lease.started_at, slots, index), (lease.finished_at, -slots, index)]);
+            changes.extend([(lease.started_at, slots, index), (lease.ended_at, -slots, index)]);
         }
         changes.sort_unstable();
         let mut busy = 0;

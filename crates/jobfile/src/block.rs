@@ -7,7 +7,7 @@ use crate::flaw::{Flaw, Problem};
 use crate::line::{Definition, Id, Line, salvage_id};
 use crate::names::Key;
 use crate::source::Text;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use std::ops::Range;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::tasks::Work;
@@ -78,8 +78,16 @@ impl Pairs {
 
 impl<T> Block<T> {
     pub fn parse(text: &Text, mut payload: impl FnMut(Definition) -> T) -> Block<T> {
-        let mut block = Block { names: vec![], tasks: vec![], payloads: vec![], flaw: None, lists: vec![] };
-        let mut locals = HashMap::default();
+        // Growing these would copy them several times over.
+        let (lines, names) = (text.line_count, 2 * text.line_count);
+        let mut block = Block {
+            names: Vec::with_capacity(names),
+            tasks: Vec::with_capacity(lines),
+            payloads: Vec::with_capacity(lines),
+            flaw: None,
+            lists: Vec::with_capacity(4 * lines),
+        };
+        let mut locals = HashMap::with_capacity(names);
         for (bytes, number) in text.lines().zip(text.first_line..=u32::MAX) {
             match Line::parse(bytes) {
                 Ok(line) => {

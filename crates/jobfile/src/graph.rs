@@ -10,6 +10,7 @@
 use crate::block::{Block, Ties};
 use crate::flaw::{Flaw, Problem};
 use crate::names::{Key, Names};
+use smallvec::SmallVec;
 use std::mem;
 use tablestack_protocol::Name;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
@@ -27,6 +28,8 @@ pub(crate) struct Graph {
     indexes: Names<Index>,
     tasks: Vec<Task>,
     open: Vec<Option<Open>>,
+    /// By slot too. They are kept apart, since only a flaw makes anybody read them.
+    labels: Vec<Label>,
     free: Vec<Slot>,
     newly_sound: Vec<Index>,
     /// Tasks and edges to read before the next search for a cycle.
@@ -42,15 +45,19 @@ struct Task {
 
 struct Open {
     index: Index,
-    name: Name,
-    /// The first line that mentions it, and that line's task.
-    mention: (u32, Name),
     /// Its `messages`, once it is defined.
     declared: Option<u32>,
     sent: u32,
     /// Its edges from open tasks.
     waits: u64,
-    followers: Vec<Slot>,
+    followers: SmallVec<[Slot; 4]>,
+}
+
+/// What a flaw says of an open task.
+struct Label {
+    name: Name,
+    /// The first line that mentions it, and that line's task.
+    mention: (u32, Name),
 }
 
 impl Graph {
@@ -76,12 +83,12 @@ impl Graph {
     pub fn finish(&mut self) -> Result<u64, Flaw> {
         let open = || self.open.iter().flatten();
         if let Some(unknown) = open().filter(|task| task.declared.is_none()).min_by_key(|task| task.index) {
-            let (line, by) = &unknown.mention;
-            return Err(Flaw::new(*line, by, Problem::Unknown(unknown.name.clone())));
+            let Label { name, mention: (line, by) } = self.label(unknown);
+            return Err(Flaw::new(*line, by, Problem::Unknown(name.clone())));
         }
         if let Some(short) = open().filter(|task| !task.has_all_mail()).min_by_key(|task| task.index) {
             let problem = Problem::WrongCount { declared: short.declared.unwrap_or(0), sent: short.sent };
-            return Err(Flaw::new(self.tasks[short.index as usize].line, &short.name, problem));
+            return Err(Flaw::new(self.tasks[short.index as usize].line, &self.label(short).name, problem));
         }
         self.refuse_cycles()?;
         Ok(self.tasks.len() as u64)
@@ -118,16 +125,27 @@ impl Graph {
             if self.tasks.len() == MAX_TASKS {
                 return Err(Flaw::new(by.line, block.name(by.name), Problem::TooManyTasks));
             }
-            let slot = self.free.pop().unwrap_or_else(|| {
-                self.open.push(None);
-                self.open.len() as Slot - 1
-            });
-            let (name, mention) = (name.name.clone(), (by.line, block.name(by.name).clone()));
-            self.open[slot as usize] =
-                Some(Open { index, name, mention, declared: None, sent: 0, waits: 0, followers: Vec::new() });
+            let label = Label { name: name.name.clone(), mention: (by.line, block.name(by.name).clone()) };
+            let slot = self.open_new(index, label);
             self.tasks.push(Task { line: 0, slot });
         }
         Ok(indexes)
+    }
+
+    fn open_new(&mut self, index: Index, label: Label) -> Slot {
+        let open = Some(Open { index, declared: None, sent: 0, waits: 0, followers: SmallVec::new() });
+        let Some(slot) = self.free.pop() else {
+            self.open.push(open);
+            self.labels.push(label);
+            return self.open.len() as Slot - 1;
+        };
+        self.open[slot as usize] = open;
+        self.labels[slot as usize] = label;
+        slot
+    }
+
+    fn label(&self, task: &Open) -> &Label {
+        &self.labels[self.tasks[task.index as usize].slot as usize]
     }
 
     fn define<T>(&mut self, block: &Block<T>, ties: &Ties, indexes: &[Index]) -> Result<(), Flaw> {
@@ -179,7 +197,7 @@ impl Graph {
             next += 1;
             let slot = mem::replace(&mut self.tasks[index as usize].slot, SOUND);
             self.free.push(slot);
-            for follower in self.open[slot as usize].take().map_or(Vec::new(), |open| open.followers) {
+            for follower in self.open[slot as usize].take().map(|open| open.followers).unwrap_or_default() {
                 self.open_mut(follower).waits -= 1;
                 self.note_if_sound(follower);
             }
@@ -239,8 +257,8 @@ impl Graph {
         let line = |task: &Open| self.tasks[task.index as usize].line;
         let last = (0..ring.len()).max_by_key(|&position| line(ring[position])).unwrap_or(0);
         ring.rotate_left(last);
-        let names = ring.iter().map(|task| task.name.clone()).collect();
-        Flaw::new(line(ring[0]), &ring[0].name, Problem::Cycle(names))
+        let names = ring.iter().map(|task| self.label(task).name.clone()).collect();
+        Flaw::new(line(ring[0]), &self.label(ring[0]).name, Problem::Cycle(names))
     }
 }
 

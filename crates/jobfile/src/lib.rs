@@ -17,6 +17,7 @@ mod flaw;
 pub mod generate;
 mod graph;
 mod line;
+mod lookahead;
 mod names;
 mod placement;
 pub mod plan;

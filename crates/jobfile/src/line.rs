@@ -1,7 +1,7 @@
 //! One line of a job file. Parsing is strict: what is not understood is refused, never ignored.
 
 use crate::exec::Exec;
-use crate::source::MAX_LINE_BYTES;
+use crate::source::check_length;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, de::DeserializeSeed};
@@ -101,9 +101,7 @@ struct Rename {
 impl<'a> Line<'a> {
     /// The error says what is wrong, but not where.
     pub fn parse(bytes: &'a [u8]) -> Result<Line<'a>, String> {
-        if bytes.len() > MAX_LINE_BYTES {
-            return Err(format!("a line may have at most {} MiB; split the task", MAX_LINE_BYTES >> 20));
-        }
+        check_length(bytes)?;
         if bytes.trim_ascii().is_empty() {
             return Err("the line is empty; each line must be one JSON object".into());
         }
@@ -141,7 +139,7 @@ impl<'a> Fields<'a> {
             renames: sim.renames.into_iter().map(|Object(rename)| (rename.from, rename.to)).collect(),
             deletes: sim.deletes,
         };
-        let reads = || sim.reads.iter().map(|Str(path)| &**path).collect();
+        let reads = || Paths::of(sim.reads.iter().map(|Str(path)| &**path));
         let (work, reads) = match exec {
             Some(exec) => {
                 exec.0.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))?

@@ -1,4 +1,5 @@
-//! Chooses each task's partition, when the file first mentions it.
+//! Chooses each task's partition: by its own line if the planner has [looked ahead](crate::lookahead) that far, and
+//! otherwise by its first mention.
 //!
 //! Mail, dependencies and names are cheapest within a partition, and a partition is one thread. So
 //! tasks that belong together stay together, but only up to a bound, beyond which they spread:
@@ -36,10 +37,20 @@ const DIRECTORIES: usize = 1 << 15;
 pub(crate) type Position = u16;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Place {
+pub(crate) struct TaskAddress {
     pub position: Position,
     pub number: u32,
     followers: u8,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Unmentioned,
+    /// The task that first mentioned it is in a block that is still held.
+    Awaited {
+        by: Index,
+    },
+    Placed(TaskAddress),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,7 +70,7 @@ struct Directory {
 }
 
 pub(crate) struct Placement {
-    places: Vec<Option<Place>>,
+    standings: Vec<Standing>,
     groups: Names<Group>,
     directories: Vec<Option<Directory>>,
     /// How many tasks each partition has, which is also its next task's number.
@@ -77,7 +88,7 @@ pub(crate) struct Placement {
 impl Placement {
     pub fn new(partitions: usize, rotation: usize) -> Placement {
         Placement {
-            places: Vec::new(),
+            standings: Vec::new(),
             groups: Names::default(),
             directories: vec![None; DIRECTORIES],
             numbers: vec![0; partitions],
@@ -89,15 +100,29 @@ impl Placement {
         }
     }
 
-    /// Returns the place of each of the block's names. Those that the block defines go first, since a
-    /// task's own line says the most about it.
-    pub fn place<T>(&mut self, block: &Block<T>, indexes: &[Index], known_tasks: usize) -> Vec<Place> {
-        self.places.resize(known_tasks, None);
+    /// Places the tasks that the block defines.
+    pub fn define<T>(&mut self, block: &Block<T>, indexes: &[Index], known_tasks: usize) {
+        self.standings.resize(known_tasks, Standing::Unmentioned);
         for task in &block.tasks {
             self.place_defined(block, task, indexes);
         }
+        for (name, &index) in block.names.iter().zip(indexes) {
+            if let standing @ Standing::Unmentioned = &mut self.standings[index as usize] {
+                *standing =
+                    Standing::Awaited { by: indexes[block.tasks[name.first_by as usize].name as usize] };
+            }
+        }
+    }
+
+    /// How many of these tasks have no place yet.
+    pub fn awaited(&self, indexes: &[Index]) -> usize {
+        indexes.iter().filter(|&&index| self.address(index).is_none()).count()
+    }
+
+    /// Places the tasks that the block mentions and nobody has defined yet. Returns the place of each of its names.
+    pub fn settle<T>(&mut self, block: &Block<T>, indexes: &[Index]) -> Vec<TaskAddress> {
         let place = |(name, &index): (&Mentioned, &Index)| {
-            self.places[index as usize].unwrap_or_else(|| {
+            self.address(index).unwrap_or_else(|| {
                 let by = &block.tasks[name.first_by as usize];
                 let position = self.choose_for_mentioned(name, by, indexes[by.name as usize]);
                 self.put(index, position)
@@ -122,12 +147,17 @@ impl Placement {
 
     fn place_defined<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) {
         let index = indexes[task.name as usize];
-        let earlier_place = self.places[index as usize].map(|place| place.position);
-        let fixed = earlier_place.or_else(|| self.spread_home(task.output?));
+        let earlier_place = self.address(index).map(|place| place.position);
+        let fixed = earlier_place.or_else(|| match task.output {
+            Some(output) => self.spread_home(output),
+            // It makes no name, so its mail and its edges are all that can cross.
+            None => self.follow_awaiter(index),
+        });
         let home = task.group.and_then(|group| self.join_group(group, fixed));
         let position = fixed
             .or(home)
             .or_else(|| self.directory_home(task.output?))
+            .or_else(|| self.follow_awaiter(index))
             .or_else(|| self.follow_neighbour(block, task, indexes))
             .unwrap_or_else(|| self.next_in_run());
         if earlier_place.is_none() {
@@ -136,6 +166,18 @@ impl Placement {
         if let Some(output) = task.output {
             self.count_writer(output.directory, position);
         }
+    }
+
+    fn address(&self, index: Index) -> Option<TaskAddress> {
+        match self.standings[index as usize] {
+            Standing::Placed(address) => Some(address),
+            Standing::Unmentioned | Standing::Awaited { .. } => None,
+        }
+    }
+
+    fn follow_awaiter(&mut self, index: Index) -> Option<Position> {
+        let Standing::Awaited { by } = self.standings[index as usize] else { return None };
+        self.follow(by)
     }
 
     fn follow_neighbour<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) -> Option<Position> {
@@ -185,11 +227,12 @@ impl Placement {
     }
 
     fn follow(&mut self, leader: Index) -> Option<Position> {
-        let place = self.places[leader as usize]?;
+        let place = self.address(leader)?;
         if place.followers == FOLLOWERS || self.is_overloaded(place.position) {
             return None;
         }
-        self.places[leader as usize] = Some(Place { followers: place.followers + 1, ..place });
+        self.standings[leader as usize] =
+            Standing::Placed(TaskAddress { followers: place.followers + 1, ..place });
         Some(place.position)
     }
 
@@ -211,12 +254,13 @@ impl Placement {
         u64::from(excess) * self.loads.len() as u64 > self.placed + self.placed / 32
     }
 
-    fn put(&mut self, index: Index, position: Position) -> Place {
-        let place = Place { position, number: self.numbers[position as usize], followers: 0 };
+    fn put(&mut self, index: Index, position: Position) -> TaskAddress {
+        let place = TaskAddress { position, number: self.numbers[position as usize], followers: 0 };
         self.numbers[position as usize] += 1;
         self.loads[position as usize] += 1;
         self.placed += 1;
-        *self.places[index as usize].insert(place)
+        self.standings[index as usize] = Standing::Placed(place);
+        place
     }
 }
 

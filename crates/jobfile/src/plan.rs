@@ -1,30 +1,30 @@
 //! Turns a job file into the calls that submit it.
 //!
 //! The file is [parsed](parse) in blocks, which a [`Planner`] takes in order. A plan depends on nothing but
-//! the file, what the job's row fixes, and who is spared in each block, which is pinned with the block's hash.
+//! the file, what the job's row fixes, and the [`Advice`] for each block, which is pinned with the block's hash.
 //! A resumed submission therefore makes the very same chunks again, and the partitions drop those that they have.
 
 use crate::block::Block;
-use crate::flaw::{Flaw, Problem};
+use crate::flaw::{Error, Flaw, Problem};
 use crate::graph::Graph;
-use crate::placement::{Place, Placement, Position};
+use crate::lookahead::{Held, Lookahead};
+use crate::placement::{Placement, Position, TaskAddress};
 use crate::source::{self, Text};
 use bytes::Bytes;
 use std::io::{self, BufRead};
 use std::mem;
 use tablestack_protocol::codec::{self, Encoded};
-use tablestack_protocol::jobs::BlockHash;
+use tablestack_protocol::jobs::{Advice, BlockHash};
 use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
 use tablestack_protocol::{JobId, PartitionId, TaskRef};
 
 /// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
 /// resumed by a program that would place its tasks differently.
-pub const PLAN_VERSION: u32 = 3;
+pub const PLAN_VERSION: u32 = 5;
 
 /// Generous sizes of the encodings, by which chunks are cut.
 const TASK_BYTES: usize = 24;
-const REFERENCE_BYTES: usize = 6;
 const EDGE_BYTES: usize = 10;
 
 #[derive(Debug)]
@@ -33,6 +33,13 @@ pub struct Chunk {
     /// About the size of the encoded call.
     pub bytes: usize,
     pub call: Submit,
+}
+
+/// A block whose tasks have their places.
+#[derive(Debug)]
+pub struct Placed {
+    pub tasks: u32,
+    pub chunks: Vec<Chunk>,
 }
 
 /// A block whose tasks have no places yet.
@@ -63,9 +70,9 @@ pub fn parse_in_parallel(
 
 /// Makes a block's tasks, complete but for their own places and their receivers'.
 fn prepare(text: &Text) -> Parsed {
-    let (mut works, mut ends) = (Vec::new(), Vec::new());
+    let (mut works, mut ends) = (Vec::with_capacity(text.len() / 2), Vec::with_capacity(text.line_count));
     let mut block = Block::parse(text, |task| {
-        codec::encode_into(&task.work, &mut works);
+        codec::encode_versioned_into(&task.work, &mut works);
         ends.push(works.len());
         let (priority, retries, in_steps) =
             (task.priority, task.retries, matches!(task.work, Work::Collect { .. }));
@@ -80,8 +87,23 @@ fn prepare(text: &Text) -> Parsed {
     Parsed { hash: text.hash(), bytes: text.len(), block }
 }
 
+/// Plans a whole file, and spares nobody.
+pub fn whole(
+    job: JobId,
+    partitions: &[PartitionId],
+    blocks: impl Iterator<Item = io::Result<Parsed>>,
+) -> Result<Vec<Placed>, Error> {
+    let (mut planner, mut placed) = (Planner::new(job, partitions), Vec::new());
+    for block in blocks {
+        placed.extend(planner.add(block?, &Advice { spared: Vec::new(), may_wait: true })?);
+    }
+    planner.finish()?;
+    Ok(placed)
+}
+
 pub struct Planner {
     graph: Graph,
+    lookahead: Lookahead,
     placement: Placement,
     /// The chunk that is being filled for each partition.
     filling: Vec<Chunk>,
@@ -93,17 +115,37 @@ impl Planner {
     pub fn new(job: JobId, partitions: &[PartitionId]) -> Planner {
         Planner {
             graph: Graph::default(),
+            lookahead: Lookahead::default(),
             placement: Placement::new(partitions.len(), job.0 as usize),
             filling: partitions.iter().map(|&partition| Chunk::new(job, partition, 0)).collect(),
             full: Vec::new(),
         }
     }
 
-    /// Takes the file's next block, and returns its chunks. After a flaw the planner is of no more use.
-    pub fn add(&mut self, Parsed { mut block, .. }: Parsed, spared: &[u16]) -> Result<Vec<Chunk>, Flaw> {
+    /// Takes the file's next block, and returns those that can now be sent. After a flaw the planner is of no more use.
+    pub fn add(&mut self, Parsed { block, bytes, .. }: Parsed, advice: &Advice) -> Result<Vec<Placed>, Flaw> {
         let indexes = self.graph.add(&block)?;
-        self.placement.spare(spared, block.tasks.len());
-        let places = self.placement.place(&block, &indexes, self.graph.len());
+        if !self.lookahead.is_long() {
+            self.placement.spare(&advice.spared, block.tasks.len());
+        }
+        self.placement.define(&block, &indexes, self.graph.len());
+        self.lookahead.hold(Held { block, indexes, bytes }, advice.may_wait);
+
+        let mut placed = Vec::new();
+        while let Some(held) = self.lookahead.release(|indexes| self.placement.awaited(indexes)) {
+            placed.push(self.sort_into_chunks(held)?);
+        }
+        Ok(placed)
+    }
+
+    /// Checks what only the whole file can show, and returns the number of its tasks. If it is valid, no task is
+    /// awaited, so no block is held any more.
+    pub fn finish(&mut self) -> Result<u64, Flaw> {
+        self.graph.finish()
+    }
+
+    fn sort_into_chunks(&mut self, Held { mut block, indexes, .. }: Held) -> Result<Placed, Flaw> {
+        let places = self.placement.settle(&block, &indexes);
         if let Some(last) = block.tasks.last().filter(|_| self.placement.most_tasks() >= MAX_TASK_NUMBER) {
             return Err(Flaw::new(last.line, block.name(last.name), Problem::TooManyTasks));
         }
@@ -117,20 +159,24 @@ impl Planner {
             (task.number, spec.after, spec.messages) = (place.number, after.len() as u32, ties.messages);
             spec.receivers
                 .extend(block.receivers(ties).iter().map(|&to| self.reference(places[to as usize])));
-            let lists = spec.reads.bytes() + spec.work.bytes().len() + spec.receivers.len() * REFERENCE_BYTES;
-            self.room(place.position, TASK_BYTES + task.id.len() + lists).tasks.push(task);
+            if !spec.needs_sections() {
+                self.put(place.position, task);
+                continue;
+            }
+            for spec in mem::take(spec).into_sections() {
+                self.put(place.position, NewTask { spec, ..task.clone() });
+            }
         }
         self.full.extend(self.filling.iter_mut().filter(|chunk| chunk.bytes > 0).map(Chunk::cut));
-        Ok(mem::take(&mut self.full))
+        Ok(Placed { tasks: block.tasks.len() as u32, chunks: mem::take(&mut self.full) })
     }
 
-    /// Checks what only the whole file can show, and returns the number of its tasks.
-    pub fn finish(&mut self) -> Result<u64, Flaw> {
-        self.graph.finish()
-    }
-
-    fn reference(&self, place: Place) -> TaskRef {
+    fn reference(&self, place: TaskAddress) -> TaskRef {
         TaskRef { partition: self.filling[place.position as usize].partition, number: place.number }
+    }
+
+    fn put(&mut self, position: Position, task: NewTask) {
+        self.room(position, TASK_BYTES + task.id.len() + task.spec.list_bytes()).tasks.push(task);
     }
 
     /// A call for this partition, with room for `bytes` more.

@@ -23,7 +23,9 @@ fn violations(allow_reruns: bool, plant: impl FnOnce(&mut Vec<TaskReport>)) -> V
         attempts: 1,
         worker: Some(WorkerId(1)),
         ready_at: None,
+        leased_at: Some(Time(10_000 * u64::from(number))),
         started_at: Some(Time(10_000 * u64::from(number))),
+        ended_at: Some(Time(10_000 * u64::from(number + 1))),
         finished_at: Some(Time(10_000 * u64::from(number + 1))),
         result: Some(*result),
         error: None,
@@ -65,7 +67,9 @@ fn wrong_rows_are_caught() {
 fn wrong_times_are_caught() {
     assert_caught!(Violation::EarlyStart { .. }, |tasks| tasks[1].started_at = Some(Time(9_999)));
     assert_caught!(Violation::EarlyStart { .. }, |tasks| tasks[2].started_at = Some(Time(19_999)));
+    assert_caught!(Violation::EarlyStart { .. }, |tasks| tasks[1].leased_at = Some(Time(9_999)));
     assert_caught!(Violation::ShortSleep { .. }, |tasks| tasks[0].started_at = Some(Time(1)));
+    assert_caught!(Violation::EarlyResult(_), |tasks| tasks[0].finished_at = Some(Time(9_999)));
     assert_caught!(Violation::Overfull { busy: 3, .. }, |tasks| tasks[3].started_at = Some(Time(29_999)));
 }
 

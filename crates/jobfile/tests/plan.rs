@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Cursor};
 use tablestack_jobfile::generate::{Recipe, Shape};
-use tablestack_jobfile::plan::{Chunk, PLAN_VERSION, Parsed, Planner, parse, parse_in_parallel};
+use tablestack_jobfile::plan::{Chunk, PLAN_VERSION, Parsed, Planner, parse, parse_in_parallel, whole};
 use tablestack_protocol::files::Spread;
-use tablestack_protocol::limits::CALL_BYTES;
+use tablestack_protocol::jobs::Advice;
+use tablestack_protocol::limits::{CALL_BYTES, MAX_STRING_BYTES};
 use tablestack_protocol::{Inode, JobId, PartitionId, TaskRef, codec};
 
 const JOB: JobId = JobId(3);
@@ -16,10 +17,11 @@ fn partitions(count: u16) -> Vec<PartitionId> {
 
 /// The chunks of a valid job, when nobody is spared.
 fn plan(blocks: impl Iterator<Item = io::Result<Parsed>>, partition_count: u16) -> Vec<Chunk> {
-    let mut planner = Planner::new(JOB, &partitions(partition_count));
-    let chunks = blocks.flat_map(|block| planner.add(block.unwrap(), &[]).unwrap()).collect();
-    planner.finish().unwrap();
-    chunks
+    whole(JOB, &partitions(partition_count), blocks)
+        .unwrap()
+        .into_iter()
+        .flat_map(|block| block.chunks)
+        .collect()
 }
 
 fn reversed(file: &[u8]) -> Vec<u8> {
@@ -115,7 +117,7 @@ fn a_change_of_plan_has_a_new_version() {
         let after = if task > 0 { format!(r#""0","{}""#, task / 3) } else { String::new() };
         format!(r#"{{"id":"{task}",{group}"after":[{after}],"sim":{{}}}}"#) + "\n"
     };
-    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (3, "5488cd0152304d57"));
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (5, "1e0f6a7b967c41fa"));
 }
 
 #[test]
@@ -124,7 +126,7 @@ fn so_has_a_change_in_where_writers_go() {
         let path = format!("/{}/{task}", task.trailing_zeros());
         format!(r#"{{"id":"{task}","sim":{{"writes":[{{"path":"{path}","bytes":1}}]}}}}"#) + "\n"
     };
-    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (3, "222633352aa731b7"));
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (5, "222633352aa731b7"));
 }
 
 fn hash_of_plan(line: impl Fn(u32) -> String) -> String {
@@ -167,6 +169,38 @@ fn writers_go_where_their_names_will_be() {
 }
 
 #[test]
+fn a_writer_that_is_mentioned_long_before_its_line_still_goes_to_its_directory() {
+    const WIDTH: u32 = 40_000;
+    let line = |task: u32| {
+        let (sends, messages) = match task < WIDTH {
+            true => (format!(r#"{{"to":"{}","bytes":1}}"#, WIDTH + task * 7919 % WIDTH), 0),
+            false => (String::new(), 1),
+        };
+        let writes = format!(r#"{{"path":"/{}/{task}","bytes":1}}"#, task % WIDTH / 50);
+        format!(r#"{{"id":"{task}","messages":{messages},"sim":{{"writes":[{writes}],"sends":[{sends}]}}}}"#)
+            + "\n"
+    };
+    let chunks = plan(parse((0..2 * WIDTH).map(line).collect::<String>().as_bytes(), 4096), 8);
+    let mut homes = vec![None; 2 * WIDTH as usize];
+    for Chunk { partition, call, .. } in chunks {
+        call.tasks.iter().for_each(|task| homes[task.id.parse::<usize>().unwrap()] = Some(partition));
+    }
+    let (first, second) = homes.split_at(WIDTH as usize);
+    let at_home = first.iter().zip(second).filter(|(one, other)| one == other).count();
+    assert!(at_home > WIDTH as usize * 4 / 5, "{at_home}");
+}
+
+#[test]
+fn a_block_from_a_pipe_is_not_held_and_lets_go_of_those_before_it() {
+    let file = Recipe::new(Shape::Shuffled, 5000, 1).to_vec();
+    let (mut planner, mut blocks) = (Planner::new(JOB, &partitions(4)), parse(&file[..], 100).flatten());
+    let mut add = |may_wait| {
+        planner.add(blocks.next().unwrap(), &Advice { spared: Vec::new(), may_wait }).unwrap().len()
+    };
+    assert_eq!([true, true, false, false].map(&mut add), [0, 0, 3, 1]);
+}
+
+#[test]
 fn placement_is_local_and_even() {
     let file = |shape| Recipe::new(shape, 200_000, 1).to_vec();
     let cases = [
@@ -190,10 +224,23 @@ fn a_partition_is_given_little_while_it_is_spared_and_does_not_make_up_for_it() 
     let (mut planner, mut given) = (Planner::new(JOB, &partitions(4)), [[0; 4]; 2]);
     for (number, block) in parse(&file[..], 4096).enumerate() {
         let half = usize::from(number >= 26);
-        for chunk in planner.add(block.unwrap(), if half == 0 { &[0] } else { &[] }).unwrap() {
+        let advice = Advice { spared: if half == 0 { vec![0] } else { Vec::new() }, may_wait: true };
+        let placed = planner.add(block.unwrap(), &advice).unwrap();
+        for chunk in placed.into_iter().flat_map(|block| block.chunks) {
             given[half][usize::from(chunk.partition.0 - 1)] += chunk.call.tasks.len();
         }
     }
     assert!(given[0][0] < given[0][1] / 10, "{given:?}");
     assert!((given[1][1] / 4..given[1][1] * 5 / 4).contains(&given[1][0]), "{given:?}");
+}
+
+#[test]
+fn a_line_that_is_longer_than_any_string_is_cut_into_calls_of_the_usual_size() {
+    let path = format!("\"{}\",", format!("/{}", "d".repeat(255)).repeat(16));
+    let reads = path.repeat(MAX_STRING_BYTES / path.len() + 100);
+    let line = format!(r#"{{"id":"long","sim":{{"reads":[{reads}"/last"]}}}}"#);
+    let chunks = plan(parse(line.as_bytes(), 4096), 2);
+    assert!(chunks.iter().all(|chunk| codec::encode(&chunk.call).len() <= CALL_BYTES));
+    let paths = chunks.iter().flat_map(|chunk| &chunk.call.tasks).flat_map(|task| task.spec.reads.iter());
+    assert_eq!(paths.count(), reads.len() / path.len() + 1);
 }

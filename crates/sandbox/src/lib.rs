@@ -2,20 +2,24 @@
 //!
 //! A worker that is killed cannot clean up, so it never starts a program itself. It asks a *keeper*: a
 //! small process that runs one program at a time, adopts all that the program starts, and ends all of it
-//! when the program exits, or the worker hangs up or falls silent.
+//! when the program exits, the worker hangs up, or the lease may have ended.
 //!
 //! A keeper has the program's rights and no more, and only it touches the program's folder. So an output
 //! that is a link to the worker's credentials leads nowhere, and the worker never waits for a disk.
 //!
 //! - `pool` is the worker's side. Keepers are used again, so a task costs no process but its own.
 //! - `talk` is what the two say to each other.
+//! - `timer` tells the keeper when the lease may have ended.
 //! - `keeper` is the keeper's side.
+//! - `reaper` does the duties of a keeper that is killed or stopped.
 //! - `remains` finds and removes what a program has left behind.
 
 mod keeper;
 mod pool;
+mod reaper;
 mod remains;
 mod talk;
+mod timer;
 
 pub use keeper::keep;
 pub use pool::{Keepers, SettingsError};

@@ -2,12 +2,13 @@
 //! shrinks when they are idle.
 
 use crate::keeper::cannot;
-use crate::remains::kill_all;
+use crate::reaper::Process;
 use crate::talk::{self, Request};
+use crate::timer::{self, Timer};
 use crate::{Confinement, Settings};
 use async_trait::async_trait;
 use bytes::Bytes;
-use nix::unistd::{self, Pid, User};
+use nix::unistd::{self, User};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use serde::de::DeserializeOwned;
@@ -15,19 +16,18 @@ use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::path::{self, PathBuf};
-use std::pin::pin;
-use std::process::{self, Child, Stdio};
+use std::path;
+use std::process::{self, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
-use std::{env, fs, io};
+use std::{env, io};
 use tablestack_client::task::Owned;
 use tablestack_protocol::codec;
-use tablestack_protocol::limits::{BLOCK_BYTES, HEARTBEAT};
+use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::{Ended, Exit, Mishap, Resident, Sandbox, Sandboxes};
+use tablestack_worker::sandbox::{Ended, Exit, Resident, Sandbox, SandboxError, Sandboxes, Watchdog};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -37,11 +37,15 @@ use tokio::time::{sleep, timeout};
 pub const SMALL_PAGES: &str = "MIMALLOC_ALLOW_THP";
 /// A keeper that has been idle for this long, or at most twice that, is let go.
 const IDLE: Duration = Duration::from_secs(5);
+/// An idle keeper may still be clearing the last program's litter away. After this long another keeper is used instead.
+const CLEANING: Duration = Duration::from_millis(500);
+/// A keeper that has not answered this long after its program's time limit is stopped or stuck.
+const OVERDUE: Duration = Duration::from_secs(5);
 /// How many keepers are started for one attempt, if the secrets or the mounts change under each.
 const STARTS: u32 = 4;
-/// A program may have taken its keeper over, so the worker does not believe any length.
+/// The longest answer that is accepted. A program may have taken its keeper over, so lengths are not trusted.
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
-/// When a whole session is told to stop, the worker may hear of it this much later than its programs.
+/// When a whole process session is told to stop, the worker may hear of it this much later than its programs.
 const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
 const EXPOSED: &str = "programs can read this worker's credentials, since the system refuses the \
                        namespaces that would hide them; run them as another user, with --run-as";
@@ -59,7 +63,7 @@ pub enum SettingsError {
 pub struct Keepers(Arc<Pool>);
 
 struct Pool {
-    /// Make this program a keeper.
+    /// The arguments that make this executable run as a keeper.
     arguments: Vec<String>,
     environment: Vec<(OsString, OsString)>,
     settings: Settings,
@@ -67,12 +71,12 @@ struct Pool {
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     expects_signals: AtomicBool,
     sweeper: Once,
-    /// Settled by the first keeper.
+    /// Whether this system allows secrets to be hidden, as the first keeper found.
     can_hide: OnceLock<bool>,
 }
 
 impl Keepers {
-    /// Run with `arguments`, this very program must call [`keep`](crate::keep).
+    /// When this executable is started with `arguments`, it must call [`keep`](crate::keep).
     pub fn new(arguments: &[&str], mut settings: Settings) -> Result<Keepers, SettingsError> {
         for path in settings.hidden.iter_mut().chain([&mut settings.scratch, &mut settings.access_file]) {
             *path = path::absolute(&path)?;
@@ -108,24 +112,29 @@ impl Keepers {
 
 #[async_trait]
 impl Sandboxes for Keepers {
-    async fn open(&self) -> Result<Box<dyn Sandbox>, Mishap> {
+    async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError> {
         while let Some(mut keeper) = self.0.take_idle() {
-            if let Ok(Ok(true)) = keeper.ask(&Request::Open).await {
-                return Ok(Box::new(Hired { pool: self.0.clone(), keeper: Some(keeper) }));
+            if let Ok(Ok(Ok(true))) = timeout(CLEANING, keeper.ask(&Request::Open)).await {
+                return Ok(Box::new(self.0.hire(keeper)));
             }
         }
         Ok(Box::new(self.0.hire_new(None).await?))
     }
 
-    async fn start_resident(&self, command: Command) -> Result<Resident, Mishap> {
+    async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
         let mut hired = self.0.hire_new(Some(&theirs)).await?;
+        let watchdog = hired.watchdog();
         let ended = Owned::spawn(async move {
             let ended = hired.run_program(Request::RunResident(command)).await;
             drop(hired.keeper.take());
             ended
         });
-        Ok(Resident { line: Box::new(line), ended })
+        Ok(Resident { line: Box::new(line), ended, watchdog })
+    }
+
+    fn uptime(&self) -> Duration {
+        timer::uptime()
     }
 }
 
@@ -134,26 +143,30 @@ impl Pool {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// One that this thread has used, whose answers wake no other.
+    /// Takes an idle keeper that this thread has used before, so that its answers wake no other thread.
     fn take_idle(&self) -> Option<Keeper> {
         let (mut idle, thread) = (self.idle(), thread::current().id());
         let position = idle.iter().rposition(|(keeper, _)| keeper.thread == thread)?;
         idle.remove(position).map(|(keeper, _)| keeper)
     }
 
+    fn hire(self: &Arc<Pool>, keeper: Keeper) -> Hired {
+        Hired { pool: self.clone(), timer: keeper.timer.clone(), keeper: Some(keeper), is_running: false }
+    }
+
     /// A new keeper, with its folder open. `output` is for a resident program.
-    async fn hire_new(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Hired, Mishap> {
+    async fn hire_new(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Hired, SandboxError> {
         for _ in 0..STARTS {
-            let mut hired = Hired { pool: self.clone(), keeper: Some(self.start(output).await?) };
+            let mut hired = self.hire(self.start(output).await?);
             if hired.ask(Request::Open).await? {
                 return Ok(hired);
             }
             drop(hired.keeper.take());
         }
-        Err(Mishap::Interrupted)
+        Err(SandboxError::Interrupted)
     }
 
-    async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, Mishap> {
+    async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, SandboxError> {
         self.sweeper.call_once(|| drop(tokio::spawn(dismiss_idle(Arc::downgrade(self)))));
         let mut settings = self.settings.clone();
         loop {
@@ -182,14 +195,15 @@ impl Pool {
         let name = format!("tablestack-task-{:016x}", OsRng.try_next_u64().map_err(io::Error::other)?);
         let (ours, theirs) = socket_pair()?;
         let (answers, requests) = ours.into_split();
+        let (timer, life) = Timer::new()?;
         // This is the worker's own version, even after an upgrade.
         let mut command = process::Command::new("/proc/self/exe");
         command.arg0("task-keeper").args(&self.arguments).current_dir("/");
         command.env_clear().envs(self.environment.iter().cloned()).env(SMALL_PAGES, "0");
-        let child = command.stdin(theirs).stdout(output).stderr(Stdio::null()).spawn()?;
-        let process = Process { child: Some(child), folder: self.settings.scratch.join(name) };
+        let child = command.stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
+        let process = Process::new(child, life, self.settings.scratch.join(name));
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
-        Ok(Keeper { requests, answers, owes_answer: false, thread, process })
+        Ok(Keeper { requests, answers, timer: Arc::new(timer), owes_answer: false, thread, process })
     }
 
     async fn was_told_to_stop(&self) -> bool {
@@ -218,50 +232,82 @@ async fn dismiss_idle(pool: Weak<Pool>) {
 struct Hired {
     pool: Arc<Pool>,
     keeper: Option<Keeper>,
+    timer: Arc<Timer>,
+    /// Whether the attempt has yet to hear that its program has ended.
+    is_running: bool,
 }
 
 impl Hired {
-    async fn run_program(&mut self, request: Request) -> Result<Ended, Mishap> {
+    async fn run_program(&mut self, request: Request) -> Result<Ended, SandboxError> {
+        self.is_running = true;
+        let ended = self.await_program(request).await;
+        self.is_running = false;
+        ended
+    }
+
+    async fn await_program(&mut self, request: Request) -> Result<Ended, SandboxError> {
         let ended: Ended = self.ask(request).await?;
         // A shell passes on the signal that ended its command as a code.
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
-        if by_signal && self.pool.was_told_to_stop().await { Err(Mishap::Interrupted) } else { Ok(ended) }
+        if by_signal && self.pool.was_told_to_stop().await {
+            Err(SandboxError::Interrupted)
+        } else {
+            Ok(ended)
+        }
     }
 
-    async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Mishap> {
-        let keeper = self.keeper.as_mut().ok_or(Mishap::Interrupted)?;
-        match keeper.ask(&request).await {
-            Ok(answer) => answer,
-            Err(_) if self.pool.was_told_to_stop().await => Err(Mishap::Interrupted),
-            Err(_) => Err(Mishap::Failed("the process that kept its program was killed".into())),
+    async fn dismiss(&mut self) {
+        drop(self.keeper.take());
+        self.timer.gone().await;
+    }
+
+    async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, SandboxError> {
+        let keeper = self.keeper.as_mut().ok_or(SandboxError::Interrupted)?;
+        if let Ok(answer) = keeper.ask(&request).await {
+            return answer;
         }
+        self.dismiss().await;
+        if self.pool.was_told_to_stop().await {
+            return Err(SandboxError::Interrupted);
+        }
+        Err(SandboxError::Failed("the process that kept its program was killed".into()))
     }
 }
 
 #[async_trait]
 impl Sandbox for Hired {
-    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), Mishap> {
+    fn watchdog(&self) -> Arc<dyn Watchdog> {
+        self.timer.clone()
+    }
+
+    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), SandboxError> {
         self.ask(Request::Append { name: name.into(), bytes }).await
     }
 
-    async fn run(&mut self, command: Command) -> Result<Ended, Mishap> {
-        self.run_program(Request::Run(command)).await
+    async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {
+        let limit = command.timeout.map_or(Duration::MAX, |limit| limit.saturating_add(OVERDUE));
+        if let Ok(ended) = timeout(limit, self.run_program(Request::Run(command))).await {
+            return ended;
+        }
+        self.dismiss().await;
+        Err(SandboxError::Failed("it timed out, and the process that kept its program did not answer".into()))
     }
 
-    async fn size(&mut self, name: &str) -> Result<u64, Mishap> {
+    async fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
         self.ask(Request::Size { name: name.into() }).await
     }
 
-    async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, Mishap> {
+    async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
         self.ask(Request::Read { name: name.into(), offset, len }).await
     }
 }
 
 impl Drop for Hired {
-    /// A keeper that is in the middle of something is hung up on, which ends its program.
+    /// A keeper that is in the middle of something is hung up on, which ends its program. An attempt that was
+    /// stopped while it ran waits for that keeper to be [gone](Watchdog::gone).
     fn drop(&mut self) {
         let close = talk::frame(&Request::Close);
-        if let Some(keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer)
+        if let Some(keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer && !self.is_running)
             && keeper.requests.try_write(&close).is_ok_and(|len| len == close.len())
         {
             self.pool.idle().push_back((keeper, Instant::now()));
@@ -272,23 +318,18 @@ impl Drop for Hired {
 struct Keeper {
     requests: OwnedWriteHalf,
     answers: BufReader<OwnedReadHalf>,
+    timer: Arc<Timer>,
     owes_answer: bool,
-    /// The one whose runtime watches the socket.
+    /// The thread whose runtime watches the socket.
     thread: ThreadId,
     process: Process,
 }
 
 impl Keeper {
-    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, Mishap>> {
+    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, SandboxError>> {
         self.owes_answer = true;
         self.requests.write_all(&talk::frame(request)).await?;
-        let mut answer = pin!(hear(&mut self.answers));
-        let frame = loop {
-            match timeout(HEARTBEAT, &mut answer).await {
-                Ok(frame) => break frame?,
-                Err(_) => self.requests.write_all(&talk::frame(&Request::Beat)).await?,
-            }
-        };
+        let frame = hear(&mut self.answers).await?;
         let answer = codec::decode(&frame).map_err(io::Error::other)?;
         self.owes_answer = false;
         Ok(answer)
@@ -302,26 +343,4 @@ async fn hear(answers: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
     }
     let mut frame = vec![0; len];
     answers.read_exact(&mut frame).await.map(|_| frame)
-}
-
-/// Reaps a keeper that has been hung up on, and does its last duties if it was killed before it could.
-struct Process {
-    child: Option<Child>,
-    folder: PathBuf,
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let (Some(mut child), folder) = (self.child.take(), self.folder.clone()) else { return };
-        let _ = thread::Builder::new().name("reaper".into()).spawn(move || {
-            let session = Pid::from_raw(child.id() as i32);
-            if child.wait().is_ok_and(|status| status.code().is_none()) {
-                // A session's number is not used again while it has a process.
-                while kill_all(|process| process.session == session) {
-                    thread::sleep(Duration::from_millis(10));
-                }
-                let _ = fs::remove_dir_all(folder);
-            }
-        });
-    }
 }

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub struct Process {
-    id: Pid,
+    pub id: Pid,
     pub parent: Pid,
     pub session: Pid,
 }

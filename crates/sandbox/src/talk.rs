@@ -1,20 +1,14 @@
 //! What a worker and a keeper say to each other, over the socket that is the keeper's standard input.
 //!
 //! Each frame is a length and a value. The keeper answers each request that has an `Answer` here with a
-//! `Result` of that type and [`Mishap`](tablestack_worker::sandbox::Mishap), before it reads the next.
+//! `Result` of that type and [`SandboxError`](tablestack_worker::sandbox::SandboxError), before it reads the next.
 
 use crate::Settings;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
-use std::time::Duration;
 use tablestack_protocol::codec;
-use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::programs::Command;
-
-/// A worker that is paused cannot stop its tasks when their leases run out. So a keeper ends its program
-/// when it has had no `Beat` for this long: the lease was renewed about a heartbeat before the last.
-pub const SILENCE: Duration = SELF_FENCE.saturating_sub(HEARTBEAT);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -28,8 +22,6 @@ pub enum Request {
     Run(Command),
     /// Like `Run`, but the program's standard input is the keeper's standard output.
     RunResident(Command),
-    /// The worker is alive, and still holds the lease.
-    Beat,
     /// Answer: `u64`.
     Size { name: String },
     /// Answer: `Bytes`.

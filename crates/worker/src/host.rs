@@ -5,35 +5,31 @@ use crate::interpreters::{Interpreters, Python};
 use crate::memory::{Budget, Cache};
 use crate::sandbox::Sandboxes;
 use crate::turns::Turns;
-use lru::LruCache;
-use std::num::{NonZeroU32, NonZeroUsize};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::{GrantId, JobId, Name, PartitionId, TaskNumber, Ticket};
-
-/// For how many growing jobs the partitions are remembered.
-const KNOWN_JOBS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber};
 
 #[derive(Clone)]
 pub struct Settings {
     /// The process's name, with which its workers' names begin.
     pub node: Name,
-    /// Of each worker.
+    /// The slots of each worker.
     pub slots: u32,
-    /// For bytes that tasks have read, in case others read them too.
+    /// The size of the cache of inputs, which other tasks may read too.
     pub cache_bytes: usize,
-    /// For the bytes of large inputs and outputs on their way.
+    /// The memory for large inputs and outputs while they are transferred.
     pub buffer_bytes: usize,
     /// How long a worker that is told to leave lets its tasks go on.
     pub drain: Duration,
     pub observer: Option<Arc<dyn Observer>>,
-    /// Without them, `exec` tasks fail.
+    /// Without sandboxes, `exec` tasks fail.
     pub sandboxes: Option<Arc<dyn Sandboxes>>,
     /// The most `exec` tasks that run at a time, if that is not left to the slots.
     pub programs: Option<NonZeroU32>,
-    /// Without it, or without sandboxes, Python tasks fail.
+    /// Python tasks fail unless both this and `sandboxes` are set.
     pub python: Option<Python>,
 }
 
@@ -64,11 +60,11 @@ pub trait Observer: Send + Sync {
 /// One attempt at one task, on one worker.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lease {
-    /// The worker's position in its process, which stays the same through all its lives.
+    /// The worker's position in its process, which stays the same through all its incarnations.
     pub worker_index: usize,
     pub partition: PartitionId,
-    pub grant: GrantId,
-    pub ticket: Ticket,
+    pub session: SessionId,
+    pub lease_id: LeaseId,
     pub job: JobId,
     pub task: TaskNumber,
     pub id: Name,
@@ -81,11 +77,10 @@ pub struct Host {
     pub(crate) settings: Settings,
     pub(crate) cache: Cache,
     pub(crate) budget: Budget,
-    /// Held by the one running task that is suspected of killing its workers.
+    /// Held by a running poison task, one that may have killed its earlier workers. So a process runs one at a time.
     pub(crate) quarantine: tokio::sync::Mutex<()>,
     pub(crate) interpreters: Option<Interpreters>,
     pub(crate) programs: Turns,
-    homes: Mutex<LruCache<JobId, Arc<[PartitionId]>>>,
     /// Keeps the first workers of all processes from starting at the same partition.
     offset: usize,
 }
@@ -97,7 +92,6 @@ impl Host {
         Arc::new(Host {
             interpreters: settings.python.clone().map(Interpreters::new),
             programs: Turns::new(settings.programs.unwrap_or(NonZeroU32::MAX)),
-            homes: LruCache::new(KNOWN_JOBS).into(),
             quarantine: Default::default(),
             client,
             settings,
@@ -107,8 +101,9 @@ impl Host {
         })
     }
 
-    pub(crate) fn homes(&self) -> MutexGuard<'_, LruCache<JobId, Arc<[PartitionId]>>> {
-        self.homes.lock().unwrap_or_else(PoisonError::into_inner)
+    /// The clock by which programs are ended. Without sandboxes no program runs, and this is always zero.
+    pub(crate) fn uptime(&self) -> Duration {
+        self.settings.sandboxes.as_ref().map_or(Duration::ZERO, |sandboxes| sandboxes.uptime())
     }
 
     /// This process's worker number `index`. It does nothing until it is [run](Worker::run).

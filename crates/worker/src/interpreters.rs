@@ -3,15 +3,16 @@
 //! A task has an interpreter to itself, so to stop the task is to end the interpreter. There may be fewer
 //! interpreters than slots, and then tasks take [`Turns`].
 
-use crate::attempt::Setback;
-use crate::sandbox::{Duplex, Ended, Mishap, Resident, Sandboxes};
+use crate::attempt::{Attempt, AttemptError};
+use crate::sandbox::{Duplex, Ended, Resident, SandboxError, Sandboxes, Watchdog};
 use crate::turns::Turns;
 use bytes::Bytes;
 use std::num::NonZeroU32;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::task::Owned;
 use tablestack_protocol::codec;
+use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::interpreter::{
     INTERPRETER_VERSION, MAX_MESSAGE_FRAME, ToInterpreter, ToWorker, frame,
 };
@@ -21,14 +22,14 @@ use tokio::time::timeout;
 
 /// How long an interpreter that has hung up is given to exit.
 const LAST_BREATH: Duration = Duration::from_secs(10);
-/// How much of its standard error an error quotes.
+/// How much of a dead interpreter's standard error an error quotes.
 const QUOTED_BYTES: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub struct Python {
-    /// It must have the package `tablestack`.
+    /// The Python executable. It must have the package `tablestack`.
     pub program: String,
-    /// The most that run at a time.
+    /// The most interpreters that run at a time.
     pub interpreters: NonZeroU32,
 }
 
@@ -42,7 +43,8 @@ pub(crate) struct Interpreters {
 /// Dropping it ends its process.
 pub(crate) struct Interpreter {
     line: BufReader<Box<dyn Duplex>>,
-    ended: Owned<Result<Ended, Mishap>>,
+    ended: Owned<Result<Ended, SandboxError>>,
+    watchdog: Arc<dyn Watchdog>,
 }
 
 impl Interpreters {
@@ -54,21 +56,30 @@ impl Interpreters {
     pub async fn assign(
         &self,
         sandboxes: &dyn Sandboxes,
+        attempt: &Attempt,
         task: &ToInterpreter,
-    ) -> Result<Interpreter, Setback> {
+    ) -> Result<Interpreter, AttemptError> {
         let task = frame(task);
         while let Some(mut interpreter) = self.take_idle() {
+            attempt.watch_program(interpreter.watchdog.clone())?;
             if interpreter.line.write_all(&task).await.is_ok() {
                 return Ok(interpreter);
             }
         }
         let mut interpreter = Box::pin(self.start(sandboxes)).await?;
+        attempt.watch_program(interpreter.watchdog.clone())?;
         interpreter.pour(&task).await?;
         Ok(interpreter)
     }
 
     pub fn give_back(&self, interpreter: Interpreter) {
         self.idle().push(interpreter);
+    }
+
+    /// Moves the watchdogs of idle interpreters to `deadline`. An idle interpreter has no lease, but a task may
+    /// have left threads and children in it. So it too must end if the worker is paused.
+    pub fn keep_idle_until(&self, deadline: Duration) {
+        self.idle().iter().for_each(|interpreter| _ = interpreter.watchdog.set(deadline));
     }
 
     fn take_idle(&self) -> Option<Interpreter> {
@@ -79,26 +90,26 @@ impl Interpreters {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn start(&self, sandboxes: &dyn Sandboxes) -> Result<Interpreter, Setback> {
+    async fn start(&self, sandboxes: &dyn Sandboxes) -> Result<Interpreter, AttemptError> {
         let program = &self.python.program;
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
-        let Resident { line, ended } =
+        let Resident { line, ended, watchdog } =
             sandboxes.start_resident(Command { argv, ..Command::default() }).await?;
-        let mut interpreter = Interpreter { line: BufReader::new(line), ended };
+        let mut interpreter = Interpreter { line: BufReader::new(line), ended, watchdog };
         let why = match interpreter.hear().await {
             Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => return Ok(interpreter),
             Ok(_) => "its package tablestack is of another version".into(),
-            Err(Setback::Failed(why)) => why,
+            Err(AttemptError::Failed(why) | AttemptError::Blamed(_, why)) => why,
             Err(hindered) => return Err(hindered),
         };
         let advice = "give the worker a --python that has the package tablestack";
-        Err(Setback::Failed(format!("the worker cannot use {program}: {why}; {advice}")))
+        Err(AttemptError::Blamed(Blame::Unclear, format!("the worker cannot use {program}: {why}; {advice}")))
     }
 }
 
 impl Interpreter {
-    pub async fn hear(&mut self) -> Result<ToWorker, Setback> {
-        let garbled = || Setback::Failed("its interpreter has sent the worker nonsense".into());
+    pub async fn hear(&mut self) -> Result<ToWorker, AttemptError> {
+        let garbled = || AttemptError::Failed("its interpreter has sent the worker nonsense".into());
         let len = match self.line.read_u32_le().await {
             Ok(len) if len as usize <= MAX_MESSAGE_FRAME => len,
             Ok(_) => return Err(garbled()),
@@ -107,8 +118,8 @@ impl Interpreter {
         codec::decode(&self.take(len as usize).await?).map_err(|_| garbled())
     }
 
-    /// Some of the bytes that follow a message.
-    pub async fn take(&mut self, len: usize) -> Result<Bytes, Setback> {
+    /// Reads `len` of the raw bytes that follow a message.
+    pub async fn take(&mut self, len: usize) -> Result<Bytes, AttemptError> {
         let mut bytes = vec![0; len];
         match self.line.read_exact(&mut bytes).await {
             Ok(_) => Ok(bytes.into()),
@@ -117,25 +128,28 @@ impl Interpreter {
     }
 
     /// Says that `size` bytes follow, and sends the first of them.
-    pub async fn announce(&mut self, size: u64, first: &[u8]) -> Result<(), Setback> {
+    pub async fn announce(&mut self, size: u64, first: &[u8]) -> Result<(), AttemptError> {
         self.pour(&[&frame(&ToInterpreter::Bytes(size)), first].concat()).await
     }
 
-    pub async fn pour(&mut self, bytes: &[u8]) -> Result<(), Setback> {
+    pub async fn pour(&mut self, bytes: &[u8]) -> Result<(), AttemptError> {
         match self.line.write_all(bytes).await {
             Ok(()) => Ok(()),
             Err(_) => Err(self.cause_of_death().await),
         }
     }
 
-    async fn cause_of_death(&mut self) -> Setback {
+    async fn cause_of_death(&mut self) -> AttemptError {
         let Ended { exit, stderr, .. } = match timeout(LAST_BREATH, &mut self.ended).await {
             Ok(Ok(ended)) => ended,
-            Ok(Err(mishap)) => return mishap.into(),
-            Err(_) => return Mishap::Interrupted.into(),
+            Ok(Err(sandbox_error)) => return sandbox_error.into(),
+            Err(_) => return SandboxError::Interrupted.into(),
         };
         let words = stderr.kept.trim_ascii_end();
         let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);
-        Setback::Failed(format!("the interpreter {exit}{}{words}", if words.is_empty() { "" } else { ": " }))
+        AttemptError::Failed(format!(
+            "the interpreter {exit}{}{words}",
+            if words.is_empty() { "" } else { ": " }
+        ))
     }
 }

@@ -3,16 +3,18 @@
 //! One process is a [`Host`] to any number of them. Each [`Worker`] has its own identity, slots and
 //! connections, as if it were on a machine of its own. From the inside out:
 //!
-//! - `ledger` keeps the books on slots and grants, and decides everything. It has no I/O.
-//! - `worker` is the loop that feeds it orders, answers and time.
+//! - `ledger` keeps the books on slots and sessions, and decides everything. It has no I/O.
+//! - `worker` is the loop that feeds it assignments, answers and time.
 //! - `attempt` is all that a running task may do: read its inputs and write its effects.
 //! - `kinds` has one file for each kind of task.
 //! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
-//! - `turns` holds the tasks that are next, where fewer run at a time than there are slots.
+//! - `watchdogs` ends programs whose leases may have ended, also while the worker is paused.
+//! - `turns` queues tasks in a process that runs fewer at a time than it has slots.
 //!
 //! The simulator runs this code as it is, under the same rules as the client library.
 
 mod attempt;
+mod exchanges;
 mod host;
 mod interpreters;
 mod kinds;
@@ -21,7 +23,9 @@ mod memory;
 mod piece;
 mod running;
 pub mod sandbox;
+mod sleepers;
 mod turns;
+mod watchdogs;
 mod worker;
 
 pub use host::{Host, Lease, Observer, Settings};

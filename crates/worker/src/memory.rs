@@ -4,19 +4,19 @@ use bytes::Bytes;
 use lru::LruCache;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_protocol::content::Extent;
-use tablestack_protocol::{Inode, PartitionId, Time};
+use tablestack_protocol::{PartitionId, Time, UploadId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What the cache spends on an entry besides its bytes.
 const ENTRY_BYTES: usize = 160;
-/// A task may hold this much without asking. The number of slots bounds the sum.
-const PETTY_BYTES: usize = 8 << 10;
+/// A task may hold this much without a reservation. The number of slots bounds the sum.
+pub const PETTY_BYTES: usize = 8 << 10;
 
 /// Names bytes that never change, so an entry is never stale.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Key {
     Small(PartitionId, Extent),
-    Block { upload: Inode, linked_at: Time, block: u64 },
+    Block { upload: UploadId, linked_at: Time, block: u64 },
 }
 
 /// Keeps what was read most recently, so that a file which all tasks read is fetched once.
@@ -59,13 +59,14 @@ impl Cache {
     }
 }
 
-/// Hands out room in the order of asking. Nobody may ask while holding some, so nobody waits for ever.
+/// Reserves memory, first come, first served. A task must not ask for more while it holds some, or tasks could
+/// deadlock.
 pub struct Budget {
     total: usize,
     free: Arc<Semaphore>,
 }
 
-/// Given back when dropped.
+/// Memory reserved from the [`Budget`]. It is given back when dropped.
 #[derive(Default)]
 pub struct Room {
     _permit: Option<OwnedSemaphorePermit>,
@@ -91,7 +92,7 @@ mod tests {
 
     #[test]
     fn the_cache_keeps_what_is_used_within_its_bound() {
-        let key = |block| Key::Block { upload: Inode(1), linked_at: Time(1), block };
+        let key = |block| Key::Block { upload: UploadId(1), linked_at: Time(1), block };
         let cache = Cache::new(3 * (1000 + ENTRY_BYTES));
         for block in 0..100 {
             cache.insert(key(block), vec![0; 1000].into());

@@ -2,8 +2,8 @@
 
 use crate::memory::Room;
 use bytes::Bytes;
-use tablestack_client::content::{Attachment, Uploads};
-use tablestack_protocol::Ticket;
+use tablestack_client::content::{Blob, Uploads};
+use tablestack_protocol::LeaseId;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Effects, Outcome, Report};
 use tablestack_protocol::files::FileOp;
@@ -13,8 +13,8 @@ use tokio::sync::oneshot;
 pub struct Piece {
     pub report: Report,
     /// The report's offsets count from the start of this.
-    pub attachment: Attachment,
-    /// Roughly what the two come to when encoded.
+    pub blob: Blob,
+    /// Roughly the encoded size of the report and the blob together.
     pub size: usize,
     pub receipt: Receipt,
 }
@@ -38,34 +38,35 @@ impl Receipt {
 
 impl Piece {
     /// The last report of an attempt, with no effects.
-    pub fn ending(ticket: Ticket, part: u32, outcome: Outcome) -> Piece {
-        let report = Report { ticket, part, effects: Effects::default(), outcome: Some(outcome) };
-        Piece { report, attachment: Attachment::default(), size: 0, receipt: Receipt::default() }
+    pub fn ending(lease_id: LeaseId, part: u32, outcome: Outcome) -> Piece {
+        let report =
+            Report { lease_id, part, effects: Effects::default(), outcome: Some(outcome), worked: None };
+        Piece { report, blob: Blob::default(), size: 0, receipt: Receipt::default() }
     }
 }
 
-/// Pieces as one call takes them.
+/// Several pieces joined for one exchange, with their blobs end to end.
 #[derive(Default)]
 pub struct Packed {
     pub reports: Vec<Report>,
-    pub attachment: Bytes,
+    pub blob: Bytes,
     pub receipts: Vec<Receipt>,
 }
 
 pub fn pack(pieces: Vec<Piece>) -> Packed {
-    let mut attachment = Vec::with_capacity(pieces.iter().map(|piece| piece.attachment.bytes().len()).sum());
+    let mut blob = Vec::with_capacity(pieces.iter().map(|piece| piece.blob.bytes().len()).sum());
     let unpack = |mut piece: Piece| {
-        shift(&mut piece.report.effects, attachment.len() as u32);
-        attachment.extend_from_slice(piece.attachment.bytes());
+        shift(&mut piece.report.effects, blob.len() as u32);
+        blob.extend_from_slice(piece.blob.bytes());
         (piece.report, piece.receipt)
     };
     let (reports, receipts) = pieces.into_iter().map(unpack).unzip();
-    Packed { reports, attachment: attachment.into(), receipts }
+    Packed { reports, blob: blob.into(), receipts }
 }
 
 fn shift(effects: &mut Effects, by: u32) {
     let shift = |content: &mut NewContent| {
-        if let NewContent::Attached { offset, .. } = content {
+        if let NewContent::InBlob { offset, .. } = content {
             *offset += by;
         }
     };
@@ -75,19 +76,20 @@ fn shift(effects: &mut Effects, by: u32) {
         }
     }
     for send in &mut effects.sends {
-        if let Body::Stored(content) = &mut send.body {
-            shift(content);
+        if let Body::Stored(stored) = &mut send.body {
+            shift(&mut stored.content);
         }
     }
     if let Some(yields) = &mut effects.yields {
         for body in yields.additions.constants.iter_mut().map(|(_, body)| body).chain(&mut yields.value) {
-            if let Body::Stored(content) = body {
-                shift(content);
+            if let Body::Stored(stored) = body {
+                shift(&mut stored.content);
             }
         }
     }
     if let Some(log) = &mut effects.log {
-        shift(&mut log.stdout.start);
-        shift(&mut log.stderr.start);
+        for start in [&mut log.stdout.start, &mut log.stderr.start].into_iter().flatten() {
+            shift(&mut start.content);
+        }
     }
 }

@@ -1,26 +1,39 @@
 //! A task that has been started. It can be held still, and dropping it stops it.
+//!
+//! A task of a built-in kind begins in its worker's own turn. Most have all their inputs with them, and do their whole
+//! work there, while it is in the processor's caches. Only one that must wait for something is spawned.
 
-use crate::attempt::Attempt;
+use crate::attempt::{Attempt, Ending, Programs, Workshop};
 use crate::host::{Lease, Observer};
 use crate::ledger::Task;
-use futures::future::poll_fn;
+use crate::piece::Piece;
+use crate::sleepers::{LONGEST_SLEEP, Sleepers};
+use futures::FutureExt;
+use futures::future::{self, poll_fn};
 use futures::task::AtomicWaker;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use tablestack_client::task::Owned;
-use tablestack_protocol::codec::Encoded;
-use tablestack_protocol::tasks::Work;
+use tablestack_protocol::tasks::Kind;
+use tokio::time::Instant;
 
 pub struct Running {
-    _task: Owned,
-    work: Encoded<Work>,
-    brake: Arc<Brake>,
+    /// A task that is among the [`Sleepers`] has none.
+    spawned: Option<Spawned>,
+    /// The built-in kinds have none.
+    programs: Option<Box<Programs>>,
+    is_held: bool,
     observed: Option<Box<(Arc<dyn Observer>, Lease)>>,
 }
 
-/// While it is on, a future is not polled.
+struct Spawned {
+    _task: Owned,
+    brake: Arc<Brake>,
+}
+
+/// Pauses a future, which is not polled while the brake is on.
 #[derive(Default)]
 struct Brake {
     is_on: AtomicBool,
@@ -37,7 +50,7 @@ impl Brake {
         self.waker.wake();
     }
 
-    /// It makes the future itself, since one that was passed in would take twice its room.
+    /// Runs a future under this brake. It is made here, because a future passed as an argument would be stored twice.
     async fn drive<F: Future>(self: Arc<Brake>, make: impl FnOnce() -> F) -> F::Output {
         let mut future = pin!(make());
         poll_fn(|context| {
@@ -50,34 +63,87 @@ impl Brake {
     }
 }
 
-impl Running {
-    pub fn start(attempt: Attempt, observed: Option<Box<(Arc<dyn Observer>, Lease)>>) -> Running {
-        let (work, brake) = (attempt.assignment.work.clone(), Arc::<Brake>::default());
-        observed.iter().for_each(|observed| observed.0.started(&observed.1));
-        Running { _task: Owned::spawn(brake.clone().drive(|| attempt.run())), work, brake, observed }
+impl Spawned {
+    fn new<F>(make: impl FnOnce() -> F + Send + 'static) -> Spawned
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let brake = Arc::<Brake>::default();
+        Spawned { _task: Owned::spawn(brake.clone().drive(make)), brake }
+    }
+
+    fn until_reported(
+        ending: impl Future<Output = Ending> + Send + 'static,
+        workshop: &Arc<Workshop>,
+    ) -> Spawned {
+        let workshop = workshop.clone();
+        Spawned::new(|| async move { ending.await.report(&workshop).await })
     }
 }
 
+impl Running {
+    pub fn start(
+        attempt: Attempt,
+        observed: Option<Box<(Arc<dyn Observer>, Lease)>>,
+        workshop: &Arc<Workshop>,
+        sleepers: &mut Sleepers,
+    ) -> Running {
+        let is_built_in = matches!(Kind::of(&attempt.assignment.work), Some(Kind::Sim | Kind::Collect));
+        let programs = (!is_built_in).then(|| Box::new(attempt.programs()));
+        observed.iter().for_each(|observed| observed.0.started(&observed.1));
+        let mut work = Box::pin(attempt.run());
+        let spawned = match is_built_in.then(|| work.as_mut().now_or_never()).flatten() {
+            Some(ending) => wait_out(ending, workshop, sleepers),
+            None => Some(Spawned::until_reported(work, workshop)),
+        };
+        Running { spawned, programs, is_held: false, observed }
+    }
+
+    fn set_held(&mut self, is_held: bool) {
+        self.is_held = is_held;
+        self.spawned.iter().for_each(|spawned| spawned.brake.set(is_held));
+    }
+}
+
+fn wait_out(mut ending: Ending, workshop: &Arc<Workshop>, sleepers: &mut Sleepers) -> Option<Spawned> {
+    let remaining = ending.remaining(&workshop.client);
+    if remaining > LONGEST_SLEEP {
+        return Some(Spawned::until_reported(future::ready(ending), workshop));
+    }
+    sleepers.add(Instant::now() + remaining, ending);
+    None
+}
+
 impl Task for Running {
-    /// A program would keep its locks and its ports, which its next attempt may need.
+    /// Only built-in kinds can be held. A paused program would keep locks and ports that its next attempt may need.
     fn can_be_held(&self) -> bool {
-        matches!(self.work.decode(), Ok(Work::Sim { .. } | Work::Collect { .. }))
+        self.programs.is_none()
     }
 
     fn hold(&mut self) {
-        self.brake.set(true);
+        self.set_held(true);
         self.observed.iter().for_each(|observed| observed.0.stopped(&observed.1));
     }
 
     fn resume(&mut self) {
         self.observed.iter().for_each(|observed| observed.0.started(&observed.1));
-        self.brake.set(false);
+        self.set_held(false);
+    }
+
+    fn stop(&mut self, ending: Piece) -> Option<Piece> {
+        let Some(programs) = self.programs.as_deref().filter(|programs| programs.are_running()) else {
+            return Some(ending);
+        };
+        // This drops the attempt, which ends its programs.
+        let programs = programs.clone();
+        self.spawned = Some(Spawned::new(|| programs.report_when_gone(ending)));
+        None
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        if let Some((observer, lease)) = self.observed.as_deref().filter(|_| !self.brake.is_on()) {
+        if let Some((observer, lease)) = self.observed.as_deref().filter(|_| !self.is_held) {
             observer.stopped(lease);
         }
     }

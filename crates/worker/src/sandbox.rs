@@ -5,15 +5,29 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
 use tablestack_client::task::Owned;
+use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 #[async_trait]
 pub trait Sandboxes: Send + Sync {
-    async fn open(&self) -> Result<Box<dyn Sandbox>, Mishap>;
+    async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError>;
     /// Starts a program that serves one task after another, in a sandbox of its own.
-    async fn start_resident(&self, command: Command) -> Result<Resident, Mishap>;
+    async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError>;
+    /// The time since the machine started. Unlike the monotonic clock, it goes on while the machine is suspended.
+    fn uptime(&self) -> Duration;
+}
+
+/// Ends a sandbox's processes at a deadline, with no help from the worker.
+#[async_trait]
+pub trait Watchdog: Send + Sync {
+    /// The deadline is an [uptime](Sandboxes::uptime). Setting one that has passed is an error.
+    fn set(&self, deadline: Duration) -> Result<(), SandboxError>;
+    /// Returns once nothing is left of a sandbox that was dropped while its program ran.
+    async fn gone(&self);
 }
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -23,27 +37,31 @@ pub struct Resident {
     /// The other end of its standard input, which is a socket.
     pub line: Box<dyn Duplex>,
     /// Dropping this ends all its processes.
-    pub ended: Owned<Result<Ended, Mishap>>,
+    pub ended: Owned<Result<Ended, SandboxError>>,
+    pub watchdog: Arc<dyn Watchdog>,
 }
 
 /// A fresh folder, in which one program runs. Dropping it ends all its processes, and clears the folder away.
 #[async_trait]
 pub trait Sandbox: Send {
+    fn watchdog(&self) -> Arc<dyn Watchdog>;
     /// Adds at most a block to a file, which is made with its parents if it is not there.
-    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), Mishap>;
+    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), SandboxError>;
     /// Returns once the program and all that it started have gone.
-    async fn run(&mut self, command: Command) -> Result<Ended, Mishap>;
+    async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
     /// The size of a file that the program has left.
-    async fn size(&mut self, name: &str) -> Result<u64, Mishap>;
+    async fn size(&mut self, name: &str) -> Result<u64, SandboxError>;
     /// Exactly `len` bytes of such a file, and at most a block.
-    async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, Mishap>;
+    async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Mishap {
+pub enum SandboxError {
     /// This fails the attempt, and is what the user is told.
     Failed(String),
-    /// The worker was paused or is being stopped, which is no fault of the task's.
+    /// Like `Failed`, but the [`Blame`] says whether this machine may be at fault.
+    Blamed(Blame, String),
+    /// The lease may have ended, or the worker is being stopped, which is no fault of the task's.
     Interrupted,
 }
 
@@ -52,6 +70,8 @@ pub struct Ended {
     pub exit: Exit,
     pub stdout: Captured,
     pub stderr: Captured,
+    /// Whether it failed, and its folder's disk was full then.
+    pub lacked_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

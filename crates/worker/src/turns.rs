@@ -15,7 +15,7 @@ impl Turns {
         Turns { at_a_time, free: Semaphore::new(at_a_time.get() as usize) }
     }
 
-    /// In the order of asking. A task takes up one place for each of its slots, or all.
+    /// Waits for a turn, first come, first served. A task takes one place for each of its slots, up to all the places.
     pub async fn take(&self, slots: u32) -> Option<SemaphorePermit<'_>> {
         self.free.acquire_many(slots.min(self.at_a_time.get())).await.ok()
     }

@@ -1,21 +1,25 @@
 //! One worker's loop. It tells the ledger what has happened, and sends the exchanges that the ledger
 //! says are due.
 
-use crate::attempt::{Attempt, Workshop};
+use crate::attempt::{Attempt, Ending, Workshop};
+use crate::exchanges::{Exchanges, RENEWAL_PATIENCE};
 use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
 use crate::piece::Piece;
 use crate::running::Running;
+use crate::sleepers::Sleepers;
 use futures::FutureExt;
-use futures::future::{BoxFuture, poll_fn};
+use futures::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tablestack_client::{Client, Error, Push};
-use tablestack_protocol::exchange::Assignment;
-use tablestack_protocol::{GrantId, PartitionId, Refusal};
+use tablestack_client::{Client, Envelope, Error, Push};
+use tablestack_protocol::exchange::{Assignment, Assignments, SessionProof, SessionRefusal};
+use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
+use tablestack_protocol::{PartitionId, Refusal, SessionId, codec};
 use tokio::sync::mpsc;
+use tokio::task::yield_now;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 /// Reports that tasks have made and the loop has not seen. Tasks wait for room.
@@ -28,19 +32,23 @@ const FAREWELL: Duration = Duration::from_secs(1);
 pub struct Worker {
     index: usize,
     ledger: Ledger<Running>,
-    /// It never gives up on an exchange: the ledger decides when a grant is lost.
+    /// This client never gives up on an exchange: the ledger decides when a session is lost.
     client: Client,
     workshop: Arc<Workshop>,
     pushes: mpsc::Receiver<Push>,
-    reports: mpsc::Receiver<(GrantId, Piece)>,
-    /// At most one for each grant.
-    exchanges: Vec<(GrantId, BoxFuture<'static, Result<u64, Error>>)>,
+    reports: mpsc::Receiver<(SessionId, Piece)>,
+    sleepers: Sleepers,
+    /// The uptime at which the watchdogs of idle interpreters are next moved.
+    next_idle_renewal: Duration,
+    exchanges: Exchanges,
 }
 
 enum Event {
     Pushed(Push),
-    Reported(GrantId, Piece),
-    Answered(GrantId, Result<u64, Error>),
+    Reported(SessionId, Piece),
+    Answered(SessionId, Result<u64, Error>),
+    /// A renewal that was sent at this time has been answered.
+    Renewed(SessionId, Instant),
     Alarm,
 }
 
@@ -51,22 +59,30 @@ impl Worker {
         index: usize,
         partitions: Vec<PartitionId>,
     ) -> Worker {
-        let (client, pushes) = client.sibling_with_orders();
+        let (client, pushes) = client.sibling_with_pushes();
         let (reporter, reports) = mpsc::channel(REPORT_QUEUE);
         let identity = Identity { node: host.settings.node.clone(), index, slots: host.settings.slots };
+        let workshop = Workshop {
+            host,
+            client: client.with_timeout(TASK_PATIENCE),
+            reporter,
+            watchdogs: Default::default(),
+        };
         Worker {
             index,
-            ledger: Ledger::new(identity, partitions, client.random()),
-            workshop: Arc::new(Workshop { host, client: client.with_timeout(TASK_PATIENCE), reporter }),
+            ledger: Ledger::new(identity, partitions, client.secret() as u64),
+            workshop: Arc::new(workshop),
             client: client.with_timeout(Duration::MAX),
             pushes,
             reports,
-            exchanges: Vec::new(),
+            sleepers: Sleepers::default(),
+            next_idle_renewal: Duration::ZERO,
+            exchanges: Exchanges::default(),
         }
     }
 
-    /// Works until `told_to_leave`, and then leaves in good order; or until an operator drains it, and its
-    /// last task has ended. To drop this is to kill the worker.
+    /// Works until `told_to_leave`, and then leaves in good order; or until an operator drains it, and its last
+    /// task has ended. Dropping the future kills the worker.
     pub async fn run(mut self, told_to_leave: impl Future<Output = ()>) {
         tokio::select! {
             biased;
@@ -77,7 +93,9 @@ impl Worker {
         let drain = self.workshop.host.settings.drain;
         let _ = timeout(drain, self.serve_while(|ledger| ledger.running() > 0)).await;
         self.ledger.abandon();
-        let _ = timeout(FAREWELL, self.serve_while(Ledger::has_grants)).await;
+        // The programs that were stopped take a while to go. A fenced session has a deadline for that.
+        self.serve_while(|ledger| ledger.running() > 0).await;
+        let _ = timeout(FAREWELL, self.serve_while(Ledger::has_sessions)).await;
     }
 
     async fn serve_while(&mut self, go_on: impl Fn(&Ledger<Running>) -> bool) {
@@ -85,97 +103,178 @@ impl Worker {
         let mut alarm = pin!(sleep_until(now));
         self.ledger.advance(now);
         loop {
+            self.start_waiting(now);
             self.send_due(now);
+            self.renew_overdue(now);
             if !go_on(&self.ledger) {
                 return;
             }
-            let wake_at = self.ledger.wake_at().unwrap_or(now + FAREWELL);
-            if wake_at != alarm.deadline() {
-                alarm.as_mut().reset(wake_at);
-            }
-            let event = poll_fn(|context| self.poll_event(context, alarm.as_mut())).await;
+            let event = self.next_event(alarm.as_mut(), now).await;
             now = Instant::now();
             self.ledger.advance(now);
             self.handle(event, now);
             // Tasks that have ended together share an exchange.
-            while let Ok((grant, piece)) = self.reports.try_recv() {
-                self.ledger.report(grant, piece, now);
+            while let Ok((session, piece)) = self.reports.try_recv() {
+                self.ledger.report(session, piece, now);
+            }
+            while let Some(Ending { session, piece, .. }) = self.sleepers.wake(now, &self.client) {
+                self.ledger.report(session, piece, now);
             }
         }
     }
 
+    async fn next_event(&mut self, mut alarm: Pin<&mut Sleep>, now: Instant) -> Event {
+        let first_to_wake = self.sleepers.wake_at();
+        // Timers have a grain of a millisecond, which a task that does not sleep should not pay.
+        if first_to_wake.is_some_and(|at| at <= Instant::now()) {
+            yield_now().await;
+            return poll_fn(|context| self.poll_event(context, alarm.as_mut()))
+                .now_or_never()
+                .unwrap_or(Event::Alarm);
+        }
+        let wake_at = self.ledger.wake_at().unwrap_or(now + FAREWELL);
+        let wake_at =
+            [first_to_wake, self.exchanges.next_renewal()].into_iter().flatten().fold(wake_at, Instant::min);
+        if wake_at != alarm.deadline() {
+            alarm.as_mut().reset(wake_at);
+        }
+        poll_fn(|context| self.poll_event(context, alarm.as_mut())).await
+    }
+
     fn poll_event(&mut self, context: &mut Context<'_>, alarm: Pin<&mut Sleep>) -> Poll<Event> {
-        for (position, (grant, exchange)) in self.exchanges.iter_mut().enumerate() {
-            if let Poll::Ready(answer) = exchange.poll_unpin(context) {
-                let event = Event::Answered(*grant, answer);
-                drop(self.exchanges.remove(position));
-                return Poll::Ready(event);
-            }
+        if let Some((session, answer)) = self.exchanges.poll_answer(context) {
+            return Poll::Ready(Event::Answered(session, answer));
+        }
+        if let Some((session, sent_at)) = self.exchanges.poll_renewal(context) {
+            return Poll::Ready(Event::Renewed(session, sent_at));
         }
         if let Poll::Ready(Some(push)) = self.pushes.poll_recv(context) {
             return Poll::Ready(Event::Pushed(push));
         }
-        if let Poll::Ready(Some((grant, piece))) = self.reports.poll_recv(context) {
-            return Poll::Ready(Event::Reported(grant, piece));
+        if let Poll::Ready(Some((session, piece))) = self.reports.poll_recv(context) {
+            return Poll::Ready(Event::Reported(session, piece));
         }
         alarm.poll(context).map(|()| Event::Alarm)
     }
 
     fn handle(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Pushed(Push::Orders(orders)) => {
-                let (workshop, index, grant) = (&self.workshop, self.index, orders.grant);
-                self.ledger.hear(orders, |partition, assignment| {
-                    start(workshop, index, partition, grant, assignment)
-                });
-            }
+            Event::Pushed(Push::News(news)) => match codec::decode(&news) {
+                Ok(assignments) => self.on_assignments(assignments, now),
+                // They count as lost, and are asked for again.
+                Err(error) => {
+                    tracing::error!(worker = %self.ledger.name(), %error, "assignments made no sense")
+                }
+            },
             Event::Pushed(Push::Disconnected) => self.ledger.disconnected(),
-            Event::Reported(grant, piece) => self.ledger.report(grant, piece, now),
-            Event::Answered(grant, Ok(renewals)) => self.ledger.answered(grant, renewals, now),
-            Event::Answered(grant, Err(Error::Refused(Refusal::GrantClosed))) => {
-                self.ledger.closed(grant, now)
+            Event::Reported(session, piece) => self.ledger.report(session, piece, now),
+            Event::Answered(session, Ok(renewals)) => self.ledger.answered(session, renewals, now),
+            Event::Answered(session, Err(error)) => self.on_refusal(session, error, now),
+            Event::Renewed(session, sent_at) => self.ledger.renewed(session, sent_at, now),
+            Event::Alarm => {}
+        }
+    }
+
+    fn on_assignments(&mut self, mut assignments: Assignments, now: Instant) {
+        let waits = |&lease_id: &_| !self.workshop.watchdogs.has_begun(assignments.session, lease_id);
+        assignments.cancelled.extend(assignments.withdrawn.drain(..).filter(waits));
+        self.ledger.on_assignments(assignments, now);
+    }
+
+    fn start_waiting(&mut self, now: Instant) {
+        let (workshop, index) = (&self.workshop, self.index);
+        self.ledger.start_waiting(now, |partition, session_proof, assignment| {
+            start(workshop, &mut self.sleepers, index, partition, session_proof, assignment)
+        });
+    }
+
+    fn on_refusal(&mut self, session: SessionId, error: Error, now: Instant) {
+        match error {
+            error if error.is(SessionRefusal::Closed) => self.ledger.closed(session, now),
+            error if error.is(SessionRefusal::Undone) => self.ledger.undone(session),
+            Error::Refused(refusal @ Refusal::TooLarge(_)) => {
+                self.ledger.too_large(session, format!("the store cannot take one of its effects: {refusal}"))
             }
-            Event::Answered(grant, Err(Error::Refused(Refusal::GrantUndone))) => self.ledger.undone(grant),
-            Event::Answered(_, Err(error)) if error.is_barred() => {
+            error if error.is_barred() => {
                 tracing::error!(worker = %self.ledger.name(), "stopping: {error}");
                 self.ledger.abandon();
             }
-            // The grant can never be renewed again, so in time it is fenced.
-            Event::Answered(_, Err(error)) => {
-                tracing::error!(worker = %self.ledger.name(), %error, "an exchange was refused");
-            }
-            Event::Alarm => {}
+            // The session can never be renewed again, so in time it is fenced.
+            error => tracing::error!(worker = %self.ledger.name(), %error, "an exchange was refused"),
+        }
+    }
+
+    fn renew_idle_interpreters(&mut self, uptime: Duration) {
+        if let Some(interpreters) =
+            self.workshop.host.interpreters.as_ref().filter(|_| uptime >= self.next_idle_renewal)
+        {
+            interpreters.keep_idle_until(uptime + SELF_FENCE);
+            self.next_idle_renewal = uptime + HEARTBEAT;
         }
     }
 
     fn send_due(&mut self, now: Instant) {
         while let Some(dispatch) = self.ledger.dispatch(now, || self.client.stamp().time) {
-            let Dispatch { partition, exchange, key, attachment, class, receipts } = dispatch;
-            let (client, grant) = (self.client.clone(), exchange.grant);
+            let Dispatch { partition, exchange, proof, blob, can_wait, receipts } = dispatch;
+            let (client, workshop, session) = (self.client.clone(), self.workshop.clone(), exchange.session);
+            let sent_at = workshop.host.uptime();
+            workshop.watchdogs.sending(session, &exchange.reports, sent_at);
+            self.renew_idle_interpreters(sent_at);
             let sending = async move {
-                let renewals = client.exchange(partition, exchange, key, attachment, class).await?;
+                let renewals = client.send(partition, exchange, Envelope { blob, proof, can_wait }).await?;
+                workshop.watchdogs.renewed(session, sent_at);
                 receipts.into_iter().for_each(|receipt| receipt.confirm());
                 Ok(renewals)
             };
-            self.exchanges.retain(|(other, _)| *other != grant);
-            self.exchanges.push((grant, sending.boxed()));
+            self.exchanges.add(session, now, sending.boxed());
         }
-        self.exchanges.retain(|(grant, _)| self.ledger.has(*grant));
+        self.exchanges.retain(|session| self.ledger.has(session));
+        self.workshop.watchdogs.retain(|session| self.ledger.has(session));
+    }
+
+    /// A renewal's refusal is ignored, since the exchange that it joins gets the same.
+    fn renew_overdue(&mut self, now: Instant) {
+        while let Some(session) = self.exchanges.take_overdue(now) {
+            let Some(Dispatch { partition, exchange, proof, blob, can_wait, .. }) =
+                self.ledger.renewal(session)
+            else {
+                continue;
+            };
+            let (client, workshop) = (self.client.clone(), self.workshop.clone());
+            let sent_at = workshop.host.uptime();
+            self.renew_idle_interpreters(sent_at);
+            let sending = async move {
+                let answer = client.send(partition, exchange, Envelope { blob, proof, can_wait });
+                let is_answered = matches!(timeout(RENEWAL_PATIENCE, answer).await, Ok(Ok(_)));
+                if is_answered {
+                    workshop.watchdogs.renewed(session, sent_at);
+                }
+                is_answered
+            };
+            self.exchanges.add_renewal(session, now, sending.boxed());
+        }
     }
 }
 
 fn start(
     workshop: &Arc<Workshop>,
+    sleepers: &mut Sleepers,
     worker_index: usize,
     partition: PartitionId,
-    grant: GrantId,
+    session_proof: SessionProof,
     assignment: Assignment,
 ) -> Running {
+    let session = session_proof.session;
     let observed = workshop.host.settings.observer.clone().map(|observer| {
-        let Assignment { ticket, job, task, ref id, attempt, slots, .. } = assignment;
+        let Assignment { lease_id, job, task, ref id, attempt, slots, .. } = assignment;
         let lease =
-            Lease { worker_index, partition, grant, ticket, job, task, id: id.clone(), attempt, slots };
+            Lease { worker_index, partition, session, lease_id, job, task, id: id.clone(), attempt, slots };
         Box::new((observer, lease))
     });
-    Running::start(Attempt::new(workshop.clone(), partition, grant, assignment), observed)
+    Running::start(
+        Attempt::new(workshop.clone(), partition, session_proof, assignment),
+        observed,
+        workshop,
+        sleepers,
+    )
 }

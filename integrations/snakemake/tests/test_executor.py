@@ -68,7 +68,7 @@ def eventually(holds):
 @pytest.fixture
 def lab(tmp_path):
     lab = Lab(tmp_path)
-    shape = "--workers=2 --slots=4 --partitions=2 --shards=1 --disk-reserve=16M --timeout=120".split()
+    shape = "--workers=2 --slots=4 --partitions=2 --replica-threads=1 --disk-reserve=16M --timeout=120".split()
     try:
         lab.run("tablestack", "up", "--dir", lab.home, *shape)
         lab.run("tablestack", "credentials", "issue", "submitter", "alice")

@@ -6,11 +6,16 @@ about names is cached, so what one client has done, every other sees at once.
 
 from __future__ import annotations
 
+import collections
+import dis
 import errno
 import os
 import posixpath
+import sys
+import traceback
 from datetime import datetime, timezone
 from glob import has_magic
+from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, Any
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
@@ -33,6 +38,12 @@ def _details(path: str, stat: _Stat) -> dict[str, Any]:
 def _copy(source: _native.Reader, target: _native.Writer) -> None:
     for start in range(0, source.size, _COPY_BYTES):
         target.write(source.read(start, start + _COPY_BYTES))
+
+
+def _is_leaving_a_block() -> bool:
+    """Whether this call comes from a `with` block that has raised, and not from a handler that means to save."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    return any(dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START" for frame in frames)
 
 
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -117,11 +128,37 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         """One file or directory moves atomically, and keeps its bytes where they are."""
         if isinstance(path1, list) or has_magic(str(path1)) or maxdepth or str(path1).endswith("/"):
-            return super().mv(path1, path2, recursive, maxdepth, **options)  # type: ignore[no-any-return]
+            return self._move_each(self._pairs(path1, path2, recursive, maxdepth))
         source, target = self._strip_protocol(path1), self._strip_protocol(path2)
         if source != target and (str(path2).endswith("/") or self.isdir(target)):
             target = posixpath.join(target, posixpath.basename(source))
         self._connection.rename(source, target)
+
+    def _pairs(self, path1: Any, path2: Any, recursive: bool, maxdepth: Any) -> dict[str, str]:
+        """Where fsspec would copy each file and directory."""
+        pairs: dict[str, str] = {}
+        rehearsal = object.__new__(FileSystem)
+        rehearsal.__dict__.update(vars(self), cp_file=pairs.__setitem__)
+        rehearsal.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise")
+        return {
+            self._strip_protocol(source): self._strip_protocol(target) for source, target in pairs.items()
+        }
+
+    def _move_each(self, pairs: dict[str, str]) -> None:
+        """Deletes only what it has copied, and refuses a move in which that could be the last copy."""
+        moves = {source: target for source, target in pairs.items() if source != target}
+        targets = collections.Counter(pairs.values())
+        for source, target in moves.items():
+            is_inside = any(str(above) in moves for above in [target, *PurePosixPath(target).parents])
+            if is_inside or targets[target] > 1 and not self.isdir(source):
+                raise OSError(errno.EINVAL, "the move would overwrite what it moves", target)
+        for source, target in moves.items():
+            self.cp_file(source, target)
+        for source in sorted(moves, reverse=True):
+            if not self.isdir(source):
+                self.rm_file(source)
+            elif not self.ls(source):
+                self.rmdir(source)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         try:
@@ -145,6 +182,7 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
 
     def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
         self._writer: _native.Writer | None = None
+        self._handled_at_open = sys.exc_info()[1]
         if mode == "rb":
             self._reader = fs._connection.open(path)
             options["size"] = self._reader.size
@@ -175,6 +213,16 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
 
     def discard(self) -> None:
         self._writer, self.forced, self.closed = None, True, True
+
+    def close(self) -> None:
+        """What wraps a file for text or compression only closes it, also when its block has raised."""
+        if (
+            sys.exc_info()[1] not in (None, self._handled_at_open)
+            and self.writable()
+            and _is_leaving_a_block()
+        ):
+            self.discard()
+        super().close()
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         """A block that raises leaves no half of a file."""

@@ -5,22 +5,23 @@ from __future__ import annotations
 import collections
 import concurrent.futures
 import contextlib
+import logging
 import pickle
 import queue
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 from . import _native, pickling
-from .errors import NotFound, RemoteTraceback, TaskFailed, TaskSkipped
+from .errors import Error, NotFound, RemoteTraceback, TaskFailed, TaskSkipped
 
 if TYPE_CHECKING:
     from ._native import _Ending
 
 T = TypeVar("T")
-# Stands for the error of each task that was left when its job was cancelled.
+# Stands for the error of each task that was withdrawn, or was left when its job was cancelled.
 _CANCELLED = concurrent.futures.CancelledError()
 
 
@@ -44,13 +45,14 @@ class Future(concurrent.futures.Future[T]):
     def __init__(self, id: str, job: _native.Job) -> None:
         super().__init__()
         self.id, self._job = id, job
+        self._was_submitted = False
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
         return value.get() if type(value) is _Unfetched else value  # type: ignore[no-any-return]
 
     def cancel(self) -> bool:
-        """A task cannot be taken back by itself, so this does nothing. `Job.cancel` ends them all."""
+        """This does nothing. `Job.shutdown` can cancel all that have not begun, and `Job.cancel` ends them all."""
         return self.cancelled()
 
     def __reduce__(self) -> NoReturn:
@@ -76,10 +78,19 @@ class Batch:
     def _settle(self, id: str, value: Any, error: BaseException | None) -> None:
         self._settled.put((id, (value, error)))
 
-    def results(self, deadline: float | None) -> Iterator[Any]:
+    def results(self, resolver: Resolver, deadline: float | None) -> Iterator[Any]:
+        """After an error nobody can get the other results, so the calls that have not begun are withdrawn."""
+        try:
+            yield from self._in_order(deadline)
+        except Exception:
+            with contextlib.suppress(Error):
+                resolver.withdraw(self.ids)
+            raise
+
+    def _in_order(self, deadline: float | None) -> Iterator[Any]:
         early: dict[str, tuple[Any, BaseException | None]] = {}
         while self.ids:
-            id = self.ids.popleft()
+            id = self.ids[0]
             while id not in early:
                 try:
                     patience = None if deadline is None else max(deadline - time.monotonic(), 0)
@@ -87,7 +98,7 @@ class Batch:
                 except queue.Empty:
                     raise concurrent.futures.TimeoutError from None
                 early[other] = outcome
-            value, error = early.pop(id)
+            value, error = early.pop(self.ids.popleft())
             if error is not None:
                 raise concurrent.futures.CancelledError if error is _CANCELLED else error
             yield value.get() if type(value) is _Unfetched else value
@@ -101,10 +112,18 @@ def _exception(id: str, state: str, error: str | None, value: bytes | _native.La
         summary, traceback, pickled = pickle.loads(value if isinstance(value, bytes) else value.read())
         exception = TaskFailed(f"task {id} failed: {summary}")
         # Its class may be unknown here, or may not survive being pickled.
-        with contextlib.suppress(Exception):
+        with contextlib.suppress(Exception, SystemExit):
             exception = pickle.loads(pickled)
         exception.__cause__ = RemoteTraceback(traceback)
     return exception
+
+
+def _tell(waiter: Future[Any] | Batch, id: str, value: Any, error: BaseException | None) -> None:
+    """A future runs its callbacks here, and catches only their ordinary exceptions."""
+    try:
+        waiter._settle(id, value, error)
+    except SystemExit:
+        logging.getLogger("concurrent.futures").exception("a callback of task %s tried to exit", id)
 
 
 class Resolver:
@@ -113,12 +132,14 @@ class Resolver:
     def __init__(self, job: _native.Job) -> None:
         self._job = job
         self._pending: dict[str, Future[Any] | Batch] = {}
+        self._withdrawn: set[str] = set()
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
         self._thread: threading.Thread | None = None
         self._is_following = False
         self._lock = threading.Lock()
         # Keeps the thread from giving up on a future whose ending is being looked up.
         self._lookup = threading.RLock()
+        self._progress = threading.Condition()
 
     def expect(self, id: str, waiter: Future[Any] | Batch) -> Future[Any] | Batch:
         """Comes before the task is added. Returns whoever waits for it, which may be an earlier one."""
@@ -131,6 +152,23 @@ class Resolver:
 
     def forget(self, id: str) -> None:
         self._pending.pop(id, None)
+
+    def submitted(self) -> list[str]:
+        """The tasks that this program has added, and that have not ended."""
+        pending = self._pending.copy().items()
+        return [id for id, waiter in pending if isinstance(waiter, Batch) or waiter._was_submitted]
+
+    def withdraw(self, ids: Iterable[str]) -> None:
+        """Cancels those of these tasks that have not begun."""
+        if pending := [id for id in ids if id in self._pending]:
+            self._withdrawn.update(pending)
+            self._job.withdraw(pending)
+
+    def await_ends(self, ids: list[str]) -> None:
+        with self._progress:
+            for id in ids:
+                while id in self._pending and self._thread is not threading.current_thread():
+                    self._progress.wait()
 
     def find(self, id: str) -> Future[Any]:
         """The future of a task that may have ended long ago."""
@@ -156,19 +194,24 @@ class Resolver:
         """Fetches the values that somebody can still ask for, since the job is about to be removed."""
         for value in list(self._large):
             # One that cannot be loaded fails again for whoever wants it.
-            with contextlib.suppress(Exception):
+            with contextlib.suppress(Exception, SystemExit):
                 value.get()
 
     def _resolve(self, endings: list[_Ending]) -> None:
         for ending in endings:
             if waiter := self._pending.pop(ending[0], None):
                 self._settle(waiter, ending)
+        with self._progress:
+            self._progress.notify_all()
 
     def _settle(self, waiter: Future[Any] | Batch, ending: _Ending) -> None:
         id, state, _, stored = ending
-        value, error = None, None
+        value = None
+        error: BaseException | None = None
         try:
-            if state != "done":
+            if state == "skipped" and id in self._withdrawn:
+                error = _CANCELLED
+            elif state != "done":
                 error = _exception(*ending)
             elif isinstance(stored, _native.LargeValue):
                 self._large.add(value := _Unfetched(stored))
@@ -176,7 +219,17 @@ class Resolver:
                 value = pickling.load_value(stored)
         except Exception as raised:
             error = raised
-        waiter._settle(id, value, error)
+        except BaseException as raised:
+            if (
+                isinstance(raised, KeyboardInterrupt)
+                and threading.current_thread() is threading.main_thread()
+            ):
+                raise
+            # Unpickling may import a module that exits. That must end neither this thread nor the one that waits.
+            error = Error(f"the result of task {id} cannot be loaded: {raised!r}")
+            error.__cause__ = raised
+        self._withdrawn.discard(id)
+        _tell(waiter, id, value, error)
 
     def _follow(self) -> None:
         failure: BaseException | None
@@ -185,9 +238,14 @@ class Resolver:
             while (endings := follower.next()) is not None:
                 self._resolve(endings)
             failure = _CANCELLED if self._job.report()[0] == "cancelled" else None
+            if failure is None and self._pending:
+                # The job may have ended before it refused the last tasks.
+                self._job.flush()
         except Exception as error:
             failure = error
         with self._lookup, self._lock:
             left, self._pending, self._is_following = self._pending, {}, False
         for id, waiter in left.items():
-            waiter._settle(id, None, failure or NotFound(f"job {self._job.name} ended without a task {id}"))
+            _tell(waiter, id, None, failure or NotFound(f"job {self._job.name} ended without a task {id}"))
+        with self._progress:
+            self._progress.notify_all()

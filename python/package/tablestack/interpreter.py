@@ -72,12 +72,12 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
 
 def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
     @functools.lru_cache(_FUNCTIONS)
-    def load(id: bytes) -> Callable[..., object]:
-        return pickling.load_function(worker.constant(id))  # type: ignore[no-any-return]
+    def loader(id: bytes) -> Callable[[], Callable[..., object]]:
+        return pickling.function_loader(worker.constant(id))
 
     def run(id: str, attempt: int, slots: int, call: bytes, sizes: list[int]) -> bytes:
         function_id, is_large, arguments, used, reads = pickle.loads(call)
-        function = load(function_id)
+        function = loader(function_id)()
         values = dict(zip(used, map(pickling.load_value, worker.values(used)))) if used else {}
         args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
         task.running = worker, id, attempt, slots, reads, sizes

@@ -71,7 +71,7 @@ class Submitter:
             batch.ids.append(id := f"{stem}{next(job._numbers)}")
             job._resolver.expect(id, batch)
             caller.call(id, function, args, {}, self._options)
-        return batch.results(deadline)
+        return batch.results(job._resolver, deadline)
 
     def run(
         self,
@@ -97,7 +97,10 @@ class Submitter:
             if is_first:
                 job._resolver.forget(id)
             raise
-        return future if is_first else job._resolver.find(id)
+        if not is_first:
+            future = job._resolver.find(id)
+        future._was_submitted = True
+        return future
 
 
 class Job(Submitter, concurrent.futures.Executor):
@@ -209,16 +212,21 @@ class Job(Submitter, concurrent.futures.Executor):
         self._disown()
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Closes or cancels the job, and waits for its end."""
+        """Closes the job, and waits for its end.
+
+        With `cancel_futures`, this program's tasks that have not begun are cancelled at once, and the job
+        when the others have ended.
+        """
         if self._is_removed:
             return
-        if cancel_futures:
-            self.cancel()
-        self.close()
+        spared = self._withdraw_all() if cancel_futures else None
+        if spared is None:
+            self.close()
         if wait:
-            self._conclude()
+            self._conclude(spared)
         else:
-            threading.Thread(target=self._conclude_quietly, name="tablestack-shutdown", daemon=True).start()
+            conclude = self._conclude_quietly
+            threading.Thread(target=conclude, args=(spared,), name="tablestack-shutdown", daemon=True).start()
 
     def __enter__(self) -> Job:
         return self
@@ -241,18 +249,30 @@ class Job(Submitter, concurrent.futures.Executor):
         with contextlib.suppress(Error) if is_interrupted else contextlib.nullcontext():
             if self._is_named:
                 self._close_if_ours()
-            else:
-                self.shutdown(cancel_futures=is_interrupted)
+                return
+            if is_interrupted and not self._is_removed:
+                self.cancel()
+            self.shutdown()
 
-    def _conclude(self) -> None:
+    def _withdraw_all(self) -> list[str]:
+        """Returns the tasks that are left, of which some may have begun."""
+        self._takes_tasks = False
+        ids = self._resolver.submitted()
+        self._resolver.withdraw(ids)
+        return ids
+
+    def _conclude(self, spared: list[str] | None) -> None:
+        if spared is not None:
+            self._resolver.await_ends(spared)
+            self.cancel()
         self.wait()
         self._disown()
         if not self._is_named and not self._is_removed:
             self.remove()
 
-    def _conclude_quietly(self) -> None:
+    def _conclude_quietly(self, spared: list[str] | None) -> None:
         with contextlib.suppress(Error):
-            self._conclude()
+            self._conclude(spared)
 
     def _disown(self) -> None:
         if self._owners is not None:

@@ -26,9 +26,11 @@ PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 _VERSION = bytes(sys.version_info[:2])
 _PROTOCOL = 5
 _GLOBAL_READS = ("LOAD_GLOBAL", "LOAD_NAME")
+_UNBOUND = object()
 
-# The constant of each function that cannot change, and `False` for those that can.
-_known: weakref.WeakKeyDictionary[Any, tuple[bytes, bytes] | Literal[False]] = weakref.WeakKeyDictionary()
+# The constant of each function that holds no data, and what its globals were then; `False` for other functions.
+_known: weakref.WeakKeyDictionary[Any, tuple[tuple[bytes, bytes], dict[str, Any]] | Literal[False]]
+_known = weakref.WeakKeyDictionary()
 # Those of the arguments that are being loaded. An interpreter runs one task at a time.
 _values: dict[str, Any] = {}
 
@@ -47,13 +49,19 @@ def dump_function(function: Callable[..., object]) -> tuple[bytes, bytes]:
     """The id and the bytes of the constant that holds it."""
     is_simple = isinstance(function, (types.FunctionType, types.BuiltinFunctionType))
     known = _known.get(function) if is_simple else None
-    if known:
-        return known
+    if known and all(function.__globals__.get(name, _UNBOUND) is was for name, was in known[1].items()):
+        return known[0]
     pickled = _VERSION + cloudpickle.dumps(function, _PROTOCOL)
     constant = _native.constant_id(pickled), pickled
-    if is_simple and known is None:
-        _known[function] = not _may_change(function, pickled) and constant
+    if is_simple and known is not False:
+        _known[function] = not _may_change(function, pickled) and (constant, _bindings(function, pickled))
     return constant
+
+
+def _bindings(function: Any, pickled: bytes) -> dict[str, Any]:
+    """The globals that went into its pickle. A notebook may bind them anew."""
+    names = _globals_read(function.__code__) if b"cloudpickle" in pickled else ()
+    return {name: function.__globals__.get(name, _UNBOUND) for name in names}
 
 
 def load_function(pickled: bytes) -> Any:
@@ -63,13 +71,27 @@ def load_function(pickled: bytes) -> Any:
     return pickle.loads(memoryview(pickled)[2:])
 
 
+def function_loader(pickled: bytes) -> Callable[[], Any]:
+    """A function that carries state, as a closure, a partial or a method does, is loaded anew for each call."""
+    first = load_function(pickled)
+    if isinstance(first, types.FunctionType):
+        is_shared = not _has_state(first)
+    else:
+        is_shared = isinstance(first, type) or isinstance(getattr(first, "__self__", None), types.ModuleType)
+    return (lambda: first) if is_shared else lambda: load_function(pickled)
+
+
+def _has_state(function: Any) -> bool:
+    return bool(function.__closure__ or function.__defaults__ or function.__kwdefaults__ or function.__dict__)
+
+
 def _may_change(function: Any, pickled: bytes) -> bool:
     """Whether its pickle may hold data, such as a global variable, besides code and the names of modules."""
     if isinstance(function, types.BuiltinFunctionType):
         return not isinstance(function.__self__, types.ModuleType)
     if b"cloudpickle" not in pickled:
         return False
-    if function.__closure__ or function.__defaults__ or function.__kwdefaults__ or function.__dict__:
+    if _has_state(function):
         return True
     found = function.__globals__
     return not all(

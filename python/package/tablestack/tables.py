@@ -27,6 +27,11 @@ _TYPES = {
 def _array(kind: str, cells: list[str | None]) -> Any:
     if kind == "bool":
         return pyarrow.array([cell and cell == "t" for cell in cells], pyarrow.bool_())
+    # The sum of a bigint column is a numeric, which a float would round.
+    if kind == "numeric" and all(
+        cell is None or ("." not in cell and abs(int(cell)) < 2**63) for cell in cells
+    ):
+        kind = "int8"
     return pyarrow.array(cells, pyarrow.string()).cast(_TYPES.get(kind, pyarrow.string()))
 
 

@@ -23,6 +23,9 @@ const JOB: &str = "bench";
 
 /// Time and verify one job on a fresh local cluster, and print the figures as a line of JSON
 #[derive(clap::Args)]
+// A benchmark has the night's own workers, or it would only measure how long its tasks sleep.
+#[command(mut_arg("workers", |flag| flag.default_value("2000")))]
+#[command(mut_arg("worker_processes", |flag| flag.default_value("4").help("Processes that host the workers")))]
 pub struct Args {
     /// What kind of job to generate
     #[arg(long, default_value = "night", value_parser = generate::shape())]

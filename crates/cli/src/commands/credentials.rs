@@ -1,6 +1,6 @@
 //! `tablestack credentials`
 
-use crate::founding::{STORE_FILE, StoreFile};
+use crate::bootstrap::{STORE_FILE, StoreFile};
 use crate::issuer::Issuer;
 use crate::{Exit, Global, OrExit, block_on, output};
 use futures::future::join_all;
@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use tablestack_client::Client;
 use tablestack_net::{Connector, Credential, Role};
 use tablestack_protocol::PartitionId;
+use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::{ClusterMap, GetMap};
-use tablestack_protocol::roles::Revoke;
 
 /// How long a store is given to hear of a revocation, before the operator is told that it has not.
 const SPREADS_WITHIN: Duration = Duration::from_secs(5);

@@ -1,6 +1,6 @@
 //! `tablestack dashboard`
 
-use crate::founding::OBSERVER_FILE;
+use crate::bootstrap::OBSERVER_FILE;
 use crate::{Exit, Global, OrExit, block_on, output};
 use tablestack_net::{Access, Role};
 use tablestack_sql::client;

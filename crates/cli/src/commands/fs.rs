@@ -14,7 +14,7 @@ use tablestack_client::Error;
 use tablestack_client::files::{File, Files, WriteOptions};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
-use tablestack_protocol::{Inode, Path, Refusal, path};
+use tablestack_protocol::{Inode, Path, path};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Work with the cluster's files
@@ -98,7 +98,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             Verb::Mkdir { path, existing_ok } => Ok(files.make_directory(&path, existing_ok).await?),
             Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),
             Verb::Rm { path, recursive } => match files.delete(&path, recursive).await {
-                Err(error @ Error::Refused(Refusal::File(FileError::IsADirectory(_)))) => {
+                Err(error) if matches!(error.named(), Some(FileError::IsADirectory(_))) => {
                     bail!("{error}; --recursive deletes it with all that it holds")
                 }
                 deleted => Ok(deleted?),
@@ -118,7 +118,7 @@ async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bo
         files.write(path, source, WriteOptions { replace, expected_size }).await
     };
     match written {
-        Err(error @ Error::Refused(Refusal::File(FileError::Exists(_)))) if !replace => {
+        Err(error) if !replace && matches!(error.named(), Some(FileError::Exists(_))) => {
             bail!("{error}; --force replaces a file")
         }
         Err(Error::Local(error)) => Err(error).with_context(unreadable),

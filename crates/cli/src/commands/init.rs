@@ -1,6 +1,6 @@
 //! `tablestack init`
 
-use crate::founding::{Partitioning, STORE_FILE, WORKER_FILE, write_credentials};
+use crate::bootstrap::{Partitioning, STORE_FILE, WORKER_FILE, write_credentials};
 use crate::global::ACCESS_FILE;
 use crate::{Exit, Global, output};
 use std::collections::BTreeSet;
@@ -45,7 +45,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (access, store, worker) = (access.display(), store.display(), worker.display());
     output::line(format!(
         "Copy {store} to each store's machine. There, run deploy/install, or else, with N as the store's number:
-  tablestack store --config {STORE_FILE} --node N --data FOLDER --found    once, and never again
+  tablestack store --config {STORE_FILE} --node N --data FOLDER --bootstrap    once
   tablestack store --config {STORE_FILE} --node N --data FOLDER
 Workers need only --cluster {worker}
 {access} is the administrator's. `tablestack credentials issue` makes files for other people."

@@ -1,6 +1,7 @@
 //! `tablestack sql-runner`
 
 use crate::Global;
+use crate::catalog::CATALOG;
 
 /// Run SQL sessions for the store that started this process
 #[derive(clap::Args)]
@@ -8,5 +9,5 @@ use crate::Global;
 pub struct Args {}
 
 pub fn run(_: Args, _: &Global) -> anyhow::Result<()> {
-    Ok(tablestack_sql::run_runner()?)
+    Ok(tablestack_sql::run_runner(&CATALOG)?)
 }

@@ -4,7 +4,7 @@ use crate::survey::{Health, Survey};
 use crate::{Exit, Global, block_on, output};
 
 /// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader and
-/// all its replicas vote; with 3 if some partition has no leader
+/// all its replicas vote and have caught up; with 3 if some partition has no leader
 #[derive(clap::Args)]
 pub struct Args {}
 

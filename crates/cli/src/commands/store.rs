@@ -1,15 +1,14 @@
 //! `tablestack store`
 
-use crate::founding::StoreFile;
+use crate::bootstrap::{self, StoreFile};
 use crate::global::seconds;
-use crate::survey::{Health, Survey};
-use crate::{Exit, Global, OrExit, block_on, joining, queries};
+use crate::{Exit, Global, OrExit, joining, queries};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
-use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tablestack_kernel::OS;
 use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::Store;
 use tablestack_store::{Config, Settings, StoreError, machine_memory};
@@ -23,9 +22,9 @@ pub struct Args {
     /// This store's number, from 1
     #[arg(long, required_unless_present = "join", conflicts_with = "join")]
     pub node: Option<u32>,
-    /// Join a running cluster as a new store, which the others reach at this address. If the founding
-    /// stores are gone, --cluster must name others. The same command starts the store again later
-    #[arg(long, value_name = "HOST:PORT", value_parser = super::init::address, conflicts_with = "found")]
+    /// Join a running cluster as a new store, which the others reach at this address. If the initial stores are
+    /// gone, --cluster must name others. The same command starts the store again later
+    #[arg(long, value_name = "HOST:PORT", value_parser = super::init::address, conflicts_with = "bootstrap")]
     pub join: Option<String>,
     /// The zone of a store that joins. A partition's replicas are kept apart by zone, and then by host
     #[arg(long, value_name = "NAME", requires = "join")]
@@ -33,10 +32,10 @@ pub struct Args {
     /// Its data folder. With one that is empty or missing, it catches up from the other stores
     #[arg(long, value_name = "FOLDER")]
     pub data: PathBuf,
-    /// Only prepare the data folder to found a new cluster, and exit. Never repeat this for a store
-    /// that has run: it would forget what it has promised
+    /// Only prepare the data folder to bootstrap a new cluster, and exit. The cluster begins once all its stores
+    /// run on such folders. It leaves a receipt beside --config, and does nothing a second time
     #[arg(long)]
-    pub found: bool,
+    pub bootstrap: bool,
     /// Where to listen [default: the address that the other nodes know it by, or every address if
     /// this machine takes that name for its loopback]
     #[arg(long, value_name = "HOST:PORT")]
@@ -57,7 +56,7 @@ pub struct Args {
 pub struct Tuning {
     /// Threads for work partitions; a data folder keeps the number that it began with [default: by the cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
-    pub shards: Option<u16>,
+    pub replica_threads: Option<u16>,
     /// Refuse new work while using more memory than this, such as 8G [default: 70% of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub memory_limit: Option<u64>,
@@ -70,6 +69,9 @@ pub struct Tuning {
     /// Write a partition's checkpoint after about this much log [default: 128M]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub checkpoint_after: Option<u64>,
+    /// Keep about this much of a partition's log for a replica that is behind [default: 1G]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub kept_log: Option<u64>,
     /// The rest between two checks of all that is on the disk [default: 3600]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub scrub_rest: Option<Duration>,
@@ -79,7 +81,7 @@ pub struct Tuning {
     /// How long a store may be silent before its replicas are rebuilt elsewhere [default: 300]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub dead_after: Option<Duration>,
-    /// Bytes a second at which one replica is copied; a store sends two at a time [default: 200M]
+    /// Bytes a second at which one replica is copied, beyond what is newly written; a store sends two at a time [default: 200M]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub catch_up_rate: Option<u64>,
     /// The longest that an SQL statement runs, and that a transaction keeps its snapshot [default: 60]
@@ -94,40 +96,36 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let file = StoreFile::load(&args.config).or_exit(Exit::Usage)?;
     let (node, news) = joining::identify(&args, &file, global)?;
     let known_as = args.join.as_ref().or_else(|| file.access.stores.get((node.0 as usize).checked_sub(1)?));
-    let listen = args.listen.or_else(|| beyond_loopback(known_as?));
+    let listen = args.listen.clone().or_else(|| beyond_loopback(known_as?));
     let settings = Settings { listen, ..args.tuning.settings(&file, node.0, &args.data) };
     if let Some(map) = news {
         tablestack_store::join(&settings, &map)?;
     }
-    let outcome = match args.found {
-        true if known_as.is_some() && is_late(&args.data, &file, global) => {
-            eprintln!(
-                "Nothing was founded: the cluster serves already. Once started, this store catches up."
-            );
-            Ok(())
-        }
-        true => tablestack_store::found(&settings),
-        false => {
-            let addresses = [args.sql_listen, args.http_listen];
-            let limits = args.tuning.sql_limits(settings.shards);
-            let start_sql = |map: &_, gate: &_| queries::start(&settings, map, gate, addresses, limits);
-            tablestack_store::serve(settings.clone(), start_sql)
-        }
-    };
-    match outcome {
-        Err(StoreError::NoSuchNode(_) | StoreError::Removed(_) | StoreError::Credentials(_)) => {
+    let outcome = if args.bootstrap { bootstrap(&args.config, &settings) } else { serve(&args, &settings) };
+    match outcome.as_ref().map_err(anyhow::Error::downcast_ref) {
+        Err(Some(StoreError::NoSuchNode(_) | StoreError::Removed(_) | StoreError::Credentials(_))) => {
             outcome.or_exit(Exit::Usage)
         }
-        outcome => Ok(outcome?),
+        _ => outcome,
     }
 }
 
-/// Whether the cluster serves without this empty store, which may then be one that has lost its disk.
-fn is_late(data: &Path, file: &StoreFile, global: &Global) -> bool {
-    let is_empty = fs::read_dir(data).map_or(true, |mut entries| entries.next().is_none());
-    is_empty
-        && block_on(Survey::take(&file.access, global.timeout))
-            .is_ok_and(|it| it.health != Health::Unavailable)
+fn bootstrap(config: &Path, settings: &Settings) -> anyhow::Result<()> {
+    if !bootstrap::prepare_once(config, settings)? {
+        eprintln!(
+            "Nothing was bootstrapped: this store was bootstrapped before. Once started, it catches up. \
+             Only if its cluster has never served, delete {} and try again.",
+            bootstrap::receipt(config, settings.node).display()
+        );
+    }
+    Ok(())
+}
+
+fn serve(args: &Args, settings: &Settings) -> anyhow::Result<()> {
+    let addresses = [args.sql_listen.clone(), args.http_listen.clone()];
+    let limits = args.tuning.sql_limits(settings.replica_threads);
+    let start_sql = |map: &_, gate: &_| queries::start(settings, map, gate, addresses, limits);
+    Ok(tablestack_store::serve(settings.clone(), start_sql)?)
 }
 
 /// Debian and others resolve a machine's own name to 127.0.1.1, where nobody else could reach a store.
@@ -144,9 +142,9 @@ impl Tuning {
     pub fn sharing_with(&self, stores: u32) -> Tuning {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // The kernel is three quarters of a store's work. A power of two divides partitions evenly.
-        let shards = 1 << (cores / stores as usize).clamp(1, 16).ilog2();
+        let replica_threads = 1 << (cores / stores as usize).clamp(1, 16).ilog2();
         Tuning {
-            shards: self.shards.or(Some(shards)),
+            replica_threads: self.replica_threads.or(Some(replica_threads)),
             memory_limit: self.memory_limit.or(Some(machine_memory() / 10 * 7 / u64::from(stores))),
             ..self.clone()
         }
@@ -155,12 +153,13 @@ impl Tuning {
     pub fn settings(&self, file: &StoreFile, node: u32, data: &Path) -> Settings {
         let (tuning, defaults) = (self.sharing_with(1), Config::default());
         Settings {
+            application: &OS,
             access: file.access.clone(),
             map: file.map(),
             node: NodeId(node),
             data: data.into(),
             listen: None,
-            shards: tuning.shards.map_or(1, usize::from),
+            replica_threads: tuning.replica_threads.map_or(1, usize::from),
             memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
             disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
             cache_bytes: tuning.cache.unwrap_or(1 << 30),
@@ -169,6 +168,7 @@ impl Tuning {
                 catch_up_rate: tuning.catch_up_rate.unwrap_or(defaults.catch_up_rate),
                 dead_after: tuning.dead_after.unwrap_or(defaults.dead_after),
                 checkpoint_bytes: tuning.checkpoint_after.unwrap_or(defaults.checkpoint_bytes),
+                kept_log_bytes: tuning.kept_log.unwrap_or(defaults.kept_log_bytes),
                 election: tuning
                     .election_timeout
                     .map_or(defaults.election, |wait| wait.max(3 * defaults.heartbeat)),
@@ -177,21 +177,22 @@ impl Tuning {
         }
     }
 
-    fn sql_limits(&self, shards: usize) -> tablestack_sql::Limits {
+    fn sql_limits(&self, replica_threads: usize) -> tablestack_sql::Limits {
         tablestack_sql::Limits {
             timeout: self.sql_timeout.unwrap_or(Duration::from_secs(60)),
             memory_bytes: self.sql_memory.unwrap_or(1 << 30) as usize,
-            threads: shards.max(2),
+            threads: replica_threads.max(2),
         }
     }
 
     pub fn flags(&self) -> Vec<String> {
         let Tuning {
-            shards,
+            replica_threads,
             memory_limit,
             disk_reserve,
             cache,
             checkpoint_after,
+            kept_log,
             scrub_rest,
             election_timeout,
             dead_after,
@@ -200,11 +201,12 @@ impl Tuning {
             sql_memory,
         } = self;
         let flags = [
-            shards.map(|count| format!("--shards={count}")),
+            replica_threads.map(|count| format!("--replica-threads={count}")),
             memory_limit.map(|bytes| format!("--memory-limit={bytes}")),
             disk_reserve.map(|bytes| format!("--disk-reserve={bytes}")),
             cache.map(|bytes| format!("--cache={bytes}")),
             checkpoint_after.map(|bytes| format!("--checkpoint-after={bytes}")),
+            kept_log.map(|bytes| format!("--kept-log={bytes}")),
             scrub_rest.map(|rest| format!("--scrub-rest={}", rest.as_secs_f64())),
             election_timeout.map(|wait| format!("--election-timeout={}", wait.as_secs_f64())),
             dead_after.map(|wait| format!("--dead-after={}", wait.as_secs_f64())),

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 use std::io::{self, Write};
 use tablestack_client::jobs::{Explained, TaskLog};
+use tablestack_protocol::exchange::SetAside;
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::{Explanation, Obstacle, TaskState};
 use tablestack_protocol::{Name, PartitionId};
@@ -46,7 +47,9 @@ struct Report {
     attempts: u32,
     worker: Option<Name>,
     ready_at: Option<String>,
+    leased_at: Option<String>,
     started_at: Option<String>,
+    ended_at: Option<String>,
     finished_at: Option<String>,
     result: Option<String>,
     error: Option<Name>,
@@ -112,7 +115,9 @@ impl Report {
             attempts: task.attempts,
             worker: worker.map(|worker| worker.name),
             ready_at: task.ready_at.map(output::timestamp),
+            leased_at: task.leased_at.map(output::timestamp),
             started_at: task.started_at.map(output::timestamp),
+            ended_at: task.ended_at.map(output::timestamp),
             finished_at: task.finished_at.map(output::timestamp),
             result: task.result.map(|result| Digest(result).to_string()),
             error: task.error,
@@ -132,7 +137,9 @@ impl Report {
             ("attempts", Some(self.attempts.to_string())),
             ("worker", self.worker.map(Into::into)),
             ("ready", self.ready_at),
+            ("leased", self.leased_at),
             ("started", self.started_at),
+            ("ended", self.ended_at),
             ("finished", self.finished_at),
             ("result", self.result),
             ("error", self.error.map(Into::into)),
@@ -159,7 +166,12 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         Obstacle::TooWide { .. } => {
             format!("a worker with {}; none so wide has been found", counted(slots, "slot"))
         }
+        Obstacle::AnotherWorker => "a slot on another worker than those on which it has failed".into(),
+        Obstacle::SoundWorker(SetAside { ref worker, ref why }) => {
+            format!("a sound worker; {worker} is set aside: {why}")
+        }
         Obstacle::Names => "the names of its files, which another partition holds".into(),
-        Obstacle::Congestion => "a partition that it sends to, which is not taking mail".into(),
+        Obstacle::Room => "room for its effects, on stores that are short of memory or disk".into(),
+        Obstacle::Congestion => "a partition or mailbox that it sends to, which is not taking mail".into(),
     }
 }

@@ -19,10 +19,8 @@ use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
-/// One thread serves about this many slots, unless told otherwise.
+/// One thread serves at least this many slots, unless told otherwise.
 const SLOTS_A_THREAD: usize = 64;
-/// More threads than this mostly add wake-ups, on cores that others could use.
-const MOST_THREADS: usize = 8;
 
 /// Run workers in the foreground, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -36,7 +34,7 @@ pub struct Args {
     /// The slots of each worker
     #[arg(long, default_value = "64")]
     pub slots: NonZeroU32,
-    /// [default: by the number of slots and cores]
+    /// Threads that its workers are divided among [default: one for each core, if there are 64 slots for each]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// Memory for files that tasks have read
@@ -99,17 +97,21 @@ impl Args {
     }
 
     fn threads(&self) -> usize {
-        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let wanted = self.workers.get().saturating_mul(self.slots.get() as usize).div_ceil(SLOTS_A_THREAD);
-        let default = wanted.min(cores.div_ceil(4)).min(MOST_THREADS);
-        self.threads.map_or(default, NonZeroUsize::get).min(self.workers.get())
+        let default = || threads_for(self.workers.get().saturating_mul(self.slots.get() as usize), 1);
+        self.threads.map_or_else(default, NonZeroUsize::get).min(self.workers.get())
     }
+}
+
+/// The threads of a process with so many slots, which is one of `processes` that share the machine.
+pub fn threads_for(slots: usize, processes: usize) -> usize {
+    let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    slots.div_ceil(SLOTS_A_THREAD).min(cores.div_ceil(processes))
 }
 
 /// A worker may well be started before the stores, so it does not give up on them.
 async fn wait_for_cluster(global: &Global) -> anyhow::Result<Client> {
     let access = global.access()?;
-    access.credential()?.role.require(Right::Work).or_exit(Exit::Usage)?;
+    access.credential()?.role.require(Right::Work, "run tasks").or_exit(Exit::Usage)?;
     loop {
         match connect(&access, global.timeout).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Unreachable { .. })) => {
@@ -136,8 +138,10 @@ fn start_thread(
     let runtime = one_thread()?;
     let (end, ended) = oneshot::channel();
     thread::Builder::new().name("workers".into()).spawn(move || {
+        // A worker looks at its signal whenever it wakes. To look at the shared one would take a lock that all threads share.
+        let own_signal = || runtime.spawn(stopped.clone()).map(drop);
         let running: Vec<_> =
-            workers.into_iter().map(|worker| runtime.spawn(worker.run(stopped.clone().map(drop)))).collect();
+            workers.into_iter().map(|worker| runtime.spawn(worker.run(own_signal()))).collect();
         runtime.block_on(join_all(running));
         let _ = end.send(());
     })?;

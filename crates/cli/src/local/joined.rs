@@ -1,8 +1,8 @@
-//! The stores that were added to a local cluster after its founding.
+//! The stores that were added to a local cluster after its bootstrap.
 
 use super::{LocalCluster, lock, ports};
 use crate::block_on;
-use crate::founding::{OBSERVER_FILE, WORKER_FILE};
+use crate::bootstrap::{OBSERVER_FILE, WORKER_FILE};
 use crate::global::connect;
 use anyhow::Context;
 use std::collections::BTreeMap;
@@ -10,8 +10,8 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 use tablestack_net::{Access, private};
+use tablestack_protocol::admin::AddStore;
 use tablestack_protocol::cluster::Store;
-use tablestack_protocol::membership::AddStore;
 use tablestack_protocol::{NodeId, PartitionId};
 
 const JOINED_FILE: &str = "joined.json";

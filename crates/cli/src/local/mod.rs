@@ -9,11 +9,12 @@
 //! ports.json                                 where its stores serve SQL and HTTP
 //! nodes.json                                 its processes, for scripts
 //! store-1/, worker-1/, ...                   each process's data
+//! store-1.bootstrapped, ...                  the receipts of the bootstrap
 //! logs/                                      each process's output
 //! ```
 //!
-//! Founding ends with the writing of `shape.json`, before any node starts. Until then there is no data,
-//! so an interrupted founding is simply done again; after that it is never done again.
+//! Bootstrap ends with the writing of `shape.json`, before any node starts. Until then there is no data,
+//! so an interrupted bootstrap is simply done again; after that it is never done again.
 
 mod joined;
 mod ports;
@@ -25,7 +26,8 @@ pub use processes::{Node, Role};
 pub use shape::Shape;
 pub use temporary::temporarily;
 
-use crate::founding::{self, OBSERVER_FILE, STORE_FILE, StoreFile, WORKER_FILE};
+use crate::bootstrap::{self, OBSERVER_FILE, STORE_FILE, StoreFile, WORKER_FILE};
+use crate::commands::worker::threads_for;
 use crate::global::ACCESS_FILE;
 use crate::survey::{Health, Survey};
 use crate::{Exit, block_on};
@@ -36,9 +38,10 @@ use std::process::Child;
 use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_net::{Access, Gate, private};
+use tablestack_store::StoreError;
 
-/// What a founding in progress has decided. It is renamed to [`SHAPE_FILE`] at the end.
-const DRAFT_FILE: &str = "founding.json";
+/// What a bootstrap in progress has decided. It is renamed to [`SHAPE_FILE`] at the end.
+const DRAFT_FILE: &str = "bootstrap.json";
 const SHAPE_FILE: &str = "shape.json";
 const NODES_FILE: &str = "nodes.json";
 
@@ -49,19 +52,20 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Founds a cluster of this shape and waits until it serves. If the folder has a cluster already,
-    /// launches whichever of its nodes are not running.
+    /// Bootstraps a cluster of this shape and waits until it serves. If the folder has a cluster already, launches
+    /// whichever of its nodes are not running.
     pub fn up(folder: &Path, shape: &Shape, timeout: Duration) -> anyhow::Result<LocalCluster> {
         private::create_folder(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let _lock = lock(folder)?;
         let is_new = !LocalCluster::is_in(folder);
         if is_new {
-            found(folder, shape)?;
+            bootstrap(folder, shape)?;
         }
         let mut cluster = LocalCluster::open(folder)?;
         if *shape != cluster.shape && *shape != Shape::default() {
             tracing::warn!("{} has a cluster already, which keeps its own configuration", folder.display());
         }
+        cluster.check_formats()?;
         let launched = cluster.launch();
         let list = folder.join(NODES_FILE);
         private::write(&list, &serde_json::to_vec_pretty(&cluster.nodes)?)
@@ -97,7 +101,7 @@ impl LocalCluster {
         self.folder.join(ACCESS_FILE)
     }
 
-    /// With the stores that it has now, which need not be those of its founding.
+    /// With the stores that it has now, which need not be its initial stores.
     pub fn shape(&self) -> Shape {
         let stores = self.nodes.iter().filter(|node| node.role == Role::Store).count() as u32;
         Shape { stores, ..self.shape.clone() }
@@ -112,7 +116,7 @@ impl LocalCluster {
         let gate = Gate::new(&StoreFile::load(&self.folder.join(STORE_FILE))?.access);
         let observer = Access::load(&self.folder.join(OBSERVER_FILE))?.credential()?;
         let mut urls = self.nodes.iter().filter_map(|node| node.http.as_ref());
-        // The founders may have been removed since.
+        // The initial stores may have been removed since.
         Ok(tablestack_web::link(urls.next_back().context("there is no store")?, &gate.password(observer)))
     }
 
@@ -130,6 +134,16 @@ impl LocalCluster {
         processes::find(&mut nodes)?;
         nodes.retain(|node| node.pid.is_some() || !tablestack_store::was_removed(&node.data));
         Ok(LocalCluster { folder, shape, nodes })
+    }
+
+    /// A store would refuse a folder that is too new or too old, but only its log would say so.
+    fn check_formats(&self) -> Result<(), StoreError> {
+        for store in self.nodes.iter().filter(|node| node.role == Role::Store && node.pid.is_none()) {
+            if let Err(error @ StoreError::OtherFormat { .. }) = tablestack_store::member_in(&store.data) {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// Starts all that it can, and then reports the first that it could not.
@@ -180,9 +194,9 @@ fn lock(folder: &Path) -> anyhow::Result<File> {
     lock.with_context(|| format!("cannot lock {}", folder.display()))
 }
 
-fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
+fn bootstrap(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
     let draft = folder.join(DRAFT_FILE);
-    let data = |number| folder.join(founding::store_name(number));
+    let data = |number| folder.join(bootstrap::store_name(number));
     if let Ok(interrupted) = fs::read(&draft) {
         let stores = serde_json::from_slice::<Shape>(&interrupted)?.stores;
         (1..=stores).map(data).filter(|data| data.exists()).try_for_each(fs::remove_dir_all)?;
@@ -195,7 +209,7 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
         return Err(Exit::Usage.because(format!("{} exists already; choose another folder", taken.display())));
     }
     private::write(&draft, &serde_json::to_vec_pretty(shape)?)?;
-    founding::write_credentials(
+    bootstrap::write_credentials(
         folder,
         ports::choose(shape.stores as usize, folder)?,
         &[],
@@ -204,7 +218,7 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
     let (file, tuning) =
         (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
     for number in 1..=shape.stores {
-        tablestack_store::found(&tuning.settings(&file, number, &data(number)))?;
+        bootstrap::prepare_once(&folder.join(STORE_FILE), &tuning.settings(&file, number, &data(number)))?;
     }
     fs::rename(draft, folder.join(SHAPE_FILE))?;
     Ok(private::sync_folder(folder)?)
@@ -212,7 +226,7 @@ fn found(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
 
 /// `addresses` are its own, that for SQL and that for HTTP.
 fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 3]) -> Node {
-    let name = founding::store_name(number);
+    let name = bootstrap::store_name(number);
     let naming =
         ["store", "--config", &text(folder, STORE_FILE), "--node", &number.to_string()].map(String::from);
     let mut arguments = vec![format!("--data={}", text(folder, &name))];
@@ -232,7 +246,12 @@ fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 3]) -> N
 fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {
     let name = format!("worker-{number}");
     let naming = ["worker", "--cluster", &text(folder, WORKER_FILE), "--name", &name].map(String::from);
-    let arguments = vec![format!("--workers={workers}"), format!("--slots={}", shape.slots)];
+    let threads = threads_for(workers as usize * shape.slots as usize, shape.crews().count());
+    let arguments = vec![
+        format!("--workers={workers}"),
+        format!("--slots={}", shape.slots),
+        format!("--threads={threads}"),
+    ];
     Node { is_small: workers == 1, ..Node::new(folder, name, Role::Worker, naming, arguments) }
 }
 

@@ -1,7 +1,7 @@
 //! What a local cluster is made of.
 
+use crate::bootstrap::Partitioning;
 use crate::commands::store::Tuning;
-use crate::founding::Partitioning;
 use crate::output::counted;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};

@@ -1,12 +1,12 @@
 //! A survey in words: what is wrong, and what to do about it.
 
-use super::{Health, PartitionView, Stuck, Survey};
-use std::collections::BTreeMap;
+use super::{Health, PartitionView, ReplicaView, Stuck, Survey};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-/// Stores that were never founded cannot be told from stores that have all lost their disks.
-const NEVER_FOUNDED: &str = "If this cluster has never served, its stores were not founded: stop them, empty their \
-    folders, and run `tablestack store --found` once for each.";
+/// Stores that were never bootstrapped cannot be told from stores that have all lost their disks.
+const NEVER_BOOTSTRAPPED: &str = "If this cluster has never served: it begins once all its stores run, each on a folder \
+    that `tablestack store --bootstrap` has prepared.";
 
 impl Survey {
     pub fn summary(&self) -> String {
@@ -16,7 +16,10 @@ impl Survey {
             Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
             Health::Degraded => {
                 let (degraded, advice) = (count(Health::Degraded), self.advice_on_degraded());
-                format!("{degraded} of {all} partitions serve with a replica that does not vote; {advice}")
+                let laggards = self.laggards();
+                format!(
+                    "{degraded} of {all} partitions serve with a replica that does not vote or is behind; {advice}{laggards}"
+                )
             }
             Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
             Health::Unavailable => {
@@ -36,7 +39,10 @@ impl Survey {
         let few = format!(
             "{lacking} of {all} partitions have fewer than {copies} replicas; they need stores to copy to"
         );
-        full.chain((lacking > 0).then_some(few)).collect()
+        let set_aside =
+            self.set_aside.iter().map(|it| format!("worker {} is set aside: {}", it.worker, it.why));
+        let alerts = self.alerts.iter().map(|it| format!("{} ({}): {}", it.subject, it.kind, it.detail));
+        full.chain(set_aside).chain(alerts).chain((lacking > 0).then_some(few)).collect()
     }
 
     /// A line for each reason why partitions are stuck.
@@ -48,16 +54,48 @@ impl Survey {
             }
         }
         let lines = reasons.iter().map(|(why, ids)| format!("\n  partition {}: {why}", ids.join(", ")));
-        let is_blank = |it: &PartitionView| it.term == 0 && matches!(it.stuck, Some(Stuck::LogsLost { .. }));
-        lines.chain(self.partitions.iter().all(is_blank).then(|| format!("\n{NEVER_FOUNDED}"))).collect()
+        lines
+            .chain(self.map.bootstrap_folders.is_empty().then(|| format!("\n{NEVER_BOOTSTRAPPED}")))
+            .collect()
+    }
+
+    /// A line for each replica that is catching up.
+    fn laggards(&self) -> String {
+        let replicas =
+            self.partitions.iter().flat_map(|it| it.replicas.iter().map(move |replica| (it, replica)));
+        let line = |(partition, replica): (&PartitionView, &ReplicaView)| {
+            let (id, store, lag) = (partition.partition_id, &replica.node, replica.lag?);
+            let doing = match lag {
+                0 => "is verifying the bytes of its files".into(),
+                _ => format!("is catching up, and is {lag} entries behind"),
+            };
+            replica.behind.then(|| format!("\n  partition {id}: {store} {doing}"))
+        };
+        replicas.filter_map(line).collect()
     }
 
     fn advice_on_degraded(&self) -> String {
         let silent = self.nodes.iter().filter(|store| store.error.is_some()).map(|store| store.node.as_str());
         match silent.collect::<Vec<_>>().join(" and ") {
-            silent if silent.is_empty() => "that passes once it has caught up".into(),
+            silent if silent.is_empty() => match self.dead_links().join(", and between ") {
+                links if links.is_empty() => "that passes once it has caught up".into(),
+                links => {
+                    format!("it does not hear its leader. If that lasts, check the network between {links}")
+                }
+            },
             silent => format!("start {silent} again, or see `tablestack node remove`"),
         }
+    }
+
+    /// The pairs of stores of which one leads a partition, and the other's replica has not heard of that.
+    fn dead_links(&self) -> Vec<String> {
+        let mut pairs = BTreeSet::new();
+        for partition in &self.partitions {
+            let Some(leader) = &partition.leader else { continue };
+            let unaware = partition.replicas.iter().filter(|replica| replica.leaderless);
+            pairs.extend(unaware.map(|replica| (leader.min(&replica.node), leader.max(&replica.node))));
+        }
+        pairs.into_iter().map(|(one, other)| format!("{one} and {other}")).collect()
     }
 }
 
@@ -76,11 +114,11 @@ impl fmt::Display for Stuck {
                  its folder back, or see `tablestack node abandon`",
                 stores.join(" and ")
             ),
-            Stuck::AwaitsStores { stores, rejoining } => {
+            Stuck::AwaitsStores { stores, recovering } => {
                 write!(out, "it waits for {}", stores.join(" and "))?;
-                if !rejoining.is_empty() {
-                    let rejoining = rejoining.join(" and ");
-                    write!(out, ", without which {rejoining} cannot vote after a restart")?;
+                if !recovering.is_empty() {
+                    let recovering = recovering.join(" and ");
+                    write!(out, ", without which {recovering} cannot vote after a restart")?;
                 }
                 write!(out, ". Start what is down, or see `tablestack node abandon {}`", stores.join(" "))
             }

@@ -10,11 +10,14 @@ use futures::future::join_all;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tablestack_client::discovery;
 use tablestack_net::{Access, ConnectError, Connector};
 use tablestack_protocol::cluster::{
-    ClusterMap, Partition, PartitionKind, ReplicaRole, ReplicaStatus, Resource, StoreState, StoreStatus,
+    Alert, ClusterMap, Partition, PartitionKind, ReplicaRole, ReplicaStatus, Resource, StoreState,
+    StoreStatus,
 };
-use tablestack_protocol::wire::{Ask, Request, Response, Tell};
+use tablestack_protocol::exchange::SetAside;
+use tablestack_protocol::frames::{Ask, Request, Response, Tell};
 use tablestack_protocol::{PartitionId, Stamp, codec};
 
 /// A store that has not answered by now counts as unreachable.
@@ -25,6 +28,10 @@ pub struct Survey {
     pub health: Health,
     pub nodes: Vec<StoreView>,
     pub partitions: Vec<PartitionView>,
+    /// Some of the workers that seem to be broken.
+    pub set_aside: Vec<SetAside>,
+    /// All else that the partitions' services warn of.
+    pub alerts: Vec<Alert>,
     /// The newest that any store has.
     #[serde(skip)]
     pub map: ClusterMap,
@@ -33,7 +40,7 @@ pub struct Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// It has a leader, and all its replicas vote.
+    /// It has a leader, and all its replicas vote and have caught up.
     Healthy,
     /// It has a leader.
     Degraded,
@@ -74,10 +81,14 @@ pub struct PartitionView {
 pub struct ReplicaView {
     pub node: String,
     pub role: &'static str,
+    /// Its store answers, and knows of no leader.
+    pub leaderless: bool,
     /// How many committed entries it has yet to apply.
     pub lag: Option<u64>,
     /// The last entry that it knows to be committed.
     pub committed: Option<u64>,
+    /// It is up, and it or its leader says that it has yet to catch up.
+    pub behind: bool,
 }
 
 /// Each names stores.
@@ -89,14 +100,14 @@ pub enum Stuck {
     /// Their tables differed from a leader's, and no other replica has any.
     Diverged { stores: Vec<String> },
     /// Too few vote, and those that have restarted need an answer from all.
-    AwaitsStores { stores: Vec<String>, rejoining: Vec<String> },
+    AwaitsStores { stores: Vec<String>, recovering: Vec<String> },
 }
 
 /// Each store's answer, by its address.
 type Answers = BTreeMap<String, anyhow::Result<StoreStatus>>;
 
 impl Survey {
-    /// Fails only if the access file is wrong.
+    /// Fails only if the access file is wrong, or the stores that answer may be retired ones.
     pub async fn take(access: &Access, timeout: Duration) -> anyhow::Result<Survey> {
         let connector = Connector::new(access).or_exit(Exit::Usage)?;
         let mut answers = ask_all(&connector, access.stores.clone(), timeout).await;
@@ -113,6 +124,8 @@ impl Survey {
             }
             answers.extend(ask_all(&connector, others, timeout).await);
         };
+        let listed: Vec<_> = access.stores.iter().map(Into::into).collect();
+        discovery::check_map(&map, &listed, |address| answers[address].is_ok())?;
 
         let view = |&id| PartitionView::new(id, &map, &answers);
         let partitions: Vec<_> = map.partitions.keys().map(view).collect();
@@ -125,7 +138,9 @@ impl Survey {
             StoreView { state, zone: store.zone.to_string(), replicas: map.held_by(node).count(), ..view }
         });
         let health = partitions.iter().map(|partition| partition.health).max().unwrap_or(Health::Unavailable);
-        Ok(Survey { health, nodes: nodes.collect(), partitions, map })
+        let replicas = answers.values().flatten().flat_map(|status| &status.replicas);
+        let (set_aside, alerts) = sort_alerts(replicas.flat_map(|replica| &replica.alerts));
+        Ok(Survey { health, nodes: nodes.collect(), partitions, set_aside, alerts, map })
     }
 
     fn of_silence(answers: Answers) -> anyhow::Result<Survey> {
@@ -137,8 +152,28 @@ impl Survey {
             }
         }
         let nodes = answers.keys().map(|address| StoreView::new("?", address, &answers, 0)).collect();
-        Ok(Survey { health: Health::Unavailable, nodes, partitions: Vec::new(), map: ClusterMap::default() })
+        Ok(Survey {
+            health: Health::Unavailable,
+            nodes,
+            partitions: Vec::new(),
+            set_aside: Vec::new(),
+            alerts: Vec::new(),
+            map: ClusterMap::default(),
+        })
     }
+}
+
+/// Separates the workers that are set aside from the other alerts.
+fn sort_alerts<'a>(all: impl Iterator<Item = &'a Alert>) -> (Vec<SetAside>, Vec<Alert>) {
+    let (mut set_aside, mut others) = (Vec::new(), Vec::new());
+    for alert in all {
+        if alert.kind == SetAside::ALERT {
+            set_aside.push(SetAside { worker: alert.subject.clone(), why: alert.detail.clone() });
+        } else if !others.contains(alert) {
+            others.push(alert.clone());
+        }
+    }
+    (set_aside, others)
 }
 
 impl StoreView {
@@ -174,8 +209,12 @@ impl PartitionView {
             let votes = |it: &ReplicaStatus| matches!(it.role, ReplicaRole::Leader | ReplicaRole::Follower);
             heard().filter(|(_, it)| votes(it) && it.term == its.term && it.leader == Some(leader)).count()
         });
+        let is_behind = |node| {
+            let witnesses = [claimant.map(|(_, leader)| leader), replica(node)];
+            witnesses.into_iter().flatten().any(|witness| witness.behind.contains(&node))
+        };
         let health = match partition.replicas.len() {
-            all if backers == all => Health::Healthy,
+            all if backers == all && !partition.replicas.iter().copied().any(is_behind) => Health::Healthy,
             all if backers > all / 2 => Health::Degraded,
             _ => Health::Unavailable,
         };
@@ -191,7 +230,9 @@ impl PartitionView {
                 _ if partition.learner() == Some(node) => "learner",
                 (_, replica) => replica.map_or("starting", role_name),
             },
+            leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
             committed: replica(node).map(|it| it.committed),
+            behind: is_behind(node) && replica(node).is_some(),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
         };
         PartitionView {
@@ -220,7 +261,7 @@ impl Stuck {
             Vec::from_iter(those.map(|(name, ..)| name.clone()).collect::<BTreeSet<_>>())
         };
         let incomplete = those(|_, replica| replica.is_some_and(|it| it.incomplete));
-        let rejoining = those(|_, replica| replica.is_some_and(|it| it.role == ReplicaRole::Rejoining));
+        let recovering = those(|_, replica| replica.is_some_and(|it| it.role == ReplicaRole::Recovering));
         let silent = those(|answers, _| !answers);
         if partition.could_have_saved_on(incomplete.len()) && !partition.accepts_loss {
             return Some(Stuck::LogsLost { stores: incomplete });
@@ -230,9 +271,9 @@ impl Stuck {
         if !diverged.is_empty() && may_have_tables.is_empty() {
             return Some(Stuck::Diverged { stores: diverged });
         }
-        let voting = voters.len() - silent.len() - rejoining.len();
+        let voting = voters.len() - silent.len() - recovering.len();
         (!silent.is_empty() && voting <= voters.len() / 2)
-            .then_some(Stuck::AwaitsStores { stores: silent, rejoining })
+            .then_some(Stuck::AwaitsStores { stores: silent, recovering })
     }
 }
 
@@ -241,7 +282,7 @@ fn role_name(replica: &ReplicaStatus) -> &'static str {
         ReplicaRole::Leader => "leader",
         ReplicaRole::Follower => "follower",
         ReplicaRole::Candidate => "candidate",
-        ReplicaRole::Rejoining => "rejoining",
+        ReplicaRole::Recovering => "recovering",
     }
 }
 
@@ -261,7 +302,7 @@ async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus
         .await?;
     match connection.reader.receive::<Response>().await?.tell {
         Tell::Answer { answer, .. } => Ok(codec::decode(&answer?)?),
-        Tell::Orders(_) => anyhow::bail!("it answered with something else"),
+        Tell::Push(_) => anyhow::bail!("it answered with something else"),
     }
 }
 
@@ -272,9 +313,22 @@ mod tests {
     use tablestack_protocol::cluster::Store;
 
     #[test]
+    fn every_alert_becomes_a_warning() {
+        let alert = |kind: &str, subject: &str| Alert {
+            kind: kind.into(),
+            subject: subject.into(),
+            detail: "why".into(),
+        };
+        let all = [alert("invariant_broken", "partition 1"), alert(SetAside::ALERT, "w")];
+        let (set_aside, alerts) = sort_alerts(all.iter());
+        let survey = Survey { set_aside, alerts, ..Survey::of_silence(Answers::new()).unwrap() };
+        assert_eq!(survey.warnings(), ["worker w is set aside: why", "partition 1 (invariant_broken): why"]);
+    }
+
+    #[test]
     fn diverged_replicas_are_stuck_only_if_no_other_has_its_tables() {
-        let map = ClusterMap::founding(vec![Store::new(NodeId(1), "nowhere", ""); 3], 3, 1, 1);
-        let (partition, role) = (PartitionId::MAP, ReplicaRole::Rejoining);
+        let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", ""); 3], 3, 1, 1);
+        let (partition, role) = (PartitionId::MAP, ReplicaRole::Recovering);
         let (leader, term, committed, applied) = Default::default();
         let status = |incomplete, diverged| ReplicaStatus {
             partition,
@@ -285,6 +339,8 @@ mod tests {
             term,
             committed,
             applied,
+            behind: Vec::new(),
+            alerts: Vec::new(),
         };
         for has_lost_its_log in [false, true] {
             let replicas = [status(has_lost_its_log, false), status(false, true), status(false, true)];

@@ -39,8 +39,8 @@ impl Spot {
         found.unwrap()
     }
 
-    /// Where the tape has the start of one of the files of [`put_files`].
-    fn on_tape(cluster: &Cluster, store: &str, round: u64) -> Spot {
+    /// Where the blob log has the start of one of the files of [`put_files`].
+    fn on_blob_log(cluster: &Cluster, store: &str, round: u64) -> Spot {
         Spot::find(cluster, store, "segment", &noise(round, 60_000)[..64])
     }
 
@@ -75,11 +75,11 @@ fn put_beyond_memory(cluster: &Cluster, path: &str, bytes: &[u8]) {
 }
 
 #[test]
-fn the_scrub_mends_a_tape_that_nobody_reads() {
+fn the_scrub_mends_a_blob_log_that_nobody_reads() {
     let cluster = Cluster::start(&[SCRUB_OFTEN]);
     (0..3).for_each(|round| put_files(&cluster, round));
     // Every store is harmed, each in another place.
-    let spots = [0, 1, 2].map(|round| Spot::on_tape(&cluster, STORES[round], round as u64));
+    let spots = [0, 1, 2].map(|round| Spot::on_blob_log(&cluster, STORES[round], round as u64));
     assert!(spots.iter().all(Spot::damage));
     eventually("all is mended", || spots.iter().all(Spot::is_intact));
     rebuild_from(&cluster, "store-1");

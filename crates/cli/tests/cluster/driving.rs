@@ -2,6 +2,7 @@
 //! a test's own.
 
 use crate::harness::{Cluster, DEADLINE, Outcome, eventually};
+use crate::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::process::{Child, Command, Stdio};
@@ -104,6 +105,13 @@ impl Background {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    /// It returns when every thread has stopped.
+    pub fn pause(&self) {
+        let process = Process::with_id(self.0.id() as i32).unwrap();
+        process.signal(Signal::STOP);
+        eventually("the process has stopped", || process.has_stopped());
     }
 
     /// Sends SIGTERM, and returns whether the process then ended well.

@@ -4,18 +4,24 @@ use crate::harness::{Cluster, noise};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use std::fs;
-use tablestack_client::Error;
-use tablestack_client::files::WriteOptions;
+use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_protocol::files::List;
-use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, PAGE_ROWS};
+use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, PAGE_ROWS};
 use tablestack_protocol::{Name, Path};
 
 #[test]
 fn files_of_every_size_come_back_whole_and_in_ranges() {
     let cluster = Cluster::start(&["--workers=0"]);
     let (local, copy) = (cluster.path("local"), cluster.path("copy"));
-    for size in [0, 1, ATTACHED_BYTES, ATTACHED_BYTES + 1, BLOCK_BYTES, BLOCK_BYTES + 1, 9 * BLOCK_BYTES + 7]
-    {
+    for size in [
+        0,
+        1,
+        MAX_BLOB_CONTENT_BYTES,
+        MAX_BLOB_CONTENT_BYTES + 1,
+        BLOCK_BYTES,
+        BLOCK_BYTES + 1,
+        9 * BLOCK_BYTES + 7,
+    ] {
         let (path, bytes) = (format!("/sizes/{size}"), noise(size as u64, size));
         fs::write(&local, &bytes).unwrap();
         cluster.run(&["fs", "put", &local, &path]).ok();
@@ -133,7 +139,7 @@ fn an_open_file_survives_a_move_and_a_reader_is_told_of_its_end() {
         loop {
             match files.open_content(&moved, content.clone()).read(0..u64::MAX).await {
                 Ok(read) => assert!(read == bytes),
-                Err(Error::FileChanged(_)) => return Ok(()),
+                Err(error) if matches!(error.named(), Some(Unreadable::Changed(_))) => return Ok(()),
                 Err(error) => return Err(error.into()),
             }
         }

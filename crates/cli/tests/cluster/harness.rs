@@ -2,7 +2,8 @@
 //!
 //! Tests wait for conditions, never for a time. Deadlines only keep a broken system from hanging them.
 
-use rustix::process::{Pid, Signal, kill_process};
+use crate::process::Process;
+use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::Write;
@@ -80,6 +81,13 @@ pub struct Node {
     pub http: Option<String>,
 }
 
+impl Node {
+    #[track_caller]
+    pub fn process(&self) -> Process {
+        self.pid.and_then(Process::with_id).unwrap_or_else(|| panic!("{} is not running", self.name))
+    }
+}
+
 /// It is stopped and deleted when dropped. If the test has failed, its logs are printed first.
 pub struct Cluster {
     folder: TempDir,
@@ -94,7 +102,7 @@ impl Cluster {
     pub fn start(flags: &[&str]) -> Cluster {
         let cluster = Cluster::unstarted();
         let mut arguments = flags.to_vec();
-        for default in ["--partitions=4", "--workers=2", "--shards=2", "--disk-reserve=16M"] {
+        for default in ["--partitions=4", "--workers=2", "--replica-threads=2", "--disk-reserve=16M"] {
             let name = default.split('=').next();
             if !flags.iter().any(|flag| flag.split('=').next() == name) {
                 arguments.push(default);
@@ -183,22 +191,24 @@ impl Cluster {
 
     /// `kill -9`. It returns when the processes have gone.
     pub fn kill(&self, names: &[&str]) {
-        let pids: Vec<_> = names.iter().map(|name| self.signal(name, Signal::KILL)).collect();
-        eventually("the killed processes have gone", || !pids.iter().any(|&pid| is_running(pid)));
+        let killed: Vec<_> = names.iter().map(|name| self.signal(name, Signal::KILL)).collect();
+        eventually("the killed processes have gone", || !killed.iter().any(Process::is_running));
     }
 
     /// SIGTERM. It returns when the process has gone.
     pub fn terminate(&self, name: &str) {
-        let pid = self.signal(name, Signal::TERM);
-        eventually("the process has gone", || !is_running(pid));
+        let process = self.signal(name, Signal::TERM);
+        eventually("the process has gone", || !process.is_running());
     }
 
     pub fn kill_all(&self) {
         self.kill(&self.nodes().iter().map(|node| node.name.as_str()).collect::<Vec<_>>());
     }
 
+    /// It returns when every thread has stopped.
     pub fn pause(&self, name: &str) {
-        self.signal(name, Signal::STOP);
+        let process = self.signal(name, Signal::STOP);
+        eventually("the process has stopped", || process.has_stopped());
     }
 
     pub fn resume(&self, name: &str) {
@@ -211,10 +221,10 @@ impl Cluster {
         fs::remove_dir_all(self.node(name).data).unwrap();
     }
 
-    fn signal(&self, name: &str, signal: Signal) -> i32 {
-        let pid = self.node(name).pid.unwrap();
-        kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap_or_else(|_| panic!("{name} is not running"));
-        pid
+    fn signal(&self, name: &str, signal: Signal) -> Process {
+        let process = self.node(name).process();
+        process.signal(signal);
+        process
     }
 }
 
@@ -252,10 +262,9 @@ pub fn report_untested(needs: &str) {
     }
 }
 
-/// A zombie whose threads have all ended does not count.
+/// Whether any process with this id runs. To assert that one has ended, take its [`Process`] while it lives.
 pub fn is_running(pid: i32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{pid}/status"));
-    status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+    Process::with_id(pid).is_some_and(|process| process.is_running())
 }
 
 /// The most memory that a process has had, in bytes.

@@ -2,6 +2,7 @@
 
 use crate::driving::Background;
 use crate::harness::*;
+use crate::process::Process;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
@@ -256,7 +257,8 @@ fn bench_reports_and_cleans_up_even_when_interrupted() {
     let listing = || files_under(folder.as_ref()).into_iter().find(|file| file.ends_with("nodes.json"));
     eventually("its cluster is launched", || listing().is_some());
     let nodes: Vec<Node> = serde_json::from_slice(&fs::read(listing().unwrap()).unwrap()).unwrap();
+    let processes: Vec<_> = nodes.iter().map(Node::process).collect();
     assert_eq!(slow.interrupt(), Some(1));
-    assert!(!nodes.iter().any(|node| is_running(node.pid.unwrap())));
+    assert!(!processes.iter().any(Process::is_running));
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }

@@ -6,8 +6,8 @@ use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use tablestack_client::Error;
 use tablestack_client::mail::Mailbox;
-use tablestack_protocol::Refusal;
 use tablestack_protocol::limits::{INLINE_BODY_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::mail::MailRefusal;
 
 #[test]
 fn the_commands_send_wait_consume_and_remove() {
@@ -41,7 +41,7 @@ fn bodies_of_every_size_are_forwarded_in_order_and_a_stale_step_does_nothing() {
             let step = letters.fold(delivery.step(), |step, letter| step.send("end", letter.body.clone()));
             relay.commit(step.clone().state("won")).await?;
             let stale = relay.commit(step.state("lost")).await;
-            assert!(matches!(stale, Err(Error::Refused(Refusal::MailboxChanged(_)))));
+            assert!(matches!(stale.unwrap_err().named(), Some(MailRefusal::MailboxChanged(_))));
         }
         assert_eq!(relay.peek(0).await?.state, "won");
         assert!(drain(&end, bodies.len()).await? == bodies);
@@ -55,7 +55,7 @@ fn racing_receivers_forward_each_message_once_while_the_leader_dies() {
     const EACH: u8 = 100;
     let cluster = Cluster::start(&["--workers=0"]);
     cluster.with_client(async |client| {
-        let leader = cluster.leader(client.map().mailbox_home("relay").0.into());
+        let leader = cluster.leader(client.map().home_of("relay").0.into());
         let (relay, end) = (client.mailbox("relay"), client.mailbox("end"));
         let send = async |sender: u8| {
             for number in 0..EACH {
@@ -89,7 +89,8 @@ async fn forward<Never>(relay: &Mailbox) -> Result<Never, Error> {
         let step = delivery.step().state(vec![0; delivery.state.len() + delivery.letters.len()]);
         let step = delivery.letters.into_iter().fold(step, |step, letter| step.send("end", letter.body));
         match relay.commit(step).await {
-            Ok(_) | Err(Error::Refused(Refusal::MailboxChanged(_))) => {}
+            Ok(_) => {}
+            Err(error) if matches!(error.named(), Some(MailRefusal::MailboxChanged(_))) => {}
             Err(error) => return Err(error),
         }
     }

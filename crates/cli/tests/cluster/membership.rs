@@ -54,11 +54,13 @@ fn column(cluster: &Cluster, name: &str) -> Vec<u64> {
 }
 
 fn holds_files(cluster: &Cluster, store: &str) -> bool {
-    ["tapes", "checkpoints"].iter().any(|part| !files_under(&cluster.node(store).data.join(part)).is_empty())
+    ["blob_logs", "checkpoints"]
+        .iter()
+        .any(|part| !files_under(&cluster.node(store).data.join(part)).is_empty())
 }
 
 #[test]
-fn the_stores_double_and_the_founders_leave_during_a_night() {
+fn the_stores_double_and_the_initial_stores_leave_during_a_night() {
     let cluster = Cluster::start(&["--partitions=5", "--bulk-partitions=2", "--checkpoint-after=64K"]);
     put_files(&cluster);
     cluster.run(&["node", "drain", "store-1"]).fails(1, "join another store first");
@@ -74,7 +76,7 @@ fn the_stores_double_and_the_founders_leave_during_a_night() {
     eventually("they have exited", || !STORES.iter().any(|it| is_running(cluster.node(it).pid.unwrap())));
     verify_night(&cluster, night);
 
-    // The wiped store knows only the founding map, none of whose stores is left.
+    // The wiped store knows only the cluster's first map, none of whose stores is left.
     cluster.wipe("store-5");
     cluster.kill(&["store-4", "store-6"]);
     cluster.heal();
@@ -118,8 +120,17 @@ fn a_store_joins_by_hand_and_is_the_same_store_after_a_wipe() {
     let cluster = Cluster::start(&["--workers=0"]);
     let address = TcpListener::bind("127.0.0.2:0").unwrap().local_addr().unwrap().to_string();
     let (config, data) = (cluster.path("store.toml"), cluster.path("newcomer"));
-    let command =
-        ["store", "--config", &config, "--data", &data, "--join", &address, "--zone=far", "--shards=1"];
+    let command = [
+        "store",
+        "--config",
+        &config,
+        "--data",
+        &data,
+        "--join",
+        &address,
+        "--zone=far",
+        "--replica-threads=1",
+    ];
     for wiped in [false, false, true] {
         if wiped {
             fs::remove_dir_all(&data).unwrap();
@@ -134,7 +145,7 @@ fn a_store_joins_by_hand_and_is_the_same_store_after_a_wipe() {
 }
 
 #[test]
-fn a_rolling_restart_hands_over_and_loses_nothing() {
+fn a_rolling_restart_transfers_leadership_and_loses_nothing() {
     let cluster = Cluster::start(&[]);
     let night = start_night(&cluster);
     for store in STORES {
@@ -146,7 +157,7 @@ fn a_rolling_restart_hands_over_and_loses_nothing() {
 }
 
 #[test]
-fn partitions_are_forced_back_from_a_replica_that_lagged() {
+fn partitions_are_recovered_from_a_replica_that_lagged() {
     let cluster = Cluster::start(&[]);
     put_files(&cluster);
     let _night = start_night(&cluster);
@@ -175,7 +186,7 @@ fn partitions_are_forced_back_from_a_replica_that_lagged() {
 
 /// The restarted store might have come back as an old copy, without what only it and the dead one had.
 #[test]
-fn a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_forced() {
+fn a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_recovered() {
     let cluster = Cluster::start(&[]);
     put_files(&cluster);
     cluster.kill(&["store-2", "store-3"]);
@@ -191,7 +202,7 @@ fn a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_forced
 }
 
 #[test]
-fn one_partition_is_forced_back_while_the_map_serves_and_regains_its_replicas() {
+fn one_partition_is_recovered_while_the_map_serves_and_regains_its_replicas() {
     let cluster = Cluster::start(&["--stores=5"]);
     put_files(&cluster);
     let _night = start_night(&cluster);
@@ -214,5 +225,5 @@ fn one_partition_is_forced_back_while_the_map_serves_and_regains_its_replicas() 
 
     cluster.up_with(&[]).ok();
     eventually("it has been turned away", || cluster.log(&lost[0]).contains("has been removed"));
-    assert!(!files_under(&cluster.node(&lost[0]).data.join("tapes")).is_empty());
+    assert!(!files_under(&cluster.node(&lost[0]).data.join("blob_logs")).is_empty());
 }

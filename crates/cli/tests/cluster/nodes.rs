@@ -2,16 +2,22 @@
 
 use crate::driving::Background;
 use crate::harness::*;
+use crate::process::Process;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use tablestack_protocol::{FORMAT_VERSION, codec};
+use tablestack_protocol::{Format, codec};
 
 fn pids(cluster: &Cluster) -> Vec<i32> {
     cluster.nodes().iter().map(|node| node.pid.unwrap()).collect()
+}
+
+fn processes(cluster: &Cluster) -> Vec<Process> {
+    cluster.nodes().iter().map(Node::process).collect()
 }
 
 fn store(cluster: &Cluster, node: &str, data: &str, flags: &[&str]) -> Outcome {
@@ -29,9 +35,10 @@ fn up_returns_a_serving_cluster_and_down_ends_it() {
         assert_eq!(fs::metadata(cluster.path(private)).unwrap().permissions().mode() & 0o077, 0, "{private}");
     }
 
+    let processes = processes(&cluster);
     cluster.pause("store-2");
     cluster.down().ok();
-    assert!(!pids(&cluster).into_iter().any(is_running));
+    assert!(!processes.iter().any(Process::is_running));
     cluster.run(&["status"]).fails(3, "no store answers");
     cluster.down().ok();
 }
@@ -73,10 +80,10 @@ fn a_pid_that_has_been_reused_is_left_alone() {
 }
 
 #[test]
-fn an_interrupted_founding_is_done_again() {
+fn an_interrupted_bootstrap_is_done_again() {
     let cluster = Cluster::start(&["--workers=0"]);
     cluster.down().ok();
-    fs::rename(cluster.path("shape.json"), cluster.path("founding.json")).unwrap();
+    fs::rename(cluster.path("shape.json"), cluster.path("bootstrap.json")).unwrap();
     fs::remove_dir_all(cluster.path("store-3")).unwrap();
     cluster.up_with(&["--workers=0", "--partitions=2"]).ok();
     cluster.run(&["status"]).ok();
@@ -104,23 +111,11 @@ fn a_folder_or_port_that_is_taken_gets_a_clear_error() {
 
     cluster.kill(&["store-1"]);
     store(&cluster, "2", &data, &[]).fails(1, "belongs to store 1");
-    store(&cluster, "1", &data, &["--found"]).fails(1, "has been used");
+    fs::remove_file(cluster.path("store-1.bootstrapped")).unwrap();
+    store(&cluster, "1", &data, &["--bootstrap"]).fails(1, "has been used");
     let squatter = TcpListener::bind(("127.0.0.1", cluster.node("store-1").ports[0])).unwrap();
     cluster.up_with(&[]).fails(1, "cannot listen on");
     drop(squatter);
-    cluster.heal();
-}
-
-#[test]
-fn a_lost_store_is_not_founded_again_while_its_cluster_serves() {
-    let cluster = Cluster::start(&["--workers=0"]);
-    let data = cluster.path("store-1");
-    cluster.kill(&["store-1"]);
-    eventually("the others have taken over", || {
-        fs::remove_dir_all(&data).unwrap();
-        store(&cluster, "1", &data, &["--found"]).ok().stderr.contains("serves already")
-    });
-    assert!(!fs::exists(&data).unwrap());
     cluster.heal();
 }
 
@@ -166,8 +161,9 @@ fn a_full_store_refuses_new_data_and_says_why() {
 #[test]
 fn up_and_down_go_by_the_access_file_and_never_by_another_cluster() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let processes = processes(&cluster);
     cluster.run(&["down"]).ok();
-    assert!(!pids(&cluster).into_iter().any(is_running));
+    assert!(!processes.iter().any(Process::is_running));
     cluster.run(&["up"]).ok();
     cluster.await_health();
 
@@ -198,7 +194,7 @@ fn status_and_the_tables_show_a_full_store() {
 }
 
 #[test]
-fn status_and_the_tables_show_that_a_forcing_has_left_too_few_replicas() {
+fn status_and_the_tables_show_that_an_unsafe_recovery_has_left_too_few_replicas() {
     let cluster = Cluster::start(&["--workers=0"]);
     let lacking = || cluster.session().query("select distinct lacks_copies from partitions");
     assert_eq!(lacking(), "f");
@@ -217,34 +213,71 @@ fn a_folder_of_another_format_is_refused_and_left_as_it_is() {
     cluster.kill(&["store-3"]);
     let (config, data) = (cluster.path("store.toml"), cluster.path("store-3"));
     let start = |flag| cluster.run(&["store", "--config", &config, "--data", &data, flag]);
-    let contents = |folder: &str| {
-        let files = files_under(folder.as_ref()).into_iter();
-        files.map(|file| (file.clone(), fs::read(file).unwrap())).collect::<BTreeMap<_, _>>()
-    };
-    // Such a file has a checksum of the rest, and then its format.
     let make_older = |name: &str| {
-        for (path, mut bytes) in contents(&data).into_iter().filter(|(path, _)| path.ends_with(name)) {
-            bytes[4..8].copy_from_slice(&(FORMAT_VERSION - 1).to_le_bytes());
-            let checksum = codec::checksum(&bytes[4..]);
-            bytes[..4].copy_from_slice(&checksum.to_le_bytes());
-            fs::write(path, bytes).unwrap();
-        }
+        let files = files_under(data.as_ref()).into_iter().filter(|path| path.ends_with(name));
+        files.for_each(|file| set_format(&file, Format(Format::OLDEST.0 - 1)));
     };
-    let refusal = format!("is in format {}, and this release reads format", FORMAT_VERSION - 1);
+    let refusal = format!("is in format {}, and this release reads format", Format::OLDEST.0 - 1);
 
     // First only its logs are older, as if they had been copied in, and then the whole of it.
-    for name in ["badge", "identity"] {
+    for name in ["salt", "identity"] {
         make_older(name);
         let before = contents(&data);
         start("--node=3").fails(1, &refusal);
         assert!(contents(&data) == before);
     }
     start("--join=127.0.0.1:1").fails(1, &refusal);
+    cluster.up_with(&[]).fails(1, &refusal);
     assert_eq!(cluster.status()["nodes"].as_array().unwrap().len(), 3);
 }
 
 #[test]
-fn status_suspects_that_stores_with_nothing_at_all_were_never_founded() {
+fn one_checkpoint_that_is_too_new_keeps_the_whole_folder_untouched() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.put("/a", b"kept");
+    let (config, data) = (cluster.path("store.toml"), cluster.path("store-3"));
+    let manifest = || files_under(data.as_ref()).into_iter().find(|path| path.ends_with("manifest"));
+    eventually("a checkpoint is written", || manifest().is_some());
+    cluster.kill(&["store-3"]);
+    let newer = Format(Format::CURRENT.0 + 1);
+    set_format(&manifest().unwrap(), newer);
+
+    let before = contents(&data);
+    let refusal = format!("manifest is in format {newer}, and this release reads formats");
+    let outcome = cluster.run(&["store", "--config", &config, "--data", &data, "--node=3"]);
+    assert!(outcome.stderr.contains("too new"));
+    outcome.fails(1, &refusal);
+    assert!(contents(&data) == before);
+}
+
+fn contents(folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = files_under(folder.as_ref()).into_iter();
+    files.map(|file| (file.clone(), fs::read(file).unwrap())).collect()
+}
+
+/// A small file has a checksum of the rest, and then its format.
+fn set_format(file: &Path, format: Format) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[4] = format.0;
+    let checksum = codec::checksum(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn stores_that_are_told_to_stop_do_not_panic() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    for _ in 0..3 {
+        cluster.down().ok();
+        cluster.heal();
+    }
+    for store in STORES {
+        assert!(!cluster.log(store).contains("panicked"), "{}", cluster.log(store));
+    }
+}
+
+#[test]
+fn status_suspects_that_stores_with_nothing_at_all_were_never_bootstrapped() {
     let cluster = Cluster::start(&["--workers=0"]);
     STORES.iter().for_each(|store| cluster.wipe(store));
     cluster.up_with(&[]).ok();

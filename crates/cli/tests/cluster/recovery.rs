@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 /// Checkpoints come so often that a test meets several.
 pub const CHECKPOINT_OFTEN: &str = "--checkpoint-after=64K";
-/// In the log, attached, and in blocks.
+/// In the log, in a blob, and in blocks.
 const SIZES: [usize; 4] = [0, 700, 60_000, 5_000_000];
 
 pub fn put_files(cluster: &Cluster, round: u64) {
@@ -43,8 +43,8 @@ fn damage(folder: &Path, extension: &str) -> usize {
     files.len()
 }
 
-fn tape_bytes(cluster: &Cluster, store: &str) -> u64 {
-    let segments = files_under(&cluster.node(store).data.join("tapes"));
+fn blob_log_bytes(cluster: &Cluster, store: &str) -> u64 {
+    let segments = files_under(&cluster.node(store).data.join("blob_logs"));
     segments.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
 }
 
@@ -111,6 +111,82 @@ fn damaged_files_are_never_served() {
     assert!(cluster.log("store-2").contains("setting it aside"));
 }
 
+/// As in a copy that was made while the store ran. Each store is harmed only when `status` allows it.
+#[test]
+fn a_blob_log_that_is_older_than_its_checkpoint_is_refilled_before_status_is_content() {
+    let cluster = Cluster::start(&[CHECKPOINT_OFTEN, "--workers=0"]);
+    (0..3).for_each(|round| put_files(&cluster, round));
+    for (store, kept_bytes) in STORES.into_iter().zip([None, Some(100), Some(300_000)]) {
+        let data = cluster.node(store).data;
+        let is_saved = |blob_log: fs::DirEntry| {
+            let manifest = data.join("checkpoints").join(blob_log.file_name()).join("manifest");
+            let changed = |file: &Path| file.metadata().and_then(|it| it.modified()).ok();
+            files_under(&blob_log.path()).iter().all(|segment| changed(segment) <= changed(&manifest))
+        };
+        eventually("checkpoints cover the blob logs", || {
+            fs::read_dir(data.join("blob_logs")).unwrap().flatten().all(is_saved)
+        });
+        cluster.kill(&[store]);
+        for segment in files_under(&data.join("blob_logs")) {
+            let file = fs::File::options().write(true).open(&segment).unwrap();
+            match kept_bytes {
+                Some(bytes) => file.set_len(file.metadata().unwrap().len().min(bytes)).unwrap(),
+                None => fs::remove_file(segment).unwrap(),
+            }
+        }
+        cluster.heal();
+    }
+    check_files(&cluster, 3);
+}
+
+/// A start writes the blobs of later entries again, which hides a hole in the same block of the disk.
+#[test]
+fn a_lost_blob_is_refilled_though_it_shares_a_disk_block_with_a_later_one() {
+    lose_an_early_blob(0);
+}
+
+#[test]
+fn a_lost_blob_is_refilled_though_deleted_ones_lie_between_it_and_the_checkpoints_end() {
+    lose_an_early_blob(40);
+}
+
+fn lose_an_early_blob(deleted_files: usize) {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", "--scrub-rest=86400"]);
+    let (data, early) = (cluster.node("store-1").data, noise(1, 1500));
+    cluster.put("/early", &early);
+    // With these gone, the last live extent lies far before the checkpoint's end.
+    for _ in 0..deleted_files {
+        cluster.put("/freed", &noise(3, 15_000));
+        cluster.run(&["fs", "rm", "/freed"]).ok();
+    }
+    eventually("there is a checkpoint", || data.join("checkpoints/1/manifest").exists());
+    let late = noise(2, 1500);
+    cluster.put("/late", &late);
+    let segment_where = |holds: &dyn Fn(&[u8]) -> bool| {
+        files_under(&data.join("blob_logs")).into_iter().find(|file| holds(&fs::read(file).unwrap()))
+    };
+    eventually("the store has both", || segment_where(&|bytes| bytes.ends_with(&late)).is_some());
+    let segment = segment_where(&|bytes| bytes.starts_with(&early)).unwrap();
+    cluster.kill(&["store-1"]);
+    fs::remove_file(&segment).unwrap();
+    cluster.heal();
+    assert!(fs::read(&segment).unwrap().starts_with(&early));
+
+    // It is as if the store had died after it had written the later blob, and before it had fetched the earlier.
+    cluster.kill(&["store-1"]);
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[..early.len()].fill(0);
+    fs::write(&segment, bytes).unwrap();
+    cluster.heal();
+    assert!(fs::read(&segment).unwrap().starts_with(&early));
+
+    // A store that dies before it has fetched the early blob leaves a file of full length, with no hole to show that.
+    cluster.kill(&["store-1"]);
+    fs::write(&segment, vec![0; segment.metadata().unwrap().len() as usize]).unwrap();
+    cluster.heal();
+    assert!(fs::read(&segment).unwrap().starts_with(&early));
+}
+
 #[test]
 fn the_only_copy_is_not_set_aside() {
     let cluster = Cluster::start(&["--stores=1", CHECKPOINT_OFTEN]);
@@ -123,7 +199,7 @@ fn the_only_copy_is_not_set_aside() {
     eventually("the store has refused", || cluster.log("store-1").contains("has no other replica"));
 }
 
-/// By the founding map, the store would delete the partitions that have moved to it.
+/// By the cluster's first map, the store would delete the partitions that have moved to it.
 #[test]
 fn a_store_with_only_copies_does_not_start_without_its_map() {
     let cluster = Cluster::start(&["--stores=2", "--replicas=1", "--workers=0"]);
@@ -150,9 +226,11 @@ fn deleted_files_give_their_disk_back() {
     let cluster = Cluster::start(&[]);
     put_files(&cluster, 0);
     cluster.put("/large", &noise(9, 30_000_000));
-    eventually("every store has it", || STORES.iter().all(|store| tape_bytes(&cluster, store) > 35_000_000));
+    eventually("every store has it", || {
+        STORES.iter().all(|store| blob_log_bytes(&cluster, store) > 35_000_000)
+    });
     cluster.run(&["fs", "rm", "/large"]).ok();
-    eventually("it has gone", || STORES.iter().all(|store| tape_bytes(&cluster, store) < 6_000_000));
+    eventually("it has gone", || STORES.iter().all(|store| blob_log_bytes(&cluster, store) < 6_000_000));
     check_files(&cluster, 1);
 }
 
@@ -177,7 +255,7 @@ fn a_write_that_fails_stops_the_store_and_loses_nothing() {
 }
 
 #[test]
-fn when_every_log_is_damaged_the_cluster_says_so_and_waits_to_be_forced() {
+fn when_every_log_is_damaged_the_cluster_says_so_and_awaits_an_unsafe_recovery() {
     let cluster = Cluster::start(&[CHECKPOINT_OFTEN]);
     cluster.run(&["node", "abandon"]).fails(2, "no partition has lost its logs");
     put_files(&cluster, 0);

@@ -28,12 +28,12 @@ fn a_worker_paused_beyond_its_lease_comes_back_as_another() {
     let cluster = Cluster::start(&["--workers=1"]);
     cluster.with_job("submit", "long", [json!({"id": "t", "sim": {"sleep_ms": FOR_EVER}})]).ok();
     let host = host_of(&cluster, "long", "t");
-    let first_life = cluster.explain("long", "t")["worker"].clone();
+    let first_incarnation = cluster.explain("long", "t")["worker"].clone();
     cluster.pause(&host);
     cluster.await_state("long", "t", "ready");
     cluster.resume(&host);
     assert_eq!(host_of(&cluster, "long", "t"), host);
-    assert_ne!(cluster.explain("long", "t")["worker"], first_life);
+    assert_ne!(cluster.explain("long", "t")["worker"], first_incarnation);
 }
 
 #[test]

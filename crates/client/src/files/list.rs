@@ -22,7 +22,7 @@ impl<'a> Files<'a> {
     pub async fn list(self, path: &Path) -> Result<impl Stream<Item = Result<Entry>> + use<'a>> {
         let node = self.stat(path).await?;
         if !node.is_directory() {
-            return Err(FileError::NotADirectory(path.to_string()).into());
+            return Err(Error::refused(FileError::NotADirectory(path.to_string())));
         }
         Ok(self.list_directory(node.inode))
     }
@@ -79,7 +79,8 @@ impl Merge<'_> {
         Ok(Some(batch))
     }
 
-    /// Reads on wherever a cursor is low. Returns the partitions that the directory is spread over.
+    /// Reads another page for each cursor that has few entries left. Returns the partitions that the directory is
+    /// spread over.
     async fn refill(&mut self) -> Result<Vec<PartitionId>> {
         let low =
             self.cursors.iter_mut().filter(|cursor| cursor.more && cursor.entries.len() < PAGE_ROWS / 2);

@@ -9,7 +9,7 @@ mod transact;
 mod write;
 
 pub use list::Entry;
-pub use read::File;
+pub use read::{File, Unreadable};
 pub use transact::Staged;
 pub use write::WriteOptions;
 
@@ -35,7 +35,11 @@ impl Files<'_> {
     pub async fn stat(self, path: &Path) -> Result<Node> {
         let stat = FileOp::Stat { path: path.clone() };
         let nodes = self.run(self.near(path), stat, Bytes::new()).await.map_err(Error::harmless)?;
-        Ok(nodes.into_iter().flatten().next().ok_or_else(|| FileError::NotFound(path.to_string()))?)
+        nodes
+            .into_iter()
+            .flatten()
+            .next()
+            .ok_or_else(|| Error::refused(FileError::NotFound(path.to_string())))
     }
 
     /// Makes a directory and its missing parents. With `existing_ok`, it may be there already.
@@ -57,8 +61,8 @@ impl Files<'_> {
             .map(drop)
     }
 
-    async fn run(self, partition: PartitionId, op: FileOp, attachment: Bytes) -> Result<Vec<Option<Node>>> {
-        self.0.call_with(partition, Transact { ops: vec![op] }, attachment).await
+    async fn run(self, partition: PartitionId, op: FileOp, blob: Bytes) -> Result<Vec<Option<Node>>> {
+        self.0.call_with(partition, Transact { ops: vec![op] }, blob).await
     }
 
     /// The partition that most likely holds this name.

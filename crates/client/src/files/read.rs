@@ -11,11 +11,21 @@ use std::time::Duration;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_protocol::{Path, Refusal};
+use tablestack_protocol::{Path, Refusal, refusals};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-/// How long a read that has failed goes on to find out why.
+/// How long a failed read may spend on finding out whether its file has changed or is damaged.
 const INQUIRY: Duration = Duration::from_secs(3);
+
+refusals! {
+    /// Why no replica has the bytes of a file that was opened.
+    pub enum Unreadable as Declined {
+        #[error("{0} was deleted or replaced while it was being read")]
+        Changed(Path),
+        #[error("{0} is damaged: no replica has all its bytes intact")]
+        Damaged(Path),
+    }
+}
 
 /// One version of a file. It stays readable when the file is moved.
 pub struct File {
@@ -27,8 +37,11 @@ pub struct File {
 
 impl Files<'_> {
     pub async fn open(self, path: &Path) -> Result<File> {
-        let content =
-            self.stat(path).await?.content.ok_or_else(|| FileError::IsADirectory(path.to_string()))?;
+        let content = self
+            .stat(path)
+            .await?
+            .content
+            .ok_or_else(|| Error::refused(FileError::IsADirectory(path.to_string())))?;
         Ok(self.open_content(path, content))
     }
 
@@ -87,16 +100,18 @@ impl File {
         }
     }
 
-    /// Bytes that no replica has have most likely been freed. Any other failure says nothing about the
-    /// file, and nor would a look at its path, from which it may only have been moved.
+    /// Turns `NoBytes` into "changed" or "damaged", by looking at what the path holds now. Other errors are passed
+    /// on: they say nothing about the bytes, and a file that is gone from its path may only have been moved.
     async fn explain(&self, error: Error) -> Error {
         if !matches!(error, Error::Refused(Refusal::NoBytes)) {
             return error;
         }
         match self.client.with_timeout(INQUIRY).files().stat(&self.path).await {
-            Ok(node) if node.content.as_ref() == Some(&self.content) => Error::FileDamaged(self.path.clone()),
-            Ok(_) | Err(Error::Refused(Refusal::File(_))) => Error::FileChanged(self.path.clone()),
-            Err(outage) => outage,
+            Ok(node) if node.content.as_ref() == Some(&self.content) => {
+                Error::refused(Unreadable::Damaged(self.path.clone()))
+            }
+            Err(outage) if outage.named::<FileError>().is_none() => outage,
+            _ => Error::refused(Unreadable::Changed(self.path.clone())),
         }
     }
 }

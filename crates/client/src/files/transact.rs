@@ -1,14 +1,14 @@
-//! Changes of several steps, for those who build a file system's manners on these files.
+//! Transactions of several steps, for callers such as the mount that build a file system's semantics on these files.
 
 use super::{Files, WINDOW};
-use crate::content::{Attachment, Uploads};
+use crate::content::{Blob, Uploads};
 use crate::{Client, Error, Result};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use std::pin::pin;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::ATTACHED_BYTES;
+use tablestack_protocol::limits::MAX_BLOB_CONTENT_BYTES;
 use tablestack_protocol::{PartitionId, Path};
 
 /// The bytes of a file that has no name yet.
@@ -16,12 +16,12 @@ pub struct Staged {
     client: Client,
     partition: PartitionId,
     content: NewContent,
-    attachment: Bytes,
+    blob: Bytes,
     _uploads: Option<Uploads>,
 }
 
 impl Files<'_> {
-    /// Runs `ops` atomically, where the name `near` most likely is. Returns the last node that they read.
+    /// Runs `ops` atomically, on the partition that most likely holds `near`. Returns the last node that they read.
     pub async fn transact(self, near: &Path, ops: Vec<FileOp>) -> Result<Option<Node>> {
         Ok(self.0.call(self.near(near), Transact { ops }).await?.pop().flatten())
     }
@@ -33,14 +33,14 @@ impl Files<'_> {
         size: u64,
         blocks: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Staged> {
-        let (partition, mut attachment) = (self.near(near), Attachment::default());
-        let uploads = (size > ATTACHED_BYTES as u64).then(|| Uploads::new(self.0, partition));
+        let (partition, mut blob) = (self.near(near), Blob::default());
+        let uploads = (size > MAX_BLOB_CONTENT_BYTES as u64).then(|| Uploads::new(self.0, partition));
         let content = match &uploads {
             Some(uploads) => uploads.write(blocks, Some(size), WINDOW).await?,
-            None => attachment.add(&pin!(blocks).try_next().await?.unwrap_or_default()),
+            None => blob.add(&pin!(blocks).try_next().await?.unwrap_or_default()),
         };
-        let (client, attachment) = (self.0.clone(), attachment.into_bytes());
-        Ok(Staged { client, partition, content, attachment, _uploads: uploads })
+        let (client, blob) = (self.0.clone(), blob.into_bytes());
+        Ok(Staged { client, partition, content, blob, _uploads: uploads })
     }
 
     /// Deletes a directory only if it is empty, atomically.
@@ -53,16 +53,16 @@ impl Files<'_> {
     /// A transaction cannot see that for itself, since the names may be on many partitions. So the directory is
     /// listed here, under a [watch](FileOp::Watch) that any new name would end. Nobody can see a change.
     pub async fn removal_if_empty(self, path: &Path) -> Result<Vec<FileOp>> {
-        let not_empty = || FileError::NotEmpty(path.to_string());
-        // A watch takes the name from every partition, which a busy directory should be spared.
+        let not_empty = || Error::refused(FileError::NotEmpty(path.to_string()));
+        // Look first without a watch. A watch takes the name from every partition, which would slow a busy directory.
         if pin!(self.list(path).await?).try_next().await?.is_some() {
-            return Err(not_empty().into());
+            return Err(not_empty());
         }
         let watched = self.transact(path, vec![FileOp::Watch { path: path.clone() }]).await;
         let watched = watched.map_err(Error::harmless)?.and_then(|node| Some((node.inode, node.watch()?)));
-        let (inode, watch) = watched.ok_or_else(|| FileError::NotFound(path.to_string()))?;
+        let (inode, watch) = watched.ok_or_else(|| Error::refused(FileError::NotFound(path.to_string())))?;
         if pin!(self.list_directory(inode)).try_next().await?.is_some() {
-            return Err(not_empty().into());
+            return Err(not_empty());
         }
         Ok(vec![
             FileOp::Expect { path: path.clone(), inode },
@@ -75,6 +75,6 @@ impl Staged {
     /// Runs a transaction that writes this content, once. Returns the last node that it read.
     pub async fn link(self, ops: impl FnOnce(NewContent) -> Vec<FileOp>) -> Result<Option<Node>> {
         let transact = Transact { ops: ops(self.content) };
-        Ok(self.client.call_with(self.partition, transact, self.attachment).await?.pop().flatten())
+        Ok(self.client.call_with(self.partition, transact, self.blob).await?.pop().flatten())
     }
 }

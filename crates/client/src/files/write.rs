@@ -1,14 +1,14 @@
 //! Writing a file. Its bytes are saved first and its name last, so it is whole or absent.
 
 use super::{Files, WINDOW};
-use crate::content::{Attachment, Uploads};
+use crate::content::{Blob, Uploads};
 use crate::{Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use tablestack_protocol::Path;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp};
-use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES};
-use tablestack_protocol::{Path, Refusal};
+use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,9 +30,9 @@ impl Files<'_> {
         let partition = self.near(path);
         let link = |content| FileOp::Write { path: path.clone(), content, replace: options.replace };
         let first = read_block(&mut source, options.expected_size).await?;
-        if first.len() <= ATTACHED_BYTES {
-            let mut attachment = Attachment::default();
-            self.run(partition, link(attachment.add(&first)), attachment.into_bytes()).await?;
+        if first.len() <= MAX_BLOB_CONTENT_BYTES {
+            let mut blob = Blob::default();
+            self.run(partition, link(blob.add(&first)), blob.into_bytes()).await?;
             return Ok(first.len() as u64);
         }
 
@@ -55,12 +55,14 @@ impl Files<'_> {
         Ok(if let NewContent::Uploaded { size, .. } = content { size } else { 0 })
     }
 
-    /// Saves a long upload that could only end in a refusal. The transaction that links it checks again.
+    /// Checks the path first, to avoid a long upload that could only be refused. The transaction that links the
+    /// file checks again.
     async fn check_free(self, path: &Path, replace: bool) -> Result<()> {
         match self.stat(path).await {
-            Ok(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
-            Ok(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
-            Ok(_) | Err(Error::Refused(Refusal::File(FileError::NotFound(_)))) => Ok(()),
+            Ok(_) if !replace => Err(Error::refused(FileError::Exists(path.to_string()))),
+            Ok(node) if node.is_directory() => Err(Error::refused(FileError::IsADirectory(path.to_string()))),
+            Ok(_) => Ok(()),
+            Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(()),
             Err(error) => Err(error),
         }
     }

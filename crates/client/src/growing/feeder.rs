@@ -5,29 +5,32 @@
 //! program that dies leaves no task waiting for another that it never got to send.
 
 use super::WINDOW;
-use crate::content::{Attachment, Uploads};
+use crate::content::{Blob, Uploads};
 use crate::task::Owned;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, cipher};
 use bytes::Bytes;
 use futures::future::Shared;
 use futures::{FutureExt, stream};
 use std::sync::Arc;
+use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{Additions, ConstantId, Grow, NamedTask, ValueName, home};
 use tablestack_protocol::jobs::Job;
-use tablestack_protocol::limits::{ATTACHED_BYTES, BLOCK_BYTES, CALL_BYTES};
+use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::{JobId, PartitionId};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-/// What may wait for its call. Whoever adds more waits for room.
+/// How many bytes may be queued. A caller that adds more waits for room.
 const QUEUE_BYTES: usize = 4 * CALL_BYTES;
+/// Each task in an `after` counts as this much more, so that a call of short ids is not too heavy.
+const MENTION_BYTES: usize = 8;
 
 /// After one failure it adds nothing more, and gives that error to every caller.
 pub struct Feeder {
     client: Client,
     job: JobId,
     homes: Vec<PartitionId>,
-    /// It is bounded by `room`.
+    /// The channel is unbounded, but `room` bounds the bytes in it.
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
     failure: Shared<Owned<Arc<Error>>>,
@@ -42,7 +45,7 @@ enum Queued {
 impl Queued {
     fn bytes(&self) -> usize {
         match self {
-            Queued::Task(task) => task.bytes().min(QUEUE_BYTES),
+            Queued::Task(task) => (task.bytes() + MENTION_BYTES * task.after.len()).min(QUEUE_BYTES),
             Queued::Constant(_, bytes) => size_of::<ConstantId>() + bytes.len(),
             Queued::Flush(_) => 1,
         }
@@ -64,15 +67,17 @@ impl Feeder {
 
     /// Queues a small constant, or saves a large one.
     pub async fn add_constant(&self, id: ConstantId, bytes: Bytes) -> Result<(), Arc<Error>> {
-        if bytes.len() <= ATTACHED_BYTES {
+        if bytes.len() <= MAX_BLOB_CONTENT_BYTES {
             return self.enqueue(Queued::Constant(id, bytes)).await;
         }
         let (partition, size) = (ValueName::Constant(id).home(&self.homes), bytes.len());
         let block = |start: usize| Ok(bytes.slice(start..size.min(start + BLOCK_BYTES)));
         let uploads = Uploads::new(&self.client, partition);
-        let blocks = stream::iter((0..size).step_by(BLOCK_BYTES).map(block));
+        let key = self.client.new_content_key();
+        let blocks = cipher::apply_to_blocks(key, stream::iter((0..size).step_by(BLOCK_BYTES).map(block)));
         let content = uploads.write(blocks, Some(size as u64), WINDOW).await?;
-        let additions = Additions { constants: vec![(id, Body::Stored(content))], tasks: Vec::new() };
+        let body = Body::Stored(Encrypted::new(content, key));
+        let additions = Additions { constants: vec![(id, body)], tasks: Vec::new() };
         Ok(self.client.call(partition, Grow { job: self.job, additions }).await?)
     }
 
@@ -86,7 +91,7 @@ impl Feeder {
         }
     }
 
-    /// Ends if the feeder fails.
+    /// Waits until the feeder fails, and returns the error.
     pub async fn failure(&self) -> Arc<Error> {
         self.failure.clone().await
     }
@@ -100,7 +105,7 @@ impl Feeder {
     }
 }
 
-/// Ends only by failing.
+/// Sends what is queued, one call at a time. It returns only when a call fails.
 async fn send_queued(
     client: Client,
     job: JobId,
@@ -109,7 +114,7 @@ async fn send_queued(
     room: Arc<Semaphore>,
 ) -> Error {
     loop {
-        let (mut additions, mut attachment) = (Additions::default(), Attachment::default());
+        let (mut additions, mut blob) = (Additions::default(), Blob::default());
         let (mut next, mut bytes, mut flushes) = (queued.recv().await, 0, Vec::new());
         if next.is_none() {
             return std::future::pending().await;
@@ -118,15 +123,16 @@ async fn send_queued(
             bytes += item.bytes();
             match item {
                 Queued::Task(task) => additions.tasks.push(task),
-                Queued::Constant(id, bytes) => additions.constants.push((id, attachment.add_body(bytes))),
+                Queued::Constant(id, bytes) => {
+                    additions.constants.push((id, client.pack_body(&mut blob, bytes)))
+                }
                 Queued::Flush(confirm) => flushes.push(confirm),
             }
             next = (bytes < CALL_BYTES).then(|| queued.try_recv().ok()).flatten();
         }
         if !additions.tasks.is_empty() || !additions.constants.is_empty() {
             let partition = home(&homes, additions.tasks.first().map_or("", |task| &task.id));
-            if let Err(error) =
-                client.call_with(partition, Grow { job, additions }, attachment.into_bytes()).await
+            if let Err(error) = client.call_with(partition, Grow { job, additions }, blob.into_bytes()).await
             {
                 room.close();
                 return error;

@@ -3,6 +3,7 @@
 //! Each partition lists its tasks in the order that they ended, so a follower is only a position in each
 //! list, with a read waiting there. It consumes nothing, and a failover costs it nothing but time.
 
+use crate::jobs::NotFound;
 use crate::task::Owned;
 use crate::{Client, Error, Result};
 use bytes::Bytes;
@@ -10,10 +11,11 @@ use futures::future::{Shared, try_join, try_join_all};
 use futures::{FutureExt, channel::oneshot};
 use std::sync::Arc;
 use tablestack_protocol::content::Striped;
+use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{Ending, ReadEndings};
-use tablestack_protocol::jobs::{GetJob, Job};
+use tablestack_protocol::jobs::{GetJob, Job, JobRefusal};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{JobId, Name, PartitionId, Refusal};
+use tablestack_protocol::{JobId, Name, PartitionId};
 use tokio::sync::mpsc;
 
 /// Pages that have been read, and not yet taken.
@@ -32,7 +34,7 @@ pub struct Ended {
 pub enum Value {
     Small(Bytes),
     /// For [`Client::stream_value`], until the job is removed.
-    Large(Arc<Striped>),
+    Large(Encrypted<Arc<Striped>>),
 }
 
 pub struct Follower {
@@ -45,8 +47,10 @@ impl Follower {
         let ((reader, pages), client, job) = (mpsc::channel(PAGES_AHEAD), client.clone(), job.clone());
         let reading = Owned::spawn(async move {
             if let Err(error) = read_all(&client, &job, &reader).await {
-                let is_gone = matches!(error, Error::Refused(Refusal::NoSuchJob));
-                let _ = reader.send(Err(if is_gone { Error::NoSuchJob(job.name) } else { error })).await;
+                let is_gone = error.is(JobRefusal::NoSuchJob);
+                let _ = reader
+                    .send(Err(if is_gone { Error::refused(NotFound::Job(job.name)) } else { error }))
+                    .await;
             }
         });
         Follower { pages, _reading: reading }
@@ -67,7 +71,7 @@ async fn read_all(client: &Client, job: &Job, reader: &Reader) -> Result<()> {
         let found =
             client.wait_for(PartitionId::MAP, GetJob { name: job.name.clone(), settled: true }).await?;
         let _ = settle.send(());
-        if found.id == job.id { Ok(()) } else { Err(Refusal::NoSuchJob.into()) }
+        if found.id == job.id { Ok(()) } else { Err(Error::refused(JobRefusal::NoSuchJob)) }
     };
     let settled = settled.shared();
     let read = |&partition| read_partition(client, job.id, partition, settled.clone(), reader);

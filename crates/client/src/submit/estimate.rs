@@ -1,10 +1,10 @@
 //! How many tasks a file has, long before its end is read.
 //!
-//! A submitter that stays just ahead of the workers reaches the end of a large file only when the job is
-//! nearly over. So it takes the lines to come to be as long as those so far, and tells the map partition
-//! with the pins that it sends anyway.
+//! A submitter that stays just ahead of the workers reaches the end of a large file only when the job is nearly
+//! over. So it assumes that the remaining lines are as long as those so far, and sends the estimate to the map
+//! partition with the pins that it sends anyway.
 
-/// More digits would only flicker.
+/// The significant digits of an estimate. More would only flicker.
 const DIGITS: u32 = 3;
 
 pub(super) struct Estimator {

@@ -1,22 +1,40 @@
 //! The chunks for one partition: a queue, and a few calls in flight. The [window](super::window) makes the calls.
 
+use crate::Prepared;
 use std::collections::VecDeque;
 use std::mem;
-use tablestack_jobfile::plan::Chunk;
-use tablestack_protocol::tasks::Backlog;
+use std::ops::RangeInclusive;
+use tablestack_jobfile::plan;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::tasks::{Backlog, Submit};
 use tokio::time::Instant;
 
-/// Enough to hide a round trip and a sync, and few enough not to crowd a partition's running work.
-const CALLS_IN_FLIGHT: usize = 4;
-/// The more partitions a block is cut for, the smaller its chunks. Up to so many of those count as one call.
-const SMALL_CHUNKS: usize = 8;
-const SMALL_CHUNKS_BYTES: usize = 256 << 10;
+/// Enough to hide a round trip and a sync on a busy cluster, and too little to crowd a partition's running work.
+const BYTES_IN_FLIGHT: usize = 2 << 20;
+/// So many calls may be in flight however large they are, and so many at the most however small.
+const CALLS_IN_FLIGHT: RangeInclusive<usize> = 4..=128;
+
+/// A chunk as it is sent. It is encoded once, and every try shares those bytes.
+pub(super) struct Chunk {
+    pub partition: PartitionId,
+    pub call: Prepared<Submit>,
+    bytes: usize,
+    tasks: usize,
+}
+
+impl From<plan::Chunk> for Chunk {
+    fn from(plan::Chunk { partition, call, .. }: plan::Chunk) -> Chunk {
+        let (tasks, call) = (call.tasks.len(), Prepared::new(&call));
+        Chunk { partition, bytes: call.bytes(), tasks, call }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Lane {
     queue: VecDeque<Chunk>,
     in_flight: usize,
-    /// Of the queue and the calls together.
+    bytes_in_flight: usize,
+    /// The size of the chunks that are queued or in flight.
     pub bytes: usize,
     tasks: usize,
     /// Since when it has waited for an answer.
@@ -29,34 +47,37 @@ pub(super) struct Lane {
 impl Lane {
     pub fn push(&mut self, chunk: Chunk) {
         self.bytes += chunk.bytes;
-        self.tasks += chunk.call.tasks.len();
+        self.tasks += chunk.tasks;
         self.queue.push_back(chunk);
     }
 
     /// The next chunk, if there is room for it in flight. It must come back as `saved` or to `repeat`.
     pub fn launch(&mut self) -> Option<Chunk> {
-        let limit =
-            |next: &Chunk| CALLS_IN_FLIGHT * (SMALL_CHUNKS_BYTES / next.bytes.max(1)).clamp(1, SMALL_CHUNKS);
-        let chunk = self.queue.pop_front_if(|next| self.in_flight < limit(next))?;
+        let has_room = self.in_flight < *CALLS_IN_FLIGHT.start()
+            || (self.in_flight < *CALLS_IN_FLIGHT.end() && self.bytes_in_flight < BYTES_IN_FLIGHT);
+        let chunk = self.queue.pop_front_if(|_| has_room)?;
         self.in_flight += 1;
+        self.bytes_in_flight += chunk.bytes;
         self.waiting_since.get_or_insert_with(Instant::now);
         Some(chunk)
     }
 
     pub fn saved(&mut self, chunk: Chunk, answer: Backlog) {
         self.in_flight -= 1;
+        self.bytes_in_flight -= chunk.bytes;
         self.bytes -= chunk.bytes;
-        self.tasks -= chunk.call.tasks.len();
+        self.tasks -= chunk.tasks;
         self.waiting_since = (self.in_flight > 0).then(Instant::now);
         self.answer = Some(answer);
     }
 
     pub fn repeat(&mut self, chunk: Chunk) {
         self.in_flight -= 1;
+        self.bytes_in_flight -= chunk.bytes;
         self.queue.push_front(chunk);
     }
 
-    /// Returns whether its backlog may be asked for now. If so, `end_look` must follow.
+    /// Returns whether the partition's backlog may be asked for now. If so, `end_look` must follow.
     pub fn begin_look(&mut self) -> bool {
         self.has_saved_all() && !mem::replace(&mut self.is_looking, true)
     }
@@ -81,17 +102,15 @@ impl Lane {
 mod tests {
     use super::*;
     use std::iter;
+    use tablestack_protocol::JobId;
     use tablestack_protocol::limits::CALL_BYTES;
-    use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-    use tablestack_protocol::{JobId, PartitionId};
 
     /// A lane that has been given chunks of these sizes, with one task each.
     fn lane(sizes: &[usize]) -> Lane {
         let mut lane = Lane::default();
         for (chunk, &bytes) in (0..).zip(sizes) {
-            let tasks = vec![NewTask { number: chunk, id: "task".into(), slots: 1, spec: Spec::default() }];
-            let call = Submit { job: JobId(1), chunk, tasks, edges: Vec::new() };
-            lane.push(Chunk { partition: PartitionId(1), bytes, call });
+            let call = Prepared::new(&Submit { job: JobId(1), chunk, tasks: Vec::new(), edges: Vec::new() });
+            lane.push(Chunk { partition: PartitionId(1), call, bytes, tasks: 1 });
         }
         lane
     }
@@ -102,8 +121,8 @@ mod tests {
 
     #[test]
     fn the_smaller_the_chunks_the_more_are_in_flight() {
-        let in_flight = |bytes| launch_all(&mut lane(&[bytes; 100])).len();
-        assert_eq!([CALL_BYTES, 256 << 10, 64 << 10, 32 << 10, 100].map(in_flight), [4, 4, 16, 32, 32]);
+        let in_flight = |bytes| launch_all(&mut lane(&[bytes; 200])).len();
+        assert_eq!([CALL_BYTES, 256 << 10, 64 << 10, 32 << 10, 100].map(in_flight), [4, 8, 32, 64, 128]);
     }
 
     #[test]
@@ -122,7 +141,7 @@ mod tests {
     fn a_first_chunk_that_is_in_doubt_is_not_taken_for_saved() {
         assert!(!Lane::default().has_saved_all());
         let mut lane = lane(&[100; 2]);
-        let [first, second] = launch_all(&mut lane).try_into().unwrap();
+        let Ok([first, second]) = <[_; 2]>::try_from(launch_all(&mut lane)) else { panic!("both fit") };
         lane.saved(second, Backlog::default());
         assert!(!lane.has_saved_all());
         lane.repeat(first);

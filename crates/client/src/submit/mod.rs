@@ -1,7 +1,14 @@
 //! Submitting a job: from the blocks of its file to a sealed job.
 //!
-//! Two stages run side by side. The first pins each block's hash on the map partition, and then places
-//! its tasks. The second sends the chunks, and tells the first which partitions are behind.
+//! A block passes through five stages, which run side by side:
+//!
+//! | stage | runs on | |
+//! | --- | --- | --- |
+//! | parse | all cores | |
+//! | [pin](pinning) | the network | saves the block's hash on the map partition, far enough ahead to hide that round trip |
+//! | [place](placing) | one thread | checks the graph, and sorts the tasks into chunks |
+//! | encode | all cores | |
+//! | [send](window) | the network | also tells the pins which partitions are behind |
 //!
 //! Nothing is said about a block before it is pinned, not even that it is invalid, so a
 //! different file under the name of an existing job can never harm that job.
@@ -9,31 +16,34 @@
 mod estimate;
 mod lane;
 mod pacing;
+mod pinning;
+mod placing;
 mod window;
 
 pub use pacing::Pace;
 
+use crate::jobs::NotFound;
+use crate::task::Owned;
 use crate::{Client, Error, Result};
-use estimate::Estimator;
-use futures::future::{pending, try_join};
-use futures::{Stream, StreamExt, stream};
+use futures::future::{BoxFuture, pending, try_join3};
+use futures::{FutureExt, Stream, StreamExt, executor, stream};
+use lane::Chunk;
 use pacing::Pacer;
+use pinning::Pinner;
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::pin::pin;
 use std::thread;
 use tablestack_jobfile::Flaw;
-use tablestack_jobfile::plan::{self, Chunk, Parsed, Planner};
-use tablestack_protocol::jobs::{GetJob, Job, JobState, OpenJob, PinBlocks, SealJob, Spared, StopJob};
-use tablestack_protocol::{PartitionId, Refusal};
+use tablestack_jobfile::plan::{self, Parsed, Placed, Planner};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::jobs::{GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, Spared, StopJob};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep_until;
 use window::Window;
 
-/// Blocks that are parsed, and wait to be pinned.
-const PARSED_AHEAD: usize = 8;
-/// Blocks that are pinned by one call, and pinned blocks that wait to be sent.
-const PINNED_AHEAD: usize = 8;
+/// Blocks that wait between two stages, or are being encoded.
+const BLOCKS_BETWEEN: usize = 4;
 
 /// A job that is open, and waits for its file.
 pub struct Submission<'a> {
@@ -45,10 +55,8 @@ pub struct Submission<'a> {
 /// A block, or the end of the file.
 type Reading = Option<io::Result<Parsed>>;
 
-struct Pinned {
-    tasks: u32,
-    chunks: Vec<Chunk>,
-}
+/// The stage that places tasks. It gives their number.
+type Placing = BoxFuture<'static, Result<u64, Halt>>;
 
 /// Why a submission ends before the end of its file.
 enum Halt {
@@ -60,10 +68,7 @@ enum Halt {
 
 impl From<Error> for Halt {
     fn from(error: Error) -> Halt {
-        match error {
-            Error::Refused(Refusal::JobIs(_)) => Halt::Stopped,
-            error => Halt::Failed(error),
-        }
+        if has_ended(&error) { Halt::Stopped } else { Halt::Failed(error) }
     }
 }
 
@@ -73,16 +78,28 @@ impl From<Flaw> for Halt {
     }
 }
 
+/// Whether a call was refused because the job is no longer running.
+fn has_ended(error: &Error) -> bool {
+    matches!(error.named(), Some(JobRefusal::Is(_)))
+}
+
 /// Submits a file that is in memory, parsing it on this thread. See [`Submission::send`].
 pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Result<Job> {
     let submission = Submission::open(client, name, pace).await?;
     let blocks = plan::parse(file, submission.job.block_lines);
-    submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64)).await
+    submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64), |placing| placing).await
 }
 
-/// The end is said outright, so that a reader which dies is not taken for a shorter file.
+/// Marks the end of the file with `None`, so that a reader which dies is not taken for a shorter file.
 fn to_the_end(blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator<Item = Reading> {
     blocks.map(Some).chain([None])
+}
+
+/// Placing never waits for long, and would keep a thread of the runtime from its sockets.
+fn on_its_own_thread(placing: Placing) -> Placing {
+    let (work, outcome) = placing.remote_handle();
+    thread::spawn(|| executor::block_on(work));
+    outcome.boxed()
 }
 
 impl<'a> Submission<'a> {
@@ -103,20 +120,27 @@ impl<'a> Submission<'a> {
     /// The file may be a pipe. It is read and parsed on other threads.
     pub async fn send(self, file: BufReader<File>) -> Result<Job> {
         let file_bytes = file.get_ref().metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
-        let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(PARSED_AHEAD));
+        let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(BLOCKS_BETWEEN));
         thread::spawn(move || {
             to_the_end(plan::parse_in_parallel(file, block_lines))
                 .try_for_each(|next| parsed.blocking_send(next).ok())
         });
-        self.follow(stream::poll_fn(|context| blocks.poll_recv(context)), file_bytes).await
+        self.follow(stream::poll_fn(|context| blocks.poll_recv(context)), file_bytes, on_its_own_thread).await
     }
 
-    async fn follow(self, blocks: impl Stream<Item = Reading>, file_bytes: Option<u64>) -> Result<Job> {
+    async fn follow(
+        self,
+        blocks: impl Stream<Item = Reading>,
+        file_bytes: Option<u64>,
+        run: fn(Placing) -> Placing,
+    ) -> Result<Job> {
         let job = self.job.id;
-        let (pinned, to_send) = mpsc::channel(PINNED_AHEAD);
+        let (pinned, to_place) = mpsc::unbounded_channel();
+        let (placed, to_send) = mpsc::channel(BLOCKS_BETWEEN);
         let (tell_behind, behind) = watch::channel(Spared::new());
-        let stages = try_join(
-            self.pin_blocks(blocks, Estimator::new(file_bytes), behind, pinned),
+        let stages = try_join3(
+            Pinner::new(self.client, job, file_bytes, behind).run(blocks, pinned),
+            run(placing::place(Planner::new(job, &self.job.partitions), to_place, placed).boxed()),
             self.send_blocks(to_send, tell_behind),
         );
         let outcome = tokio::select! {
@@ -125,7 +149,7 @@ impl<'a> Submission<'a> {
             () = self.stopped(), if self.takes_tasks() => Err(Halt::Stopped),
         };
         let ended = match outcome {
-            Ok((tasks, ())) if self.takes_tasks() => {
+            Ok(((), tasks, ())) if self.takes_tasks() => {
                 self.client.call(PartitionId::MAP, SealJob { job, tasks }).await
             }
             Err(Halt::Flawed(flaw)) => {
@@ -134,75 +158,47 @@ impl<'a> Submission<'a> {
             Ok(_) | Err(Halt::Stopped) => Ok(()),
             Err(Halt::Failed(error)) => Err(error),
         };
-        match ended {
-            Ok(()) | Err(Error::Refused(Refusal::JobIs(_))) => {}
-            Err(error) => return Err(error),
+        if let Err(error) = ended
+            && !has_ended(&error)
+        {
+            return Err(error);
         }
         let found = self.client.jobs().get(&self.job.name).await?;
-        if found.id == job { Ok(found) } else { Err(Error::NoSuchJob(found.name)) }
+        if found.id == job { Ok(found) } else { Err(Error::refused(NotFound::Job(found.name))) }
     }
 
-    /// If it does not, the file is only compared with the one that made the job.
+    /// Whether the job still takes tasks. If not, the file is only compared with the one that made the job.
     fn takes_tasks(&self) -> bool {
         self.job.state == JobState::Running && self.job.sealed.is_none()
     }
 
-    /// Returns the number of tasks in the file.
-    async fn pin_blocks(
-        &self,
-        blocks: impl Stream<Item = Reading>,
-        mut estimator: Estimator,
-        behind: watch::Receiver<Spared>,
-        pinned: mpsc::Sender<Pinned>,
-    ) -> Result<u64, Halt> {
-        let mut batches = pin!(blocks.ready_chunks(PINNED_AHEAD));
-        let (mut planner, mut from) = (Planner::new(self.job.id, &self.job.partitions), 0);
-        while let Some(batch) = batches.next().await {
-            let last = batch.last().is_some_and(Option::is_none);
-            let blocks = batch.into_iter().flatten().collect::<io::Result<Vec<_>>>().map_err(Error::from)?;
-            let (hashes, spared) = (blocks.iter().map(|block| block.hash).collect(), behind.borrow().clone());
-            let mut estimate = None;
-            for block in &blocks {
-                estimate = estimator.after_block(block.tasks(), block.bytes);
-            }
-            let estimate = if last { Some(estimator.tasks_read()) } else { estimate };
-            let pins = PinBlocks { job: self.job.id, from, hashes, spared, last, estimate };
-            from += blocks.len() as u32;
-            let mut planned = Vec::new();
-            for (block, spared) in blocks.into_iter().zip(self.client.call(PartitionId::MAP, pins).await?) {
-                planned.push(Pinned { tasks: block.tasks(), chunks: planner.add(block, &spared)? });
-                // Earlier blocks are being sent meanwhile.
-                tokio::task::yield_now().await;
-            }
-            let tasks = last.then(|| planner.finish()).transpose()?;
-            for block in planned.into_iter().filter(|_| self.takes_tasks()) {
-                pinned.send(block).await.map_err(|_| Halt::Stopped)?;
-            }
-            if let Some(tasks) = tasks {
-                return Ok(tasks);
-            }
-        }
-        Err(Halt::Failed(io::Error::other("the reading of the job file stopped halfway").into()))
-    }
-
     async fn send_blocks(
         &self,
-        mut blocks: mpsc::Receiver<Pinned>,
+        mut placed: mpsc::Receiver<Placed>,
         behind: watch::Sender<Spared>,
     ) -> Result<(), Halt> {
+        if !self.takes_tasks() {
+            while placed.recv().await.is_some() {}
+            return Ok(());
+        }
+        let encode = |Placed { tasks, chunks }| {
+            Owned::spawn(async move { (tasks, chunks.into_iter().map(Chunk::from).collect::<Vec<_>>()) })
+        };
+        let mut blocks =
+            pin!(stream::poll_fn(|context| placed.poll_recv(context)).map(encode).buffered(BLOCKS_BETWEEN));
         let mut window = Window::new(self.client, &self.job);
         let mut pacer = Pacer::new(self.pace, self.job.progress.tasks);
-        while let Some(block) = window.during(blocks.recv()).await? {
-            if let Some(turn) = pacer.turn(block.tasks) {
+        while let Some((tasks, chunks)) = window.during(blocks.next()).await? {
+            if let Some(turn) = pacer.turn(tasks) {
                 window.during(sleep_until(turn)).await?;
             }
             while let Some(next_look) = pacer.hold(window.backlogs()) {
                 window.ask_for_backlogs(&self.job.partitions);
                 window.during(sleep_until(next_look)).await?;
             }
-            window.add(block.chunks).await?;
+            window.add(chunks).await?;
             let spared = pacing::behind(window.backlogs(), self.job.block_lines);
-            // One that is spared gets no chunks, whose answers would show that it has caught up.
+            // A spared partition gets no chunks, so no answer would show that it has caught up. It must be asked.
             let wanted: Vec<_> = spared.iter().map(|&at| self.job.partitions[usize::from(at)]).collect();
             window.ask_for_backlogs(&wanted);
             behind.send_replace(spared);

@@ -18,11 +18,11 @@ use tokio::time::Instant;
 const PACED_BLOCKS: u32 = 64;
 /// A paced submission that was held up makes up for no more than this.
 const CATCH_UP: Duration = Duration::from_millis(500);
-/// A backlog is ample with its job's share of this many ready tasks, and a quarter as many as are running.
+/// A backlog is ample if its ready tasks number at least the job's share of this, and a quarter of those running.
 const AMPLE_TASKS: u32 = 1024;
-/// Jobs that run side by side share that, and the looks, which are calls. There are at most so many shares.
+/// Jobs on one partition divide [`AMPLE_TASKS`] and the rate of looks among them, into at most this many shares.
 const MOST_SHARES: u32 = 12;
-/// Times the mean number of shares on a partition.
+/// The pause between two looks at the backlogs is this, times the mean number of shares on a partition.
 const LOOK_EVERY: Duration = Duration::from_millis(15);
 /// A backlog is not being worked off if no task has ended for this long. Its size does not tell: it grows by
 /// itself, as the tasks that end release others.

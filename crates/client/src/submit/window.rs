@@ -9,7 +9,7 @@
 //!
 //! A *look* asks an idle partition for its backlog. That is only advice, so nothing waits for it, and it may fail.
 
-use super::lane::Lane;
+use super::lane::{Chunk, Lane};
 use crate::task::Owned;
 use crate::{Client, Error, Result};
 use futures::StreamExt;
@@ -17,15 +17,14 @@ use futures::stream::FuturesUnordered;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
-use tablestack_jobfile::plan::Chunk;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::tasks::{Backlog, Submit};
 use tablestack_protocol::{JobId, PartitionId};
 use tokio::time::{Instant, timeout};
 
-/// Some seconds of a third of the partitions, at the full rate.
+/// The bound on lanes that flow. It holds some seconds of chunks for a third of the partitions, at the full rate.
 const WINDOW_BYTES: usize = 64 << 20;
-/// Some minutes of one partition, at the full rate.
+/// The bound on lanes that are stuck. It holds some minutes of chunks for one partition, at the full rate.
 const STUCK_BYTES: usize = 1 << 30;
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
@@ -86,7 +85,8 @@ impl<'a> Window<'a> {
         self.lanes.values().map(Lane::backlog)
     }
 
-    /// Sends each of the `wanted` that is idle a repeat of its first chunk, which it drops unread, and answers.
+    /// Asks each idle partition among `wanted` for its backlog. The request is an empty repeat of chunk 0, which
+    /// the partition drops as a duplicate but still answers with its backlog.
     pub fn ask_for_backlogs(&mut self, wanted: &[PartitionId]) {
         for (&partition, lane) in &mut self.lanes {
             if wanted.contains(&partition) && lane.begin_look() {
@@ -98,7 +98,7 @@ impl<'a> Window<'a> {
         }
     }
 
-    /// What the lanes hold that are flowing, and those that are stuck.
+    /// The bytes in flowing lanes, and the bytes in stuck lanes.
     fn bytes(&self) -> (usize, usize) {
         let now = Instant::now();
         self.lanes.values().fold((0, 0), |(flowing, stuck), lane| {
@@ -131,7 +131,7 @@ impl<'a> Window<'a> {
         while let Some(chunk) = lane.launch() {
             let client = self.client.clone();
             self.calls.push(Owned::spawn(async move {
-                let answer = client.call(partition, chunk.call.clone()).await;
+                let answer = client.call_prepared(partition, &chunk.call).await;
                 (chunk, answer)
             }));
         }

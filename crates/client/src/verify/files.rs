@@ -3,6 +3,7 @@
 //! Files are looked up hundreds to a transaction, on the partition that wrote them, and the small ones
 //! are fetched together. Only if such a batch is refused are its files read one by one, to learn which.
 
+use crate::files::Unreadable;
 use crate::task::Owned;
 use crate::{Client, Error, Result};
 use futures::stream::FuturesUnordered;
@@ -12,11 +13,13 @@ use std::mem;
 use tablestack_jobfile::audit::{Violation, check_file};
 use tablestack_jobfile::expected::ExpectedFile;
 use tablestack_protocol::content::{Content, Extent};
-use tablestack_protocol::files::{FileError, FileOp, Transact};
+use tablestack_protocol::files::{FileError, FileMisuse, FileOp, Transact};
 use tablestack_protocol::limits::CALL_BYTES;
-use tablestack_protocol::{PartitionId, Refusal};
+use tablestack_protocol::{PartitionId, Path, Refusal};
 
 const BATCH_FILES: usize = 256;
+/// A call may have only so many parts of paths, so each byte of a path counts as this many of a file.
+const PATH_BYTE_SIZE: u64 = 8;
 const BATCHES_IN_FLIGHT: usize = 48;
 
 type Outcome = Result<(), Violation>;
@@ -36,7 +39,8 @@ pub(super) async fn read_back(
     let mut next_batch = || {
         for (partition, file) in files.by_ref() {
             let batch = filling.entry(partition).or_default();
-            batch.bytes = batch.bytes.saturating_add(file.size);
+            batch.bytes =
+                batch.bytes.saturating_add(file.size).saturating_add(file.path.len() as u64 * PATH_BYTE_SIZE);
             batch.files.push(file);
             if batch.files.len() == BATCH_FILES || batch.bytes >= CALL_BYTES as u64 {
                 return Some((partition, mem::take(batch)));
@@ -80,14 +84,22 @@ async fn judge(
     Ok(judged)
 }
 
-/// Tells the errors that stop the verifying (outer) from those that are about a file, and so are findings (inner).
+/// Separates errors that stop the verification (the outer result) from findings about a file (the inner result).
 fn as_finding<T>(outcome: Result<T>) -> Result<Result<T>> {
     match outcome {
-        Ok(_)
-        | Err(Error::Refused(Refusal::File(_) | Refusal::NoBytes | Refusal::Malformed(_)))
-        | Err(Error::FileChanged(_) | Error::FileDamaged(_)) => Ok(outcome),
-        Err(error) => Err(error),
+        Err(error) if !is_about_the_file(&error) => Err(error),
+        outcome => Ok(outcome),
     }
+}
+
+fn is_about_the_file(error: &Error) -> bool {
+    matches!(error, Error::Refused(Refusal::NoBytes | Refusal::Malformed(_)))
+        || error.named::<FileError>().is_some()
+        || error.named::<Unreadable>().is_some()
+}
+
+fn path_of(file: &ExpectedFile) -> Result<Path> {
+    file.path.parse::<Path>().map_err(|why| Error::refused(FileMisuse::BadPath(why.to_string())))
 }
 
 /// One hash for each file.
@@ -96,16 +108,16 @@ async fn hash_all(
     partition: PartitionId,
     files: &[ExpectedFile],
 ) -> Result<Vec<blake3::Hash>> {
-    let stat =
-        |file: &ExpectedFile| Ok(FileOp::Stat { path: file.path.parse().map_err(Refusal::malformed)? });
+    let stat = |file: &ExpectedFile| Ok(FileOp::Stat { path: path_of(file)? });
     let ops = files.iter().map(stat).collect::<Result<_, Error>>()?;
     let mut nodes = client.call(partition, Transact { ops }).await?.into_iter();
 
     let mut hashes = vec![blake3::hash(&[]); files.len()];
     let mut small: BTreeMap<PartitionId, (Vec<usize>, Vec<Extent>)> = BTreeMap::new();
     for (position, file) in files.iter().enumerate() {
-        let node = nodes.next().flatten().ok_or_else(|| FileError::NotFound(file.path.clone()))?;
-        match node.content.ok_or_else(|| FileError::IsADirectory(file.path.clone()))? {
+        let node =
+            nodes.next().flatten().ok_or_else(|| Error::refused(FileError::NotFound(file.path.clone())))?;
+        match node.content.ok_or_else(|| Error::refused(FileError::IsADirectory(file.path.clone())))? {
             Content::Empty => {}
             Content::Small { partition, extent } => {
                 let (positions, extents) = small.entry(partition).or_default();
@@ -124,7 +136,7 @@ async fn hash_all(
 }
 
 async fn hash_large(client: &Client, file: &ExpectedFile, content: Content) -> Result<blake3::Hash> {
-    let file = client.files().open_content(&file.path.parse().map_err(Refusal::malformed)?, content);
+    let file = client.files().open_content(&path_of(file)?, content);
     let (mut pieces, mut hasher) = (file.stream(0..u64::MAX).boxed(), blake3::Hasher::new());
     while let Some(piece) = pieces.try_next().await? {
         hasher.update(&piece);

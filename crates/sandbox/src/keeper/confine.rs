@@ -15,9 +15,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{io, mem};
-use tablestack_worker::sandbox::Mishap;
+use tablestack_worker::sandbox::SandboxError;
 
-/// What the secrets were when they were covered. A file that is new, or is replaced, has no cover.
+/// The mounts that cover the secrets, by their identities. A secret that is new, or was replaced, has no cover.
 pub struct Covers {
     identities: Vec<(PathBuf, Option<(u64, u64)>)>,
     access_file: PathBuf,
@@ -28,7 +28,7 @@ pub struct Covers {
 }
 
 impl Covers {
-    /// Whether a new keeper would see the same. A change may be told only once.
+    /// Whether the secrets and mounts are still as a new keeper would find them. A change may be reported only once.
     pub fn are_intact(&mut self) -> bool {
         let changed_at = self.access_file.parent().and_then(|folder| folder.metadata().ok()?.modified().ok());
         let is_searched = mem::replace(&mut self.searched, changed_at) == changed_at;
@@ -43,7 +43,7 @@ fn secrets(settings: &Settings) -> BTreeSet<PathBuf> {
     named.chain(credentials_beside(&settings.access_file)).collect()
 }
 
-/// Those that can be read.
+/// The readable files in the access file's folder that hold a private key.
 fn credentials_beside(access_file: &Path) -> Vec<PathBuf> {
     let holds_key = |path: &PathBuf| {
         path.extension().is_some_and(|extension| extension == "toml")
@@ -57,11 +57,11 @@ fn identity(path: &Path) -> Option<(u64, u64)> {
     fs::metadata(path).ok().map(|found| (found.dev(), found.ino()))
 }
 
-pub fn change_user(name: &str, settings: &Settings) -> Result<(), Mishap> {
+pub fn change_user(name: &str, settings: &Settings) -> Result<(), SandboxError> {
     become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
     match secrets(settings).iter().find(|secret| File::open(secret).is_ok()) {
         None => Ok(()),
-        Some(secret) => Err(Mishap::Failed(format!(
+        Some(secret) => Err(SandboxError::Failed(format!(
             "programs run as {name}, who can read {}; make that file private to the worker",
             secret.display()
         ))),
@@ -75,8 +75,8 @@ fn become_user(name: &str) -> io::Result<()> {
     Ok(unistd::setuid(user.uid)?)
 }
 
-/// No process may look into another that is outside its user namespace, so this also closes the ways
-/// round the covers through `/proc`, and the worker's memory.
+/// Enters new user and mount namespaces, and mounts a cover over each secret. No process may look into one that is
+/// outside its user namespace, so `/proc` shows neither a way round the covers nor the worker's memory.
 pub fn hide(settings: &Settings) -> io::Result<Covers> {
     let mounts = File::open("/proc/self/mountinfo")?;
     enter_namespaces()?;
@@ -98,7 +98,7 @@ fn cover(secret: &Path) -> io::Result<Option<(u64, u64)>> {
         Err(_) => return Ok(None),
     };
     match mounted {
-        // It has gone since the look at it. If another has taken its name, the covers are not intact.
+        // The secret has just been deleted. If another file has taken its name, the covers are not intact.
         Err(Errno::ENOENT) => Ok(None),
         mounted => Ok(mounted.map(|()| identity(cover))?),
     }

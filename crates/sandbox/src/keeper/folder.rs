@@ -4,16 +4,20 @@
 //! a sync. So the folder is emptied and renamed for the next program, unless the last has changed the folder itself.
 
 use crate::remains::remove_folder;
+use rustix::io::Errno;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+/// A disk with less room than this is full.
+const LEAST_ROOM_BYTES: u64 = 64 << 10;
+
 pub struct Folder {
-    /// The keeper's own, which holds it.
+    /// The keeper's own folder, which holds the programs' folder.
     pub home: PathBuf,
     number: u64,
-    /// How it looked when it was made, if it is there.
+    /// How the programs' folder looked when it was made, if it exists.
     made: Option<Look>,
 }
 
@@ -51,7 +55,14 @@ impl Folder {
         self.home.join(self.number.to_string())
     }
 
+    pub fn scratch(&self) -> &Path {
+        self.home.parent().unwrap_or(&self.home)
+    }
+
     pub fn open(&mut self) -> io::Result<()> {
+        if is_full(&self.home) {
+            return Err(Errno::NOSPC.into());
+        }
         let path = self.path();
         if self.made.is_none() || !path.exists() {
             fs::create_dir(&path)?;
@@ -60,7 +71,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Nothing is left of what it held, nor of its name.
+    /// Empties and renames the folder for the next program, or removes it if the last one has changed it.
     pub fn close(&mut self) {
         let used = self.path();
         self.number += 1;
@@ -77,6 +88,15 @@ impl Drop for Folder {
     fn drop(&mut self) {
         remove_folder(&self.home);
     }
+}
+
+/// Whether the folder's disk is full. Some file systems count no blocks, or no inodes.
+pub fn is_full(folder: &Path) -> bool {
+    rustix::fs::statvfs(folder).is_ok_and(|disk| {
+        let lacks_blocks =
+            disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < LEAST_ROOM_BYTES;
+        lacks_blocks || disk.f_files > 0 && disk.f_favail == 0
+    })
 }
 
 fn empty(folder: &Path) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! The keeper's process. It has one thread, which does as the worker asks until that hangs up.
 
+mod alarms;
 mod capture;
 mod confine;
 mod folder;
@@ -17,21 +18,24 @@ use serde::Serialize;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use tablestack_protocol::codec;
-use tablestack_worker::sandbox::Mishap;
+use tablestack_protocol::exchange::Blame;
+use tablestack_worker::sandbox::SandboxError;
 
-/// The whole life of a keeper. It must be called while the process has only one thread.
+/// A keeper's main function. It must be called while the process has only one thread.
 pub fn keep() -> io::Result<()> {
-    // Neither Ctrl-C nor `killall tablestack` reaches it, and the worker can find its programs if it dies.
+    // With its own session and name, the keeper is reached by neither Ctrl-C nor `killall tablestack`. And if it
+    // dies, the worker can find its programs by that session.
     nix::unistd::setsid()?;
     prctl::set_name(c"task-keeper")?;
     prctl::set_child_subreaper(true)?;
     close_inherited_files()?;
+    let timer = take_timer()?;
     let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
     let Request::Begin { settings, folder } = line.hear()? else { return Ok(()) };
     let covers = match &settings.confinement {
@@ -42,9 +46,9 @@ pub fn keep() -> io::Result<()> {
             Err(refusal) => return line.answer(Ok(Some(refusal.to_string()))),
         },
     };
-    match covers.and_then(|covers| Keeper::new(&settings, folder, covers)) {
+    match covers.and_then(|covers| Keeper::new(&settings, folder, covers, timer)) {
         Ok(mut keeper) => line.answer(Ok(None::<String>)).and_then(|()| keeper.serve(&mut line)),
-        Err(mishap) => line.answer::<()>(Err(mishap)),
+        Err(sandbox_error) => line.answer::<()>(Err(sandbox_error)),
     }
 }
 
@@ -63,6 +67,13 @@ fn take_output() -> io::Result<Stdio> {
     Ok(output.into())
 }
 
+/// The worker's [timer](crate::timer) comes in the place of standard error.
+fn take_timer() -> io::Result<OwnedFd> {
+    let timer = io::stderr().as_fd().try_clone_to_owned()?;
+    nix::unistd::dup2_stderr(File::options().write(true).open("/dev/null")?)?;
+    Ok(timer)
+}
+
 /// The socket to the worker. It has no buffer, so that `poll` tells whether a request waits.
 struct Line(UnixStream);
 
@@ -75,7 +86,7 @@ impl Line {
         codec::decode(&frame).map_err(io::Error::other)
     }
 
-    fn answer<T: Serialize>(&mut self, answer: Result<T, Mishap>) -> io::Result<()> {
+    fn answer<T: Serialize>(&mut self, answer: Result<T, SandboxError>) -> io::Result<()> {
         self.0.write_all(&talk::frame(&answer))
     }
 }
@@ -87,10 +98,14 @@ struct Keeper {
 }
 
 impl Keeper {
-    fn new(settings: &Settings, home: PathBuf, covers: Option<Covers>) -> Result<Keeper, Mishap> {
-        let watch = Watch::new().map_err(cannot("watch for signals"))?;
-        let folder = Folder::within(home)
-            .map_err(cannot(format_args!("make a folder in {}", settings.scratch.display())))?;
+    fn new(
+        settings: &Settings,
+        home: PathBuf,
+        covers: Option<Covers>,
+        timer: OwnedFd,
+    ) -> Result<Keeper, SandboxError> {
+        let watch = Watch::new(timer).map_err(cannot("watch for signals"))?;
+        let folder = Folder::within(home).map_err(no_folder(&settings.scratch))?;
         Ok(Keeper { folder, covers, watch })
     }
 
@@ -110,19 +125,19 @@ impl Keeper {
                 Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
                 Request::Close => self.folder.close(),
-                Request::Begin { .. } | Request::Beat => {}
+                Request::Begin { .. } => {}
             }
         }
     }
 
-    fn open(&mut self) -> Result<bool, Mishap> {
+    fn open(&mut self) -> Result<bool, SandboxError> {
         if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.home.exists() {
             return Ok(false);
         }
-        self.folder.open().map(|()| true).map_err(cannot("make the task's folder"))
+        self.folder.open().map(|()| true).map_err(no_folder(self.folder.scratch()))
     }
 
-    fn append(&self, name: &str, bytes: &[u8]) -> Result<(), Mishap> {
+    fn append(&self, name: &str, bytes: &[u8]) -> Result<(), SandboxError> {
         let path = self.folder.path().join(name);
         let append = || {
             path.parent().filter(|_| name.contains('/')).map_or(Ok(()), fs::create_dir_all)?;
@@ -132,7 +147,7 @@ impl Keeper {
         append().map_err(cannot(format_args!("write the input {name:?} in {}", self.folder.home.display())))
     }
 
-    fn output(&self, name: &str) -> Result<(File, u64), Mishap> {
+    fn output(&self, name: &str) -> Result<(File, u64), SandboxError> {
         // Opening a named pipe must not wait.
         let file = File::options()
             .read(true)
@@ -140,21 +155,29 @@ impl Keeper {
             .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
             Ok((found, file)) if found.is_file() => Ok((file, found.len())),
-            Ok(_) => Err(Mishap::Failed(format!("the output {name:?} is not a regular file"))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                Err(Mishap::Failed(format!("the program exited with code 0, but left no output {name:?}")))
-            }
+            Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(SandboxError::Failed(format!(
+                "the program exited with code 0, but left no output {name:?}"
+            ))),
             Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
         }
     }
 
-    fn read(&self, name: &str, offset: u64, len: usize) -> Result<Bytes, Mishap> {
+    fn read(&self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
         let mut bytes = vec![0; len];
         let read = self.output(name)?.0.read_exact_at(&mut bytes, offset);
         read.map(|()| bytes.into()).map_err(cannot(format_args!("read the output {name:?}")))
     }
 }
 
-pub(crate) fn cannot<E: Display>(what: impl Display) -> impl FnOnce(E) -> Mishap {
-    move |error| Mishap::Failed(format!("cannot {what}: {error}"))
+/// An error for something that failed here, but might work on another machine.
+pub(crate) fn cannot<E: Display>(what: impl Display) -> impl FnOnce(E) -> SandboxError {
+    move |error| SandboxError::Blamed(Blame::Unclear, format!("cannot {what}: {error}"))
+}
+
+/// The scratch folder is unusable, which is the worker's fault and no task's.
+fn no_folder(scratch: &Path) -> impl FnOnce(io::Error) -> SandboxError {
+    move |error| {
+        SandboxError::Blamed(Blame::Worker, format!("cannot make a folder in {}: {error}", scratch.display()))
+    }
 }

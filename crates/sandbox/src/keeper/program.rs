@@ -3,10 +3,11 @@
 //! The keeper is a *subreaper*: a process whose parent has died becomes its child, whatever group or
 //! session it has moved to. So to kill its children until it has none is to end the whole tree.
 
+use super::alarms::{Alarms, SNOOZE};
 use super::capture::Capture;
+use super::folder::is_full;
 use super::{Line, cannot};
 use crate::remains::kill_all;
-use crate::talk::SILENCE;
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -22,16 +23,19 @@ use std::path::Path;
 use std::process::{self, Stdio};
 use std::time::{Duration, Instant};
 use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::{Ended, Exit, Mishap};
+use tablestack_worker::sandbox::{Ended, Exit, SandboxError};
 
 /// What a pipe holds, unless the program enlarges it.
 const PIPE_BYTES: usize = 64 << 10;
-/// The most that it can be enlarged to, in such reads.
+/// How many reads of [`PIPE_BYTES`] empty a pipe of the largest size.
 const LAST_READS: usize = 16;
 
 pub struct Watch {
     /// Becomes readable when a child has ended.
     deaths: UnixStream,
+    /// Is readable while the program's lease may have ended.
+    timer: OwnedFd,
+    alarms: Alarms,
     buffer: Vec<u8>,
 }
 
@@ -42,10 +46,10 @@ struct Stream {
 }
 
 impl Watch {
-    pub fn new() -> io::Result<Watch> {
+    pub fn new(timer: OwnedFd) -> io::Result<Watch> {
         let (deaths, handler) = UnixStream::pair()?;
         signal_hook::low_level::pipe::register(signal_hook::consts::SIGCHLD, handler)?;
-        Ok(Watch { deaths, buffer: vec![0; PIPE_BYTES] })
+        Ok(Watch { deaths, timer, alarms: Alarms::new()?, buffer: vec![0; PIPE_BYTES] })
     }
 
     pub fn run(
@@ -53,8 +57,12 @@ impl Watch {
         command: Command,
         input: Stdio,
         folder: &Path,
-        line: &mut Line,
-    ) -> Result<Ended, Mishap> {
+        line: &Line,
+    ) -> Result<Ended, SandboxError> {
+        if poll(&mut [PollFd::new(self.timer.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1) {
+            return Err(SandboxError::Interrupted);
+        }
+        self.alarms.snooze();
         let mut child = start(&command, input, folder)?;
         let program = Pid::from_raw(child.id() as i32);
         let mut streams = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)]
@@ -62,9 +70,10 @@ impl Watch {
         let deadline = command.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let exit = self.follow(program, deadline, &mut streams, line);
         end_tree(program);
+        self.alarms.switch_off();
         let exit = exit?;
         let [stdout, stderr] = streams.map(|stream| stream.finish(&mut self.buffer).finish());
-        Ok(Ended { exit, stdout, stderr })
+        Ok(Ended { exit, stdout, stderr, lacked_room: exit != Exit::Code(0) && is_full(folder) })
     }
 
     /// Reads what it prints until it exits, or must be killed.
@@ -73,12 +82,12 @@ impl Watch {
         program: Pid,
         deadline: Option<Instant>,
         streams: &mut [Stream; 2],
-        line: &mut Line,
-    ) -> Result<Exit, Mishap> {
-        let mut silent_at = Instant::now() + SILENCE;
+        line: &Line,
+    ) -> Result<Exit, SandboxError> {
         loop {
-            let wake_at = deadline.map_or(silent_at, |deadline| deadline.min(silent_at));
-            let [asked, died, printed @ ..] = self.wait(line, streams, wake_at).map_err(cannot("wait"))?;
+            let [hung_up, expired, died, printed @ ..] =
+                self.wait(line, streams, deadline).map_err(cannot("wait"))?;
+            self.alarms.snooze();
             for (stream, _) in streams.iter_mut().zip(printed).filter(|(_, printed)| *printed) {
                 stream.read(&mut self.buffer);
             }
@@ -88,27 +97,26 @@ impl Watch {
                     return Ok(exit);
                 }
             }
-            let now = Instant::now();
-            if asked {
-                line.hear().map_err(|_| Mishap::Interrupted)?;
-                silent_at = now + SILENCE;
-            } else if now >= silent_at {
-                return Err(Mishap::Interrupted);
+            if hung_up || expired {
+                return Err(SandboxError::Interrupted);
             }
-            if deadline.is_some_and(|deadline| now >= deadline) {
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(Exit::TimedOut);
             }
         }
     }
 
-    /// Which of the line, `deaths` and the two streams can be read.
-    fn wait(&self, line: &Line, streams: &[Stream; 2], until: Instant) -> nix::Result<[bool; 4]> {
+    /// Which of the line, the timer, `deaths` and the two streams can be read. None may be, after [`SNOOZE`].
+    fn wait(&self, line: &Line, streams: &[Stream; 2], until: Option<Instant>) -> nix::Result<[bool; 5]> {
         let pipe = |index: usize| streams[index].pipe.as_ref().map(AsFd::as_fd);
-        let sources = [Some(line.0.as_fd()), Some(self.deaths.as_fd()), pipe(0), pipe(1)];
+        let sources =
+            [Some(line.0.as_fd()), Some(self.timer.as_fd()), Some(self.deaths.as_fd()), pipe(0), pipe(1)];
         let mut open: Vec<_> =
             sources.iter().flatten().map(|&fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
-        let patience = until.saturating_duration_since(Instant::now()) + Duration::from_millis(1);
-        while let Err(error) = poll(&mut open, PollTimeout::try_from(patience).unwrap_or(PollTimeout::MAX)) {
+        let left = until.map_or(Duration::MAX, |until| until.saturating_duration_since(Instant::now()));
+        let patience = PollTimeout::try_from(left.min(SNOOZE) + Duration::from_millis(1));
+        let patience = patience.unwrap_or(PollTimeout::MAX);
+        while let Err(error) = poll(&mut open, patience) {
             if error != Errno::EINTR {
                 return Err(error);
             }
@@ -134,17 +142,22 @@ impl Stream {
     }
 }
 
-fn start(Command { argv, env, .. }: &Command, input: Stdio, folder: &Path) -> Result<process::Child, Mishap> {
-    let (name, arguments) = argv.split_first().ok_or_else(|| Mishap::Failed("it names no program".into()))?;
+fn start(
+    Command { argv, env, .. }: &Command,
+    input: Stdio,
+    folder: &Path,
+) -> Result<process::Child, SandboxError> {
+    let (name, arguments) =
+        argv.split_first().ok_or_else(|| SandboxError::Failed("it names no program".into()))?;
     let mut command = process::Command::new(name);
     command.args(arguments).current_dir(folder).env("PWD", folder).env_remove(crate::pool::SMALL_PAGES);
-    // In a group of its own, its `kill 0` spares the keeper.
+    // The program gets its own process group, so that its `kill 0` spares the keeper.
     command.envs(env.iter().cloned()).process_group(0);
     command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped());
     command.spawn().map_err(|error| match error.kind() {
-        io::ErrorKind::NotFound => Mishap::Failed(format!(
-            "cannot run {name}: the worker has no such program, or not its interpreter"
-        )),
+        io::ErrorKind::NotFound => {
+            cannot(format_args!("run {name}"))("the worker has no such program, or not its interpreter")
+        }
         _ => cannot(format_args!("run {name}"))(error),
     })
 }

@@ -1,30 +1,29 @@
 //! What only an attempt in a growing job can do: read values, return one, and add tasks.
 
-use super::{Attempt, Setback};
+use super::effects::ROW_BYTES;
+use super::{Attempt, AttemptError};
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tablestack_client::cipher;
 use tablestack_protocol::content::NewContent;
-use tablestack_protocol::growing::{ConstantId, NamedTask, ReadHomes, ValueName, Yield};
+use tablestack_protocol::encrypted::Encrypted;
+use tablestack_protocol::growing::{ConstantId, NamedTask, ValueName, Yield};
 use tablestack_protocol::limits::INLINE_BODY_BYTES;
 use tablestack_protocol::mail::Body;
 
-type Blocks<'a> = BoxStream<'a, Result<Bytes, Setback>>;
+type Blocks<'a> = BoxStream<'a, Result<Bytes, AttemptError>>;
 
 impl Attempt {
-    pub async fn find_values(&self, names: &[ValueName]) -> Result<Vec<Body>, Setback> {
-        let (host, client, job) = (&self.workshop.host, &self.workshop.client, self.assignment.job);
-        let known = host.homes().get(&job).cloned();
-        let homes = match known {
-            Some(homes) => homes,
-            None => client.read(self.partition, ReadHomes { job }).await?.into(),
-        };
-        host.homes().put(job, homes.clone());
-        Ok(client.jobs().values(job, &homes, names).await?)
+    pub async fn find_values(&self, names: &[ValueName]) -> Result<Vec<Body>, AttemptError> {
+        let access = self.assignment.values.as_deref();
+        let access = access
+            .ok_or_else(|| AttemptError::Failed("its job came from a file, and has no values".into()))?;
+        Ok(self.client().jobs().values(self.assignment.job, access, names).await?)
     }
 
-    pub async fn spawn(&mut self, task: NamedTask) -> Result<(), Setback> {
-        let bytes = task.bytes();
+    pub async fn spawn(&mut self, task: NamedTask) -> Result<(), AttemptError> {
+        let bytes = task.bytes() + task.after.len() * ROW_BYTES;
         self.yields().additions.tasks.push(task);
         self.added(bytes).await
     }
@@ -34,14 +33,14 @@ impl Attempt {
         id: ConstantId,
         size: u64,
         blocks: Blocks<'_>,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), AttemptError> {
         let (body, bytes) = self.save_body(size, blocks).await?;
         self.yields().additions.constants.push((id, body));
         self.added(bytes).await
     }
 
-    /// It must be the last effect, since it goes in the report that has the outcome.
-    pub async fn return_value(&mut self, size: u64, blocks: Blocks<'_>) -> Result<(), Setback> {
+    /// Saves the task's return value. This must be the last effect, since it goes in the report that has the outcome.
+    pub async fn return_value(&mut self, size: u64, blocks: Blocks<'_>) -> Result<(), AttemptError> {
         if size > 0 {
             let (body, bytes) = self.save_body(size, blocks).await?;
             self.yields().value = Some(body);
@@ -54,16 +53,18 @@ impl Attempt {
         self.draft.effects.yields.get_or_insert_default()
     }
 
-    /// Also returns how many bytes it adds to the report.
+    /// Saves a value or a constant, inline if it is small. Also returns how many bytes that adds to the report.
     async fn save_body(
         &mut self,
         size: u64,
         mut blocks: Blocks<'_>,
-    ) -> Result<(Body<NewContent>, usize), Setback> {
+    ) -> Result<(Body<NewContent>, usize), AttemptError> {
         if size <= INLINE_BODY_BYTES as u64 {
             return Ok((Body::Inline(blocks.try_next().await?.unwrap_or_default()), size as usize));
         }
-        let (content, attached) = Box::pin(self.save_blocks(size, blocks)).await?;
-        Ok((Body::Stored(content), attached))
+        let key = self.client().new_content_key();
+        let blocks = cipher::apply_to_blocks(key, blocks).boxed();
+        let (content, blob_bytes) = Box::pin(self.save_blocks(size, blocks)).await?;
+        Ok((Body::Stored(Encrypted::new(content, key)), blob_bytes))
     }
 }

@@ -3,7 +3,7 @@
 //! Small inputs mostly come with the lease. The rest are taken from the process's cache or fetched:
 //! small ones many to a round trip, and large ones a few blocks ahead of the reader.
 
-use super::{Attempt, Setback, Turn, WINDOW, WINDOW_BYTES, Workshop};
+use super::{Attempt, AttemptError, Turn, WINDOW, WINDOW_BYTES, Workshop};
 use crate::memory::{Key, Room};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -11,22 +11,42 @@ use futures::{StreamExt, TryStreamExt};
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use tablestack_client::Result;
 use tablestack_client::content::{Blocks, batch_len};
+use tablestack_client::{Result, cipher};
+use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
-use tablestack_protocol::exchange::{Assignment, Input};
+use tablestack_protocol::encrypted::ContentKey;
+use tablestack_protocol::exchange::Input;
 use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::{Body, Message, ReadMail};
+use tablestack_protocol::sections::ReadSection;
 
 /// How many pages of mail are asked for at a time.
 const MAIL_WINDOW: usize = 4;
 
 impl Attempt {
+    /// Reads those sections of a long task that did not come with its lease.
+    pub async fn complete_assignment(&mut self) -> Result<(), AttemptError> {
+        let lease = self.proof();
+        let (client, assignment) = (&self.workshop.client, &mut self.assignment);
+        let mut work = assignment.work.bytes().to_vec();
+        for index in 1..=mem::take(&mut assignment.more_sections) {
+            let inputs_before = assignment.inputs.len() as u32;
+            let read = ReadSection { lease, index, inputs_before };
+            let more = client.read(self.partition, read).await?;
+            work.extend_from_slice(&more.work);
+            assignment.receivers.extend(more.receivers);
+            assignment.inputs.extend(more.inputs);
+        }
+        assignment.work = Encoded::from_bytes(work.into());
+        Ok(())
+    }
+
     /// All the messages that this lease consumes, in order of arrival.
-    pub async fn take_mail(&mut self) -> Result<Vec<Message>, Setback> {
+    pub async fn take_mail(&mut self) -> Result<Vec<Message>, AttemptError> {
         let first_page = mem::take(&mut self.assignment.mail).decode();
         let mut mail =
-            first_page.map_err(|error| Setback::Hindered(format!("its mail is damaged: {error}")))?;
+            first_page.map_err(|error| AttemptError::Hindered(format!("its mail is damaged: {error}")))?;
         let count = self.assignment.messages as usize;
         if mail.len() < count {
             Box::pin(self.read_rest_of_mail(&mut mail, count)).await?;
@@ -35,7 +55,7 @@ impl Attempt {
         Ok(mail)
     }
 
-    async fn read_rest_of_mail(&self, mail: &mut Vec<Message>, count: usize) -> Result<(), Setback> {
+    async fn read_rest_of_mail(&self, mail: &mut Vec<Message>, count: usize) -> Result<(), AttemptError> {
         let stretches = stream::iter((mail.len()..count).step_by(PAGE_ROWS));
         let reads = stretches.map(|from| self.read_mail(from, PAGE_ROWS.min(count - from)));
         let mut ahead = reads.buffered(MAIL_WINDOW);
@@ -45,14 +65,14 @@ impl Attempt {
         Ok(())
     }
 
-    /// It takes several reads if the messages are large.
-    async fn read_mail(&self, from: usize, count: usize) -> Result<Vec<Message>, Setback> {
-        let (Assignment { job, task, .. }, mut mail) = (&self.assignment, Vec::new());
+    /// Reads `count` messages, starting at position `from`. That takes several reads if the messages are large.
+    async fn read_mail(&self, from: usize, count: usize) -> Result<Vec<Message>, AttemptError> {
+        let mut mail = Vec::new();
         while mail.len() < count {
-            let read = ReadMail { job: *job, task: *task, from: (from + mail.len()) as u32 };
+            let read = ReadMail { lease: self.proof(), from: (from + mail.len()) as u32 };
             let page = self.workshop.client.read(self.partition, read).await?;
             if page.is_empty() {
-                return Err(Setback::Hindered("its mail is gone, so its lease has ended".into()));
+                return Err(AttemptError::Hindered("some of its mail is missing".into()));
             }
             mail.extend(page);
         }
@@ -62,19 +82,25 @@ impl Attempt {
 
     /// Reads the body of each of these messages, and then each of the task's files.
     pub fn reader(&mut self, mail: &[Message]) -> Reader<'_> {
+        let mut keys = VecDeque::new();
         let body = |message: &Message| match &message.body {
             Body::Inline(bytes) => Input { content: Content::Empty, bytes: Some(bytes.clone()) },
-            Body::Stored(content) => Input { content: content.clone(), bytes: None },
+            Body::Stored(stored) => {
+                keys.extend((stored.content != Content::Empty).then_some(stored.key));
+                Input { content: stored.content.clone(), bytes: None }
+            }
         };
         let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
-        Reader { workshop: &self.workshop, inputs, room: Room::default(), turn: Turn::default() }
+        Reader { workshop: &self.workshop, inputs, keys, room: Room::default(), turn: Turn::default() }
     }
 }
 
 pub struct Reader<'a> {
     workshop: &'a Workshop,
     inputs: VecDeque<Input>,
-    /// For what has been fetched and not yet read.
+    /// The keys of the first inputs that have content. Those are messages, and the rest are files.
+    keys: VecDeque<ContentKey>,
+    /// The memory that is reserved for bytes that have been fetched and not yet read.
     room: Room,
     turn: Turn,
 }
@@ -94,7 +120,7 @@ impl<'a> Reader<'a> {
                 Box::pin(self.read_large(sink)).await?
             }
             _ => {
-                let bytes = self.inputs.pop_front().and_then(|input| input.bytes).unwrap_or_default();
+                let bytes = self.take_small();
                 sink(&bytes);
                 self.turn.spend(bytes.len()).await;
             }
@@ -107,12 +133,28 @@ impl<'a> Reader<'a> {
         if self.must_fetch() {
             self.fetch_ahead().await?;
         }
-        Ok(match self.inputs.pop_front() {
+        let striped = match self.inputs.front() {
             Some(Input { content: Content::Large(striped), bytes: None }) if striped.size > 0 => {
-                self.blocks(striped).await
+                striped.clone()
             }
-            input => stream::iter([Ok(input.and_then(|input| input.bytes).unwrap_or_default())]).boxed(),
+            _ => return Ok(stream::iter([Ok(self.take_small())]).boxed()),
+        };
+        self.inputs.pop_front();
+        let blocks = self.blocks(striped).await;
+        Ok(match self.keys.pop_front() {
+            Some(key) => cipher::apply_to_blocks(key, blocks).boxed(),
+            None => blocks,
         })
+    }
+
+    /// The plain text of the next input, whose bytes are here.
+    fn take_small(&mut self) -> Bytes {
+        let Some(Input { content, bytes }) = self.inputs.pop_front() else { return Bytes::new() };
+        let bytes = bytes.unwrap_or_default();
+        match self.keys.pop_front_if(|_| content != Content::Empty) {
+            Some(key) => cipher::apply(key, bytes),
+            None => bytes,
+        }
     }
 
     /// Whether the next input is small, and neither came with the lease nor is in the cache.

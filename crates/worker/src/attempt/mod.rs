@@ -3,26 +3,31 @@
 //! It reads its [`inputs`], and adds to its [`effects`], both in bounded memory. Nothing that it does
 //! is seen by anyone until the partition has accepted its outcome.
 //!
-//! Most attempts are small and spend their life asleep, and a process may hold a hundred thousand. So
+//! A process may hold a hundred thousand attempts that wait. So
 //! whatever is large or rare is boxed where it is awaited, which keeps the future of an attempt small.
 
 mod effects;
+mod ending;
 mod growth;
 mod inputs;
+mod stopwatch;
 
+pub use ending::Ending;
 pub use inputs::Reader;
 
 use crate::host::Host;
 use crate::kinds;
 use crate::piece::Piece;
-use crate::sandbox::{Mishap, Sandbox};
+use crate::sandbox::{Sandbox, SandboxError, Watchdog};
+use crate::watchdogs::Watchdogs;
 use effects::Draft;
 use std::sync::Arc;
 use std::time::Duration;
+use stopwatch::Stopwatch;
 use tablestack_client::{Client, Error};
-use tablestack_protocol::exchange::{Assignment, Outcome};
+use tablestack_protocol::exchange::{Assignment, Blame, LeaseProof, Outcome, SessionProof};
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_protocol::{GrantId, PartitionId, Refusal};
+use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId};
 use tokio::sync::mpsc;
 
 /// How many blocks of one file are in flight at a time.
@@ -37,43 +42,71 @@ const COOL_OFF: Duration = Duration::from_millis(500);
 pub struct Workshop {
     pub host: Arc<Host>,
     pub client: Client,
-    pub reporter: mpsc::Sender<(GrantId, Piece)>,
+    pub reporter: mpsc::Sender<(SessionId, Piece)>,
+    pub watchdogs: Watchdogs,
+}
+
+/// The programs of one attempt, for whoever stops that attempt.
+#[derive(Clone)]
+pub struct Programs {
+    workshop: Arc<Workshop>,
+    session: SessionId,
+    lease_id: LeaseId,
+}
+
+impl Programs {
+    pub fn are_running(&self) -> bool {
+        self.workshop.watchdogs.is_watching(self.session, self.lease_id)
+    }
+
+    /// Reports `ending` once nothing is left of the programs. The attempt must have dropped them.
+    pub async fn report_when_gone(self, ending: Piece) {
+        self.workshop.watchdogs.await_end(self.session, self.lease_id).await;
+        let _ = self.workshop.reporter.send((self.session, ending)).await;
+    }
 }
 
 pub struct Attempt {
     pub assignment: Assignment,
     workshop: Arc<Workshop>,
     partition: PartitionId,
-    grant: GrantId,
+    session_proof: SessionProof,
     draft: Draft,
+    /// Set once the work has begun.
+    stopwatch: Option<Stopwatch>,
+    /// The least time that the work is to take.
+    length: Duration,
 }
 
 /// Why an attempt has no result.
-pub enum Setback {
+pub enum AttemptError {
     /// The task is to blame.
     Failed(String),
+    /// The attempt has failed, and the [`Blame`] says whether this machine may be at fault.
+    Blamed(Blame, String),
     /// The cluster is to blame, and the task should run again at no cost.
     Hindered(String),
 }
 
-impl From<Error> for Setback {
-    fn from(error: Error) -> Setback {
+impl From<Error> for AttemptError {
+    fn from(error: Error) -> AttemptError {
         match error {
-            // If they were freed because the file has changed, the partition runs the task again for free.
+            // If the bytes were freed because the file has changed, the partition runs the task again for free.
             Error::Refused(Refusal::NoBytes) => {
-                Setback::Failed("no replica has the bytes of an input".into())
+                AttemptError::Failed("no replica has the bytes of an input".into())
             }
-            Error::Refused(Refusal::Malformed(why)) => Setback::Failed(why),
-            error => Setback::Hindered(error.to_string()),
+            Error::Refused(Refusal::Malformed(why)) => AttemptError::Failed(why.to_string()),
+            error => AttemptError::Hindered(error.to_string()),
         }
     }
 }
 
-impl From<Mishap> for Setback {
-    fn from(mishap: Mishap) -> Setback {
-        match mishap {
-            Mishap::Failed(why) => Setback::Failed(why),
-            Mishap::Interrupted => Setback::Hindered("its program was interrupted".into()),
+impl From<SandboxError> for AttemptError {
+    fn from(sandbox_error: SandboxError) -> AttemptError {
+        match sandbox_error {
+            SandboxError::Failed(why) => AttemptError::Failed(why),
+            SandboxError::Blamed(blame, why) => AttemptError::Blamed(blame, why),
+            SandboxError::Interrupted => AttemptError::Hindered("its program was interrupted".into()),
         }
     }
 }
@@ -82,30 +115,71 @@ impl Attempt {
     pub fn new(
         workshop: Arc<Workshop>,
         partition: PartitionId,
-        grant: GrantId,
+        session_proof: SessionProof,
         assignment: Assignment,
     ) -> Attempt {
-        Attempt { assignment, workshop, partition, grant, draft: Draft::default() }
+        Attempt {
+            assignment,
+            workshop,
+            partition,
+            session_proof,
+            draft: Draft::default(),
+            stopwatch: None,
+            length: Duration::ZERO,
+        }
     }
 
     pub fn host(&self) -> Arc<Host> {
         self.workshop.host.clone()
     }
 
+    fn proof(&self) -> LeaseProof {
+        LeaseProof { session_proof: self.session_proof, lease_id: self.assignment.lease_id }
+    }
+
     pub fn client(&self) -> &Client {
         &self.workshop.client
     }
 
-    pub async fn open_sandbox(&self) -> Result<Box<dyn Sandbox>, Setback> {
-        match &self.workshop.host.settings.sandboxes {
-            Some(sandboxes) => Ok(sandboxes.open().await?),
-            None => Err(Setback::Failed("its worker cannot run programs".into())),
-        }
+    /// Notes that the task's own work begins now.
+    pub fn begin_work(&mut self) {
+        self.stopwatch = Some(Stopwatch::start(&self.workshop.client));
     }
 
-    pub async fn run(mut self) {
+    /// Has the attempt keep its slots until its work has taken this long, if it is done sooner.
+    pub fn last_at_least(&mut self, length: Duration) {
+        self.length = length;
+    }
+
+    pub async fn open_sandbox(&self) -> Result<Box<dyn Sandbox>, AttemptError> {
+        let Some(sandboxes) = &self.workshop.host.settings.sandboxes else {
+            return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run programs".into()));
+        };
+        match sandboxes.open().await {
+            // Another program may have filled the disk, and be about to fail.
+            Err(SandboxError::Blamed(Blame::Worker, _)) => tokio::time::sleep(COOL_OFF).await,
+            opened => return Ok(opened?),
+        }
+        Ok(sandboxes.open().await?)
+    }
+
+    /// Puts a program under this attempt's lease, until it is [released](Attempt::release_program).
+    pub fn watch_program(&self, watchdog: Arc<dyn Watchdog>) -> Result<(), SandboxError> {
+        self.workshop.watchdogs.watch(self.session_proof.session, self.assignment.lease_id, watchdog)
+    }
+
+    pub fn release_program(&self) {
+        self.workshop.watchdogs.release(self.session_proof.session, self.assignment.lease_id);
+    }
+
+    pub fn programs(&self) -> Programs {
+        let (workshop, session) = (self.workshop.clone(), self.session_proof.session);
+        Programs { workshop, session, lease_id: self.assignment.lease_id }
+    }
+
+    pub async fn run(mut self) -> Ending {
         let workshop = self.workshop.clone();
-        let quarantine = self.assignment.suspect.then(|| workshop.host.quarantine.try_lock());
+        let quarantine = self.assignment.poison.then(|| workshop.host.quarantine.try_lock());
         let outcome = match quarantine {
             Some(Err(_)) => Ok(Outcome::Abandoned),
             _ => kinds::run(&mut self).await,
@@ -113,18 +187,22 @@ impl Attempt {
         let outcome = self.draft.await_earlier_part().await.and(outcome);
         if outcome.is_err() {
             self.draft.discard();
+            // An attempt that fails drops its interpreter.
+            Box::pin(workshop.watchdogs.await_end(self.session_proof.session, self.assignment.lease_id))
+                .await;
         }
         let outcome = match outcome {
             Ok(outcome) => outcome,
-            Err(Setback::Failed(error)) => Outcome::Failed { error },
-            Err(Setback::Hindered(why)) => {
+            Err(AttemptError::Failed(error)) => Outcome::Failed { error, blame: Blame::Task },
+            Err(AttemptError::Blamed(blame, error)) => Outcome::Failed { error, blame },
+            Err(AttemptError::Hindered(why)) => {
                 tracing::warn!(task = %self.assignment.id, why, "giving a task back");
                 tokio::time::sleep(COOL_OFF).await;
                 Outcome::Abandoned
             }
         };
-        let piece = self.draft.finish(self.assignment.ticket, outcome);
-        let _ = workshop.reporter.send((self.grant, piece)).await;
+        let piece = self.draft.finish(self.assignment.lease_id, outcome.abridged());
+        Ending { session: self.session_proof.session, piece, stopwatch: self.stopwatch, length: self.length }
     }
 }
 

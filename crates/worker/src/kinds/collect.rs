@@ -1,19 +1,20 @@
 //! `collect`, a receiver with state: each step adds the hashes of its messages to a sum.
 
 use super::derived::{hash_record, hasher_of, write_outputs};
-use crate::attempt::{Attempt, Setback};
+use crate::attempt::{Attempt, AttemptError};
 use bytes::Bytes;
 use tablestack_protocol::exchange::{Outcome, StepInput};
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::Outputs;
 
-pub async fn run(attempt: &mut Attempt, outputs: Outputs) -> Result<Outcome, Setback> {
+pub async fn run(attempt: &mut Attempt, outputs: Outputs) -> Result<Outcome, AttemptError> {
+    attempt.begin_work();
     let only_step = StepInput { state: Bytes::new(), last: true };
     let StepInput { state, last } = attempt.assignment.step.take().unwrap_or(only_step);
     let mut sum = match state[..].try_into() {
         Ok(sum) => Digest(sum),
         Err(_) if state.is_empty() => Digest::default(),
-        Err(_) => return Err(Setback::Failed("its saved state is not that of a collect task".into())),
+        Err(_) => return Err(AttemptError::Failed("its saved state is not that of a collect task".into())),
     };
 
     let mail = attempt.take_mail().await?;
@@ -23,7 +24,7 @@ pub async fn run(attempt: &mut Attempt, outputs: Outputs) -> Result<Outcome, Set
         hash_record(&mut record, message, &mut reader).await?;
         sum.add(Digest(record.finalize().into()));
     }
-    // It holds memory that writing may have to wait for.
+    // The reader holds memory that writing may have to wait for.
     drop(reader);
 
     if !last {

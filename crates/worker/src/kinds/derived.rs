@@ -1,7 +1,7 @@
 //! What `sim` and `collect` have in common: how a message is hashed, and how the bytes of files and
 //! messages are derived from a result. `reference/expected.py` is the definition.
 
-use crate::attempt::{Attempt, Reader, Setback};
+use crate::attempt::{Attempt, AttemptError, Reader};
 use blake3::{Hasher, OutputReader};
 use std::mem;
 use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
@@ -20,7 +20,7 @@ pub async fn hash_record(
     hasher: &mut Hasher,
     message: &Message,
     reader: &mut Reader<'_>,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     hasher.update(message.sender.as_bytes()).update(&[0]).update(&(message.body.size() as u32).to_le_bytes());
     Ok(reader.read_next(|bytes| _ = hasher.update(bytes)).await?)
 }
@@ -29,14 +29,14 @@ pub async fn write_outputs(
     attempt: &mut Attempt,
     result: &[u8; 32],
     outputs: Outputs,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     let Outputs { writes, sends, renames, deletes } = outputs;
     let receivers = mem::take(&mut attempt.assignment.receivers);
     if receivers.len() != sends.len() {
-        return Err(Setback::Failed("it was submitted without a receiver for each message".into()));
+        return Err(AttemptError::Failed("it was submitted without a receiver for each message".into()));
     }
     if sends.iter().any(|&size| size as usize > MAX_MESSAGE_BYTES) {
-        return Err(Setback::Failed(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
+        return Err(AttemptError::Failed(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes")));
     }
     let sizes = writes.iter().map(|write| write.1).chain(sends.iter().copied().map(u64::from));
     attempt.make_room(sizes).await;

@@ -1,8 +1,9 @@
-//! `exec`, a real program: its inputs are copied into a fresh folder, it runs there, and its outputs
-//! are copied out. They become files with its result, which is a hash of them.
+//! `exec`, a real program: its inputs are copied into a fresh folder, it runs there, and its outputs are copied
+//! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
 use super::derived::hasher_of;
-use crate::attempt::{Attempt, Setback};
+use super::symptoms;
+use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, Sandbox};
 use blake3::Hasher;
 use bytes::Bytes;
@@ -16,11 +17,11 @@ const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
 const QUOTED_BYTES: usize = 200;
 
-pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Setback> {
+pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
     let Program { command, inputs, outputs } = program;
     let mut names = inputs.iter().chain(outputs.iter().map(|(name, _)| name));
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
-        return Err(Setback::Failed("it was submitted without a good name for each file".into()));
+        return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
     let host = attempt.host();
     let _turn = host.programs.take(attempt.assignment.slots).await;
@@ -30,7 +31,11 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Set
     Ok(Outcome::Done { result: copy_out(attempt, &mut *sandbox, outputs).await? })
 }
 
-async fn copy_in(attempt: &mut Attempt, sandbox: &mut dyn Sandbox, names: &[String]) -> Result<(), Setback> {
+async fn copy_in(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    names: &[String],
+) -> Result<(), AttemptError> {
     let mut reader = attempt.reader(&[]);
     for name in names {
         let mut pieces = reader.stream_next().await?;
@@ -45,7 +50,7 @@ async fn execute(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     mut command: Command,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     let task = &attempt.assignment;
     command.env.extend([
         ("TABLESTACK_TASK".into(), task.id.to_string()),
@@ -54,7 +59,11 @@ async fn execute(
     ]);
     let (name, limit) =
         (command.argv.first().cloned().unwrap_or_default(), command.timeout.unwrap_or_default());
-    let ended = sandbox.run(command).await?;
+    attempt.watch_program(sandbox.watchdog())?;
+    attempt.begin_work();
+    let ended = sandbox.run(command).await;
+    attempt.release_program();
+    let ended = ended?;
     let (exit_code, when) = match ended.exit {
         Exit::Code(code) => (code, String::new()),
         Exit::Signal(signal) => (signal.saturating_add(128), String::new()),
@@ -62,8 +71,9 @@ async fn execute(
     };
     let failure =
         (exit_code != 0).then(|| format!("{name} {}{when}{}", ended.exit, last_words(&ended.stderr.kept)));
+    let blame = symptoms::of_program(&ended);
     attempt.keep_log(exit_code, ended.stdout, ended.stderr);
-    failure.map_or(Ok(()), |why| Err(Setback::Failed(why)))
+    failure.map_or(Ok(()), |why| Err(AttemptError::Blamed(blame, why)))
 }
 
 fn last_words(stderr: &[u8]) -> String {
@@ -77,7 +87,7 @@ async fn copy_out(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     outputs: Vec<(String, Path)>,
-) -> Result<[u8; 32], Setback> {
+) -> Result<[u8; 32], AttemptError> {
     // A missing output is found before any is uploaded.
     let mut sizes = Vec::with_capacity(outputs.len());
     for (name, _) in &outputs {
@@ -93,7 +103,10 @@ async fn copy_out(
             if len == 0 {
                 return Ok(None);
             }
-            Ok::<_, Setback>(Some((sandbox.read(name, offset, len as usize).await?, (sandbox, offset + len))))
+            Ok::<_, AttemptError>(Some((
+                sandbox.read(name, offset, len as usize).await?,
+                (sandbox, offset + len),
+            )))
         });
         let blocks = blocks.inspect_ok(|bytes: &Bytes| _ = file.update(bytes));
         attempt.write_blocks(path, size, Box::pin(blocks), false).await?;

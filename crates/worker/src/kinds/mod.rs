@@ -5,17 +5,24 @@ mod derived;
 mod exec;
 mod python;
 mod sim;
+mod symptoms;
 
-use crate::attempt::{Attempt, Setback};
+use crate::attempt::{Attempt, AttemptError};
+use std::mem;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::tasks::Work;
 
-pub async fn run(attempt: &mut Attempt) -> Result<Outcome, Setback> {
-    match attempt.assignment.work.decode() {
+pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
+    if attempt.assignment.more_sections > 0 {
+        Box::pin(attempt.complete_assignment()).await?;
+    }
+    match mem::take(&mut attempt.assignment.work).decode() {
         Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
         Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
         Ok(Work::Exec(program)) => Box::pin(exec::run(attempt, *program)).await,
         Ok(Work::Python { call }) => Box::pin(python::run(attempt, call)).await,
-        Err(error) => Err(Setback::Failed(format!("this worker does not know that kind of task ({error})"))),
+        Err(error) => {
+            Err(AttemptError::Failed(format!("this worker does not know that kind of task ({error})")))
+        }
     }
 }

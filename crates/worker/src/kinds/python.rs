@@ -1,7 +1,8 @@
 //! `python`, a call of a function. An interpreter makes the call, and the attempt does as it asks.
 
 use super::derived::hasher_of;
-use crate::attempt::{Attempt, Setback};
+use super::symptoms;
+use crate::attempt::{Attempt, AttemptError};
 use crate::interpreters::Interpreter;
 use crate::sandbox::Captured;
 use blake3::Hasher;
@@ -10,30 +11,33 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tablestack_client::Error;
 use tablestack_client::content::batch_len;
+use tablestack_client::files::Unreadable;
 use tablestack_client::growing::Value;
-use tablestack_protocol::exchange::{Assignment, Outcome};
+use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{ToInterpreter, ToWorker};
 use tablestack_protocol::limits::{BLOCK_BYTES, LOG_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Receiver;
 use tablestack_protocol::{Path, Refusal};
 
-pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, Setback> {
+pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
     let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &host.settings.sandboxes) else {
-        return Err(Setback::Failed("its worker cannot run Python".into()));
+        return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run Python".into()));
     };
     let Assignment { id, attempt: number, slots, inputs, .. } = &attempt.assignment;
     let _turn = interpreters.turns.take(*slots).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
-    let mut interpreter = interpreters.assign(&**sandboxes, &task).await?;
+    let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
+    attempt.begin_work();
     let outcome = serve(attempt, &mut interpreter).await?;
+    attempt.release_program();
     interpreters.give_back(interpreter);
     Ok(outcome)
 }
 
-async fn serve(attempt: &mut Attempt, interpreter: &mut Interpreter) -> Result<Outcome, Setback> {
+async fn serve(attempt: &mut Attempt, interpreter: &mut Interpreter) -> Result<Outcome, AttemptError> {
     let mut printed = None;
     loop {
         match interpreter.hear().await? {
@@ -46,16 +50,16 @@ async fn serve(attempt: &mut Attempt, interpreter: &mut Interpreter) -> Result<O
                 }
                 return end(attempt, interpreter, error, size).await;
             }
-            request => Box::pin(grant(attempt, interpreter, request)).await?,
+            request => Box::pin(fulfil(attempt, interpreter, request)).await?,
         }
     }
 }
 
-async fn grant(
+async fn fulfil(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
     request: ToWorker,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     match request {
         ToWorker::Get(names) => send_values(attempt, interpreter, &names).await,
         ToWorker::Read { input, offset, len } => send_input(attempt, interpreter, input, offset, len).await,
@@ -69,7 +73,7 @@ async fn grant(
         }
         ToWorker::Constant { id, size } => attempt.add_constant(id, size, blocks(interpreter, size)).await,
         ToWorker::Spawn(task) => attempt.spawn(task).await,
-        _ => Err(Setback::Failed("its interpreter has asked for what no task may".into())),
+        _ => Err(AttemptError::Failed("its interpreter has asked for what no task may".into())),
     }
 }
 
@@ -79,16 +83,17 @@ async fn end(
     interpreter: &mut Interpreter,
     error: Option<String>,
     size: u64,
-) -> Result<Outcome, Setback> {
+) -> Result<Outcome, AttemptError> {
     let mut value = Hasher::new();
     let blocks = blocks(interpreter, size).inspect_ok(|bytes| _ = value.update(bytes));
     attempt.return_value(size, blocks.boxed()).await?;
     let result = || hasher_of(&attempt.assignment.id).update(value.finalize().as_bytes()).finalize().into();
-    Ok(error.map_or_else(|| Outcome::Done { result: result() }, |error| Outcome::Failed { error }))
+    let failure = |error: String| Outcome::Failed { blame: symptoms::of_words(error.as_bytes()), error };
+    Ok(error.map_or_else(|| Outcome::Done { result: result() }, failure))
 }
 
 /// The `size` bytes that follow a message.
-fn blocks(interpreter: &mut Interpreter, size: u64) -> BoxStream<'_, Result<Bytes, Setback>> {
+fn blocks(interpreter: &mut Interpreter, size: u64) -> BoxStream<'_, Result<Bytes, AttemptError>> {
     let blocks = stream::try_unfold((interpreter, size), |(interpreter, left)| async move {
         let len = left.min(BLOCK_BYTES as u64);
         if len == 0 {
@@ -103,15 +108,15 @@ async fn send_values(
     attempt: &Attempt,
     interpreter: &mut Interpreter,
     names: &[ValueName],
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     let (client, mut bodies) = (attempt.client(), attempt.find_values(names).await?);
     while !bodies.is_empty() {
         let count = batch_len(bodies.iter().map(|body| body.size() as usize));
         for value in client.open_values(bodies.drain(..count).collect()).await? {
             match value {
                 Value::Small(bytes) => interpreter.announce(bytes.len() as u64, &bytes).await?,
-                Value::Large(striped) => {
-                    pour(interpreter, striped.size, client.stream_value(striped).boxed()).await?
+                Value::Large(value) => {
+                    pour(interpreter, value.content.size, client.stream_value(value).boxed()).await?
                 }
             }
         }
@@ -125,10 +130,10 @@ async fn send_input(
     input: u32,
     offset: u64,
     len: u64,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     let input = attempt.assignment.inputs.get(input as usize);
     let input =
-        input.ok_or_else(|| Setback::Failed("it has read a file that is not among its reads".into()))?;
+        input.ok_or_else(|| AttemptError::Failed("it has read a file that is not among its reads".into()))?;
     let range = offset..offset.saturating_add(len).min(input.content.size()).max(offset);
     if let Some(bytes) =
         input.bytes.as_ref().and_then(|bytes| bytes.get(range.start as usize..range.end as usize))
@@ -136,10 +141,11 @@ async fn send_input(
         return interpreter.announce(bytes.len() as u64, bytes).await;
     }
     let file = attempt.client().files().open_content(&Path::root(), input.content.clone());
-    let pieces = file.stream(range.clone()).map_err(|error| match error {
-        // The file has no path here, and its partition knows better whether it has changed.
-        Error::FileChanged(_) | Error::FileDamaged(_) => Refusal::NoBytes.into(),
-        error => error,
+    let pieces = file.stream(range.clone()).map_err(|error| match error.named() {
+        // The file was opened without its path, so these two errors cannot be told apart here. The task's partition
+        // knows whether the file has changed.
+        Some(Unreadable::Changed(_) | Unreadable::Damaged(_)) => Refusal::NoBytes.into(),
+        None => error,
     });
     pour(interpreter, range.end - range.start, pieces.boxed()).await
 }
@@ -148,7 +154,7 @@ async fn pour(
     interpreter: &mut Interpreter,
     size: u64,
     mut pieces: BoxStream<'_, Result<Bytes, Error>>,
-) -> Result<(), Setback> {
+) -> Result<(), AttemptError> {
     interpreter.announce(size, &[]).await?;
     while let Some(bytes) = pieces.try_next().await? {
         interpreter.pour(&bytes).await?;

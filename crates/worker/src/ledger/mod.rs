@@ -1,41 +1,52 @@
 //! A worker's books: where each of its slots is, and what it must tell whom. There is no I/O here.
 //!
-//! Two rules keep a worker from ever being over its slots, in fact or in the cluster's tables:
+//! A worker runs each task under a lease (Gray and Cheriton, 1989). It counts a lease from when it sent the last
+//! exchange that was answered, and stops the task before the partition can give it to another worker.
+//!
+//! A task starts only when enough of the worker's slots are free in fact, and until then waits in the worker's *reserve*.
+//! The worker asks for a reserve that fits its [pace], and returns the tasks that wait too long.
+//!
+//! Two rules keep a worker from being over its slots in the cluster's tables:
 //!
 //! 1. A slot is lent again only once the partition that had it has said that it is released.
-//! 2. When a partition cannot be reached in time, the worker *fences* that grant: it stops its tasks.
-//!    Those slots are now free in fact, but the partition's rows may still count them. So the worker is
-//!    *reborn* under a new id before it lends them again, and the grants of its old life drain.
+//! 2. When a partition cannot be reached in time, the worker *fences* that session: it stops its tasks. Once they have
+//!    gone, those slots are free in fact, but the partition's rows may still count them. So the worker begins a new
+//!    *incarnation*, with a new id, before it lends them again. The sessions of the old one drain.
 //!
-//! A partition that is only slow counts few ticks, so its leases outlast the worker's certainty of them.
-//! Before it fences, the worker therefore *holds* its tasks still for a while. They keep their slots, and go
-//! on if the grant is renewed after all.
+//! A partition times leases in ticks, and counts few ticks while it is slow. So a lease may still be live there
+//! after the worker can no longer be sure of it. Before it fences, the worker therefore *holds* its tasks still for
+//! a while. They keep their slots, and go on if the session is renewed after all.
 
-mod grant;
+mod pace;
+mod reserve;
+mod session;
 #[cfg(test)]
 mod tests;
 
-pub use grant::Dispatch;
+pub use session::Dispatch;
 
 use crate::piece::Piece;
-use grant::Grant;
+use pace::Pace;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use session::Session;
+use std::cmp::Reverse;
 use std::time::Duration;
-use tablestack_protocol::exchange::{Assignment, Opening, Orders, Worker, WorkerKey};
-use tablestack_protocol::{GrantId, Inode, Name, PartitionId, Time};
+use tablestack_protocol::exchange::{Assignment, Assignments, Opening, SessionProof, Worker, WorkerKey};
+use tablestack_protocol::planted::Bug;
+use tablestack_protocol::{Inode, Name, PartitionId, SessionId, Time};
 use tokio::time::Instant;
 
-/// How long a crowded worker holds a report back, for others to share its round trip.
+/// How long a worker with [`CROWD`] or more running tasks holds a report back, so that others share its round trip.
 const LINGER: Duration = Duration::from_millis(4);
-/// A worker with fewer running tasks reports at once: another is unlikely to end soon, and the job may
+/// A worker with fewer running tasks than this reports at once: another is unlikely to end soon, and the job may
 /// well be waiting for just this one.
 const CROWD: usize = 8;
-/// How long to wait before a new stay, when a partition has refused to open one.
+/// How long to wait before opening a new session, when a partition has refused to open one.
 const REOPEN: Duration = Duration::from_millis(100);
 
-/// What stays the same through all of a worker's lives.
+/// What stays the same through all of a worker's incarnations.
 pub struct Identity {
     pub node: Name,
     pub index: usize,
@@ -45,79 +56,85 @@ pub struct Identity {
 /// A running task, which stops when it is dropped.
 pub trait Task {
     fn can_be_held(&self) -> bool;
-    /// It does nothing until it is resumed.
+    /// Pauses the task until it is resumed.
     fn hold(&mut self);
     fn resume(&mut self);
+    /// Returns `ending`, its last report, if the task can be dropped now. A task that has processes to end
+    /// counts as running until they have gone, and then reports `ending` itself.
+    fn stop(&mut self, ending: Piece) -> Option<Piece>;
 }
 
 pub struct Ledger<T> {
     identity: Identity,
     random: SmallRng,
-    /// The latest stay of the present life.
-    last_stay: GrantId,
+    /// The latest session of the current incarnation.
+    last_stay: SessionId,
     key: WorkerKey,
     /// Oldest first. Only the last can be current.
-    grants: Vec<Grant<T>>,
+    sessions: Vec<Session<T>>,
     partitions: Vec<PartitionId>,
     /// Where the worker stays, or will next.
     destination: PartitionId,
     reopen_at: Option<Instant>,
     leaving: bool,
+    pace: Pace,
 }
 
 impl<T: Task> Ledger<T> {
-    /// The first stay is at the first of `partitions`.
+    /// The first session is opened at the first of `partitions`.
     pub fn new(identity: Identity, partitions: Vec<PartitionId>, seed: u64) -> Ledger<T> {
         let mut random = SmallRng::seed_from_u64(seed);
         let key = WorkerKey(random.random());
         Ledger {
             identity,
-            last_stay: GrantId { worker: key.worker(), stay: 0 },
+            last_stay: SessionId { worker: key.worker(), stay: 0 },
             key,
             random,
-            grants: Vec::new(),
+            sessions: Vec::new(),
             destination: partitions.first().copied().unwrap_or(Inode::ROOT.maker()),
             partitions,
             reopen_at: None,
             leaving: false,
+            pace: Pace::default(),
         }
     }
 
-    /// The name of the present life, such as `node/17.k3f9x`.
+    /// The name of the current incarnation, such as `node/17.k3f9x`.
     pub fn name(&self) -> Name {
         let digit = |place| char::from_digit((self.last_stay.worker.0 / 36u64.pow(place) % 36) as u32, 36);
-        let life: String = (0..5).filter_map(digit).collect();
-        format!("{}/{}.{life}", self.identity.node, self.identity.index).into()
+        let incarnation: String = (0..5).filter_map(digit).collect();
+        format!("{}/{}.{incarnation}", self.identity.node, self.identity.index).into()
     }
 
-    pub fn has(&self, grant: GrantId) -> bool {
-        self.grants.iter().any(|other| other.id == grant)
+    pub fn has(&self, session: SessionId) -> bool {
+        self.sessions.iter().any(|other| other.id == session)
     }
 
-    pub fn has_grants(&self) -> bool {
-        !self.grants.is_empty()
+    pub fn has_sessions(&self) -> bool {
+        !self.sessions.is_empty()
     }
 
     /// Whether it was leaving, and has nothing left to tell anyone.
     pub fn has_left(&self) -> bool {
-        self.leaving && self.grants.is_empty()
+        self.leaving && self.sessions.is_empty()
     }
 
     pub fn running(&self) -> usize {
-        self.grants.iter().map(Grant::running).sum()
+        self.sessions.iter().map(Session::running).sum()
     }
 
-    /// Holds or fences the grants that have run out of time. It comes before every other call with a new `now`,
-    /// so that orders which were delayed by a pause start nothing.
+    /// Holds or fences the sessions that have run out of time. Call it first whenever `now` has moved on, so that
+    /// assignments which were delayed by a pause start nothing.
     pub fn advance(&mut self, now: Instant) {
-        self.grants.iter_mut().for_each(|grant| grant.hold_if_overdue(now));
-        while let Some(grant) = self.grants.iter_mut().find(|grant| grant.must_fence(now)) {
-            let (id, partition, stopped) = (grant.id, grant.partition, grant.running());
-            grant.fence();
+        self.sessions.iter_mut().for_each(|session| session.return_overdue(now));
+        self.sessions.iter_mut().for_each(|session| session.hold_if_overdue(now));
+        while let Some(session) = self.sessions.iter_mut().find(|session| session.must_fence(now)) {
+            let (id, partition, stopped) = (session.id, session.partition, session.running());
+            session.fence();
             if stopped > 0 {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "cannot renew leases; stopped their tasks");
             }
-            self.end_life(id);
+            self.end_incarnation(id);
             if partition == self.destination {
                 let others = self.partitions.iter().copied().filter(|&other| other != partition);
                 self.destination = others.choose(&mut self.random).unwrap_or(partition);
@@ -125,126 +142,213 @@ impl<T: Task> Ledger<T> {
         }
     }
 
-    /// Is reborn, unless it has been since the `lost` grant was opened.
-    fn end_life(&mut self, lost: GrantId) {
+    /// Begins a new incarnation, unless the `lost` session belongs to an earlier one already.
+    fn end_incarnation(&mut self, lost: SessionId) {
         if lost.worker == self.last_stay.worker {
-            self.grants.iter_mut().for_each(Grant::leave);
+            self.sessions.iter_mut().for_each(Session::leave);
             self.key = WorkerKey(self.random.random());
-            self.last_stay = GrantId { worker: self.key.worker(), stay: 0 };
+            self.last_stay = SessionId { worker: self.key.worker(), stay: 0 };
         }
     }
 
-    pub fn hear(&mut self, orders: Orders, mut start: impl FnMut(PartitionId, Assignment) -> T) {
-        let Some(grant) = self.grants.iter_mut().find(|grant| grant.id == orders.grant) else { return };
-        if let Some(partition) = orders.move_to.filter(|_| grant.is_current()) {
+    pub fn on_assignments(&mut self, assignments: Assignments, now: Instant) {
+        let Some(session) = self.sessions.iter_mut().find(|session| session.id == assignments.session) else {
+            return;
+        };
+        if let Some(partition) = assignments.move_to.filter(|_| session.is_current()) {
             self.destination = partition;
         }
-        let (partition, dismissed) = (grant.partition, orders.dismissed);
-        grant.hear(orders, |assignment| start(partition, assignment));
+        let dismissed = assignments.dismissed;
+        session.on_assignments(assignments, now);
         if dismissed {
             self.leave();
         }
     }
 
-    pub fn report(&mut self, grant: GrantId, piece: Piece, now: Instant) {
-        if let Some(grant) = self.grant(grant) {
-            grant.report(piece, now);
+    /// Starts waiting tasks for as long as the next one fits: by priority, and then by age. None overtakes a wide one.
+    ///
+    /// A task may take a slot that is still lent to a session that drains. So no slot idles while the worker moves. Its
+    /// own session is lent that slot later. The current session releases nothing, so its slots are for its own tasks.
+    pub fn start_waiting(
+        &mut self,
+        now: Instant,
+        mut start: impl FnMut(PartitionId, SessionProof, Assignment) -> T,
+    ) {
+        while let Some(position) = self.next_to_start() {
+            let session = &mut self.sessions[position];
+            let partition = session.partition;
+            let proof = SessionProof { session: session.id, key: session.key };
+            session.start_next(now, |assignment| start(partition, proof, assignment));
         }
     }
 
-    /// The exchange that was dispatched last for this grant has been answered.
-    pub fn answered(&mut self, grant: GrantId, renewals: u64, now: Instant) {
-        if let Some(grant) = self.grant(grant) {
-            grant.answered(renewals, now);
+    /// The position of the session whose first waiting task is to start now.
+    fn next_to_start(&self) -> Option<usize> {
+        let slots = u64::from(self.identity.slots);
+        let (current, earlier) = match self.sessions.split_last() {
+            Some((last, earlier)) if last.is_current() => (last.held(), earlier),
+            _ => (0, &self.sessions[..]),
+        };
+        let for_earlier = slots.saturating_sub(current);
+        let candidates = self.sessions.iter().enumerate().filter_map(|(position, session)| {
+            let next = session.next_waiting()?;
+            (session.is_current() || u64::from(next.slots) <= for_earlier).then_some((position, next))
+        });
+        let (position, next) = candidates.min_by_key(|(_, next)| Reverse(next.priority))?;
+        let mut free = slots.saturating_sub(self.sessions.iter().map(Session::busy).sum());
+        if position < earlier.len() {
+            free = free.min(for_earlier.saturating_sub(earlier.iter().map(Session::busy).sum()));
+        }
+        (u64::from(next.slots) <= free || Bug::StartWithoutSlots.is_planted()).then_some(position)
+    }
+
+    pub fn report(&mut self, session: SessionId, piece: Piece, now: Instant) {
+        if let Some((slots, held)) = self.session(session).and_then(|session| session.report(piece, now)) {
+            self.pace.note_end(slots, held, now);
         }
     }
 
-    /// The partition has no such grant any more, so its tasks stop and all its slots are back.
-    pub fn closed(&mut self, grant: GrantId, now: Instant) {
-        if self.grant(grant).is_some_and(|grant| grant.is_opening()) {
+    /// The exchange that was dispatched last for this session has been answered.
+    pub fn answered(&mut self, session: SessionId, renewals: u64, now: Instant) {
+        if let Some(took) = self.session(session).and_then(|session| session.answered(renewals, now)) {
+            self.pace.note_round_trip(took);
+        }
+    }
+
+    /// A heartbeat to go beside the session's exchange in flight, if the session has leases to keep.
+    pub fn renewal(&mut self, session: SessionId) -> Option<Dispatch> {
+        self.session(session)?.renewal()
+    }
+
+    pub fn renewed(&mut self, session: SessionId, sent_at: Instant, now: Instant) {
+        if let Some(session) = self.session(session) {
+            session.renewed(sent_at, now);
+        }
+    }
+
+    pub fn too_large(&mut self, session: SessionId, error: String) {
+        if let Some(session) = self.session(session) {
+            session.too_large(error);
+        }
+    }
+
+    /// The partition has no such session any more, so its tasks stop and all its slots are back.
+    pub fn closed(&mut self, session: SessionId, now: Instant) {
+        if self.session(session).is_some_and(|session| session.is_opening()) {
             self.reopen_at = Some(now + REOPEN);
         }
-        if let Some(lost) = self.grant(grant).filter(|grant| grant.is_on_hold()) {
+        if let Some(lost) = self.session(session).filter(|session| session.is_on_hold()) {
             let (partition, stopped) = (lost.partition, lost.running());
             if stopped > 0 {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "leases have expired; stopped their tasks");
             }
-            self.end_life(grant);
+            self.end_incarnation(session);
         }
-        self.grants.retain(|other| other.id != grant);
+        self.sessions.retain(|other| other.id != session);
     }
 
-    /// The partition has gone back to before what it told this grant. Others may have gone back too, and
-    /// count slots that they had released, so the worker is reborn.
-    pub fn undone(&mut self, grant: GrantId) {
-        if let Some(lost) = self.grant(grant) {
+    /// The partition's state has been rolled back to before an answer that it gave this session. Other partitions
+    /// may have been rolled back too, and count slots that they had released. So the worker begins a new
+    /// incarnation.
+    pub fn undone(&mut self, session: SessionId) {
+        if let Some(lost) = self.session(session) {
             let (partition, stopped) = (lost.partition, lost.running());
             tracing::warn!(worker = %self.name(), %partition, stopped, "leases were undone; stopped their tasks");
-            self.end_life(grant);
-            self.grants.retain(|other| other.id != grant);
+            self.end_incarnation(session);
+            self.sessions.retain(|other| other.id != session);
         }
     }
 
-    /// A connection has broken, and orders may have nowhere to go until the next exchange.
+    /// A connection has broken, and assignments may have nowhere to go until the next exchange.
     pub fn disconnected(&mut self) {
-        self.grants.iter_mut().for_each(Grant::hurry);
+        self.sessions.iter_mut().for_each(Session::hurry);
     }
 
-    /// Asks for no more tasks, and opens no more stays.
+    /// Asks for no more tasks, and opens no more sessions.
     pub fn leave(&mut self) {
         self.leaving = true;
-        self.grants.iter_mut().for_each(Grant::leave);
+        self.sessions.iter_mut().for_each(Session::leave);
     }
 
     /// Leaves, and gives back the tasks that still run.
     pub fn abandon(&mut self) {
         self.leave();
-        self.grants.iter_mut().for_each(Grant::fence);
+        self.sessions.iter_mut().for_each(Session::fence);
     }
 
     /// An exchange that is due, if there is one. `time` is the cluster's.
     pub fn dispatch(&mut self, now: Instant, time: impl FnOnce() -> Time) -> Option<Dispatch> {
-        self.grants.retain(|grant| !grant.is_over(now));
+        self.sessions.retain(|session| !session.is_over(now));
         self.reopen_at = self.reopen_at.filter(|&at| now < at);
         if self.may_open() {
             self.open(now, time());
         }
-        let held: u64 = self.grants.iter().map(Grant::held).sum();
-        let (free, linger) = (u64::from(self.identity.slots).saturating_sub(held), self.linger());
-        if let Some(current) = self.grants.last_mut().filter(|grant| grant.is_current() && free > 0) {
-            current.has_news(now);
+        for position in 0..self.sessions.len() {
+            if self.to_lend(position) > 0 {
+                self.sessions[position].has_news(now);
+            }
         }
-        let grant = self.grants.iter_mut().find(|grant| grant.due(linger).is_some_and(|due| due <= now))?;
-        Some(grant.dispatch(if grant.is_current() { free } else { 0 }, now))
+        let linger = self.linger();
+        let position =
+            self.sessions.iter().position(|session| session.due(linger).is_some_and(|due| due <= now))?;
+        let more = self.to_lend(position);
+        let session = &mut self.sessions[position];
+        let reserve =
+            if session.is_current() { self.pace.reserve(self.identity.slots, linger, now) } else { 0 };
+        Some(session.dispatch(more, reserve, now))
+    }
+
+    /// How many more slots to lend to a session. The current one gets all that are left when each earlier one has as many
+    /// as its tasks occupy. An earlier incarnation or a fenced session gets none, since the rows may still count them.
+    fn to_lend(&self, position: usize) -> u64 {
+        let held: u64 = self.sessions.iter().map(Session::held).sum();
+        let owed: u64 = self.sessions[..position].iter().map(Session::owed).sum();
+        let left = u64::from(self.identity.slots).saturating_sub(held + owed);
+        match &self.sessions[position] {
+            session if session.is_current() => left,
+            session if session.is_fenced() => 0,
+            session if session.id.worker == self.last_stay.worker => left.min(session.owed()),
+            _ => 0,
+        }
     }
 
     /// When there is next something to do, if nothing happens before.
     pub fn wake_at(&self) -> Option<Instant> {
         let linger = self.linger();
-        let times = self.grants.iter().flat_map(|grant| [Some(grant.deadline()), grant.due(linger)]);
+        let times = self
+            .sessions
+            .iter()
+            .flat_map(|session| [Some(session.deadline()), session.due(linger), session.next_return()]);
         times.chain([self.reopen_at]).flatten().min()
     }
 
-    /// Stays open in order: a partition takes one that is older than another it has seen for a late repeat.
+    /// Whether a new session may be opened now. An incarnation opens its sessions one at a time, because a
+    /// partition takes the opening of a session older than one that it has seen for a late duplicate.
     fn may_open(&self) -> bool {
-        let in_the_way = |grant: &Grant<T>| {
-            grant.is_current() || (grant.is_opening() && grant.id.worker == self.last_stay.worker)
+        let in_the_way = |session: &Session<T>| {
+            session.is_current() || (session.is_opening() && session.id.worker == self.last_stay.worker)
         };
-        !self.leaving && self.reopen_at.is_none() && !self.grants.iter().any(in_the_way)
+        !self.leaving && self.reopen_at.is_none() && !self.sessions.iter().any(in_the_way)
     }
 
     fn open(&mut self, now: Instant, at: Time) {
         self.last_stay.stay += 1;
         let worker =
             Worker { name: self.name(), node: self.identity.node.clone(), slots: self.identity.slots };
-        self.grants.push(Grant::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now));
+        self.sessions.push(Session::new(
+            self.last_stay,
+            self.key,
+            self.destination,
+            Opening { worker, at },
+            now,
+        ));
     }
 
     fn linger(&self) -> Duration {
         if self.running() >= CROWD { LINGER } else { Duration::ZERO }
     }
 
-    fn grant(&mut self, id: GrantId) -> Option<&mut Grant<T>> {
-        self.grants.iter_mut().find(|grant| grant.id == id)
+    fn session(&mut self, id: SessionId) -> Option<&mut Session<T>> {
+        self.sessions.iter_mut().find(|session| session.id == id)
     }
 }

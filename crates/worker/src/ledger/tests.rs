@@ -1,32 +1,33 @@
-//! Stories of one worker with sixteen slots, in which the test plays the partitions.
+//! Scenario tests of one worker with sixteen slots, in which the test plays the partitions.
 
 use super::*;
-use grant::HOLD;
+use session::HOLD;
 use std::cell::Cell;
+use std::iter;
 use std::ops::Range;
 use std::rc::Rc;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::exchange::{Exchange, Outcome};
-use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
-use tablestack_protocol::procedures::Class;
-use tablestack_protocol::{JobId, Ticket};
+use tablestack_protocol::limits::{HEARTBEAT, RESERVE_PATIENCE, SELF_FENCE};
+use tablestack_protocol::{JobId, LeaseId};
 
 const SLOTS: u64 = 16;
 const FIRST: PartitionId = PartitionId(1);
 const SECOND: PartitionId = PartitionId(2);
 
-struct Story {
+struct Scenario {
     ledger: Ledger<Rc<Tasks>>,
     now: Instant,
     /// Each running task holds a clone.
     task: Rc<Tasks>,
-    started: Vec<Ticket>,
+    started: Vec<LeaseId>,
 }
 
 #[derive(Default)]
 struct Tasks {
     can_be_held: Cell<bool>,
     held: Cell<usize>,
+    have_processes: Cell<bool>,
 }
 
 impl Task for Rc<Tasks> {
@@ -41,30 +42,34 @@ impl Task for Rc<Tasks> {
     fn resume(&mut self) {
         self.held.update(|held| held - 1);
     }
+
+    fn stop(&mut self, ending: Piece) -> Option<Piece> {
+        (!self.have_processes.get()).then_some(ending)
+    }
 }
 
-impl Story {
-    fn new() -> Story {
+impl Scenario {
+    fn new() -> Scenario {
         let identity = Identity { node: "node".into(), index: 17, slots: SLOTS as u32 };
         let ledger = Ledger::new(identity, vec![FIRST, SECOND], 1);
-        Story { ledger, now: Instant::now(), task: Rc::default(), started: Vec::new() }
+        Scenario { ledger, now: Instant::now(), task: Rc::default(), started: Vec::new() }
     }
 
-    /// The first stay is open, and runs these tickets.
-    fn running(tickets: Range<Ticket>) -> (Story, GrantId) {
-        let mut story = Story::new();
-        let grant = story.exchange().grant;
-        story.hear(orders(grant, tickets));
-        (story, grant)
+    /// The first session is open, and runs the leases with these ids.
+    fn running(lease_ids: Range<LeaseId>) -> (Scenario, SessionId) {
+        let mut scenario = Scenario::new();
+        let session = scenario.exchange().session;
+        scenario.on_assignments(assignments(session, lease_ids));
+        (scenario, session)
     }
 
     /// It has two tasks, which have just been held.
-    fn on_hold() -> (Story, GrantId) {
-        let (mut story, grant) = Story::running(0..2);
-        story.task.can_be_held.set(true);
-        story.pass(SELF_FENCE);
-        assert_eq!((story.tasks_alive(), story.task.held.get()), (2, 2));
-        (story, grant)
+    fn on_hold() -> (Scenario, SessionId) {
+        let (mut scenario, session) = Scenario::running(0..2);
+        scenario.task.can_be_held.set(true);
+        scenario.pass(SELF_FENCE);
+        assert_eq!((scenario.tasks_alive(), scenario.task.held.get()), (2, 2));
+        (scenario, session)
     }
 
     fn pass(&mut self, time: Duration) {
@@ -79,19 +84,25 @@ impl Story {
     /// Sends the exchange that is due, and has it answered.
     fn exchange(&mut self) -> Exchange {
         let exchange = self.send().expect("an exchange is due").exchange;
-        self.ledger.answered(exchange.grant, exchange.renewals + 1, self.now);
+        self.ledger.answered(exchange.session, exchange.renewals + 1, self.now);
         exchange
     }
 
-    fn hear(&mut self, orders: Orders) {
-        self.ledger.hear(orders, |_, assignment| {
-            self.started.push(assignment.ticket);
+    fn on_assignments(&mut self, assignments: Assignments) {
+        self.ledger.on_assignments(assignments, self.now);
+        self.start_waiting();
+    }
+
+    fn start_waiting(&mut self) {
+        self.ledger.start_waiting(self.now, |_, _, assignment| {
+            self.started.push(assignment.lease_id);
             self.task.clone()
         });
     }
 
-    fn finish(&mut self, grant: GrantId, ticket: Ticket) {
-        self.ledger.report(grant, Piece::ending(ticket, 0, Outcome::Done { result: [0; 32] }), self.now);
+    fn finish(&mut self, session: SessionId, lease_id: LeaseId) {
+        self.ledger.report(session, Piece::ending(lease_id, 0, Outcome::Done { result: [0; 32] }), self.now);
+        self.start_waiting();
     }
 
     fn tasks_alive(&self) -> usize {
@@ -99,256 +110,409 @@ impl Story {
     }
 }
 
-fn orders(grant: GrantId, tickets: Range<Ticket>) -> Orders {
-    let assignment = |ticket| Assignment {
-        ticket,
+fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
+    let assignment = |lease_id| Assignment {
+        lease_id,
         job: JobId(1),
-        task: ticket as u32,
+        task: lease_id as u32,
         id: "task".into(),
         attempt: 1,
         slots: 1,
-        suspect: false,
+        priority: 0,
+        poison: false,
         work: Default::default(),
         receivers: Default::default(),
         inputs: Vec::new(),
         mail: Encoded::new(&Vec::new()),
+        more_sections: 0,
         messages: 0,
         step: None,
+        values: None,
     };
-    let (from, upto, assignments) = (tickets.start, tickets.end, tickets.map(assignment).collect());
-    Orders {
-        grant,
+    let (from, upto, assignments) = (lease_ids.start, lease_ids.end, lease_ids.map(assignment).collect());
+    Assignments {
+        session,
         from,
         upto,
         assignments,
         released: 0,
+        drained: false,
         move_to: None,
         cancelled: Vec::new(),
+        withdrawn: Vec::new(),
         dismissed: false,
     }
 }
 
-fn sent_on(grant: GrantId, upto: Ticket, released: u64) -> Orders {
-    Orders { released, move_to: Some(SECOND), ..orders(grant, upto..upto) }
+fn sent_on(session: SessionId, upto: LeaseId, released: u64) -> Assignments {
+    Assignments {
+        released,
+        drained: released == SLOTS,
+        move_to: Some(SECOND),
+        ..assignments(session, upto..upto)
+    }
 }
 
-/// Each report's ticket, and whether it was abandoned.
-fn reports(exchange: &Exchange) -> Vec<(Ticket, bool)> {
+/// Each report's lease id, and whether it was abandoned.
+fn reports(exchange: &Exchange) -> Vec<(LeaseId, bool)> {
     exchange
         .reports
         .iter()
-        .map(|report| (report.ticket, matches!(report.outcome, Some(Outcome::Abandoned))))
+        .map(|report| (report.lease_id, matches!(report.outcome, Some(Outcome::Abandoned))))
         .collect()
 }
 
 #[test]
 fn a_new_worker_lends_all_its_slots_and_then_only_beats() {
-    let mut story = Story::new();
-    let first = story.exchange();
+    let mut scenario = Scenario::new();
+    let first = scenario.exchange();
     assert_eq!(first.lent, SLOTS);
     assert!(first.opening.unwrap().worker.name.starts_with("node/17."));
-    assert!(story.send().is_none());
-    assert_eq!(story.ledger.wake_at(), Some(story.now + HEARTBEAT));
+    assert!(scenario.send().is_none());
+    assert_eq!(scenario.ledger.wake_at(), Some(scenario.now + HEARTBEAT));
 
-    story.pass(HEARTBEAT);
-    let beat = story.send().unwrap();
-    assert_eq!((beat.class, beat.exchange.lent), (Class::Heartbeat, SLOTS));
+    scenario.pass(HEARTBEAT);
+    let beat = scenario.send().unwrap();
+    assert_eq!((beat.can_wait, beat.exchange.lent), (true, SLOTS));
     assert!(beat.exchange.opening.is_none());
 }
 
 #[test]
 fn a_lone_report_goes_at_once_and_overtakes_a_heartbeat_but_not_another_report() {
-    let (mut story, grant) = Story::running(0..2);
-    story.pass(HEARTBEAT);
-    assert_eq!(story.send().unwrap().class, Class::Heartbeat);
-    story.finish(grant, 0);
-    assert_eq!(story.send().unwrap().class, Class::Vital);
+    let (mut scenario, session) = Scenario::running(0..2);
+    scenario.pass(HEARTBEAT);
+    assert!(scenario.send().unwrap().can_wait);
+    scenario.finish(session, 0);
+    assert!(!scenario.send().unwrap().can_wait);
 
-    story.finish(grant, 1);
-    assert!(story.send().is_none());
-    story.ledger.answered(grant, 1, story.now);
-    let next = story.exchange();
+    scenario.finish(session, 1);
+    assert!(scenario.send().is_none());
+    scenario.ledger.answered(session, 1, scenario.now);
+    let next = scenario.exchange();
     assert_eq!((reports(&next), next.lent), (vec![(1, false)], SLOTS), "freed slots stay lent");
 }
 
 #[test]
-fn a_crowded_worker_gathers_its_reports() {
-    let (mut story, grant) = Story::running(0..SLOTS);
-    story.finish(grant, 0);
-    story.pass(LINGER / 2);
-    story.finish(grant, 1);
-    assert!(story.send().is_none());
-    story.pass(LINGER / 2);
-    assert_eq!(reports(&story.exchange()), [(0, false), (1, false)]);
+fn a_report_that_no_store_takes_fails_its_task_and_the_session_goes_on() {
+    let (mut scenario, session) = Scenario::running(0..2);
+    scenario.finish(session, 0);
+    scenario.send().unwrap();
+    scenario.ledger.too_large(session, "too large".into());
+    let next = scenario.exchange();
+    assert_eq!(reports(&next), [(0, false)]);
+    assert!(matches!(&next.reports[0].outcome, Some(Outcome::Failed { error, .. }) if error == "too large"));
+    assert_eq!(scenario.ledger.running(), 1);
 }
 
 #[test]
-fn orders_that_are_lost_repeated_or_late_start_each_task_once() {
-    let (mut story, grant) = Story::running(0..2);
-    story.finish(grant, 0);
-    story.exchange();
-    story.hear(orders(grant, 0..2));
-    story.hear(orders(grant, 4..5));
-    assert_eq!(story.exchange().resend_from, Some(2));
-    story.hear(orders(grant, 2..5));
-    story.hear(orders(grant, 2..4));
-    assert_eq!(story.started, [0, 1, 2, 3, 4]);
-    story.pass(HEARTBEAT);
-    assert_eq!(story.exchange().resend_from, None);
+fn a_crowded_worker_gathers_its_reports() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS);
+    scenario.finish(session, 0);
+    scenario.pass(LINGER / 2);
+    scenario.finish(session, 1);
+    assert!(scenario.send().is_none());
+    scenario.pass(LINGER / 2);
+    assert_eq!(reports(&scenario.exchange()), [(0, false), (1, false)]);
+}
+
+#[test]
+fn assignments_that_are_lost_repeated_or_late_start_each_task_once() {
+    let (mut scenario, session) = Scenario::running(0..2);
+    scenario.finish(session, 0);
+    scenario.exchange();
+    scenario.on_assignments(assignments(session, 0..2));
+    scenario.on_assignments(assignments(session, 4..5));
+    assert_eq!(scenario.exchange().resend_from, Some(2));
+    scenario.on_assignments(assignments(session, 2..5));
+    scenario.on_assignments(assignments(session, 2..4));
+    assert_eq!(scenario.started, [0, 1, 2, 3, 4]);
+    scenario.pass(HEARTBEAT);
+    assert_eq!(scenario.exchange().resend_from, None);
 }
 
 #[test]
 fn a_cancelled_task_stops_or_never_starts() {
-    let (mut story, grant) = Story::running(0..1);
-    story.hear(Orders { cancelled: vec![0, 1], ..orders(grant, 1..2) });
-    story.finish(grant, 0);
-    assert_eq!((story.tasks_alive(), &story.started[..]), (0, &[0][..]));
-    assert_eq!(reports(&story.exchange()), [(1, true), (0, true)]);
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.on_assignments(Assignments { cancelled: vec![0, 1], ..assignments(session, 1..2) });
+    scenario.finish(session, 0);
+    assert_eq!((scenario.tasks_alive(), &scenario.started[..]), (0, &[0][..]));
+    assert_eq!(reports(&scenario.exchange()), [(1, true), (0, true)]);
+}
+
+#[test]
+fn a_stopped_task_keeps_its_lease_and_its_slots_until_its_processes_have_gone() {
+    let (mut scenario, old) = Scenario::running(0..2);
+    scenario.task.have_processes.set(true);
+    let gone = |scenario: &mut Scenario, lease_id| {
+        scenario.ledger.report(old, Piece::ending(lease_id, 0, Outcome::Abandoned), scenario.now)
+    };
+    scenario.on_assignments(Assignments { cancelled: vec![0], ..assignments(old, 2..2) });
+    scenario.pass(HEARTBEAT);
+    assert_eq!(reports(&scenario.exchange()), []);
+    gone(&mut scenario, 0);
+    assert_eq!(reports(&scenario.exchange()), [(0, true)]);
+
+    scenario.pass(SELF_FENCE);
+    assert_eq!(reports(&scenario.exchange()), []);
+    assert_eq!(scenario.exchange().lent, 0);
+    gone(&mut scenario, 1);
+    assert_eq!(reports(&scenario.exchange()), [(1, true)]);
+    assert_eq!(scenario.exchange().lent, SLOTS);
 }
 
 #[test]
 fn slots_follow_a_worker_only_as_they_are_released() {
-    let (mut story, old) = Story::running(0..2);
-    story.hear(sent_on(old, 2, SLOTS - 2));
-    let opening = story.send().unwrap();
-    let new = opening.exchange.grant;
+    let (mut scenario, old) = Scenario::running(0..2);
+    scenario.on_assignments(sent_on(old, 2, SLOTS - 2));
+    let opening = scenario.send().unwrap();
+    let new = opening.exchange.session;
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS - 2));
-    assert_eq!(new, GrantId { stay: 2, ..old });
-    story.ledger.answered(new, 1, story.now);
+    assert_eq!(new, SessionId { stay: 2, ..old });
+    scenario.ledger.answered(new, 1, scenario.now);
 
-    story.finish(old, 0);
-    story.finish(old, 1);
-    assert_eq!(story.exchange().grant, old);
-    assert!(story.send().is_none(), "a report frees nothing by itself");
+    scenario.finish(old, 0);
+    scenario.finish(old, 1);
+    assert_eq!(scenario.exchange().session, old);
+    assert!(scenario.send().is_none(), "a report frees nothing by itself");
 
-    story.hear(sent_on(old, 2, SLOTS));
-    story.hear(sent_on(old, 2, SLOTS - 1));
-    assert_eq!(story.exchange().lent, SLOTS);
-    assert!(!story.ledger.has(old));
+    scenario.on_assignments(sent_on(old, 2, SLOTS));
+    scenario.on_assignments(sent_on(old, 2, SLOTS - 1));
+    assert_eq!(scenario.exchange().lent, SLOTS);
+    assert!(!scenario.ledger.has(old));
 }
 
 #[test]
 fn stays_open_in_order() {
-    let mut story = Story::new();
-    let old = story.send().unwrap().exchange.grant;
-    story.hear(orders(old, 0..1));
-    story.hear(sent_on(old, 1, SLOTS - 1));
-    assert!(story.send().is_none());
-    story.ledger.answered(old, 1, story.now);
-    assert_eq!(story.exchange().grant.stay, 2);
+    let mut scenario = Scenario::new();
+    let old = scenario.send().unwrap().exchange.session;
+    scenario.on_assignments(assignments(old, 0..1));
+    scenario.on_assignments(sent_on(old, 1, SLOTS - 1));
+    assert!(scenario.send().is_none());
+    scenario.ledger.answered(old, 1, scenario.now);
+    assert_eq!(scenario.exchange().session.stay, 2);
 }
 
 #[test]
-fn a_closed_grant_stops_its_tasks_and_gives_back_its_slots() {
-    let (mut story, old) = Story::running(0..3);
-    story.ledger.closed(old, story.now);
-    let next = story.exchange();
-    assert_eq!((story.tasks_alive(), next.grant, next.lent), (0, GrantId { stay: 2, ..old }, SLOTS));
+fn a_closed_session_stops_its_tasks_and_gives_back_its_slots() {
+    let (mut scenario, old) = Scenario::running(0..3);
+    scenario.ledger.closed(old, scenario.now);
+    let next = scenario.exchange();
+    assert_eq!((scenario.tasks_alive(), next.session, next.lent), (0, SessionId { stay: 2, ..old }, SLOTS));
 }
 
 #[test]
 fn the_fence_counts_from_when_the_answered_exchange_was_sent() {
-    let (mut story, grant) = Story::running(0..1);
-    story.pass(HEARTBEAT);
-    story.send().unwrap();
-    story.pass(SELF_FENCE - HEARTBEAT - Duration::from_millis(1));
-    story.ledger.answered(grant, 1, story.now);
-    story.pass(HEARTBEAT);
-    assert_eq!(story.tasks_alive(), 1);
-    story.pass(Duration::from_millis(1));
-    assert_eq!(story.tasks_alive(), 0);
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.pass(HEARTBEAT);
+    scenario.send().unwrap();
+    scenario.pass(SELF_FENCE - HEARTBEAT - Duration::from_millis(1));
+    scenario.ledger.answered(session, 1, scenario.now);
+    scenario.pass(HEARTBEAT);
+    assert_eq!(scenario.tasks_alive(), 1);
+    scenario.pass(Duration::from_millis(1));
+    assert_eq!(scenario.tasks_alive(), 0);
 }
 
 #[test]
 fn a_fenced_worker_is_reborn_elsewhere_and_still_delivers_what_it_finished() {
-    let (mut story, old) = Story::running(0..2);
-    story.finish(old, 0);
-    story.pass(SELF_FENCE);
-    story.hear(orders(old, 2..3));
-    assert_eq!((story.tasks_alive(), &story.started[..]), (0, &[0, 1][..]));
+    let (mut scenario, old) = Scenario::running(0..2);
+    scenario.finish(old, 0);
+    scenario.pass(SELF_FENCE);
+    scenario.on_assignments(assignments(old, 2..3));
+    assert_eq!((scenario.tasks_alive(), &scenario.started[..]), (0, &[0, 1][..]));
 
-    let last_words = story.exchange();
+    let last_words = scenario.exchange();
     assert!(last_words.leaving);
     assert_eq!(reports(&last_words), [(0, false), (1, true), (2, true)]);
-    let opening = story.send().unwrap();
-    assert_ne!(opening.exchange.grant.worker, old.worker);
+    let opening = scenario.send().unwrap();
+    assert_ne!(opening.exchange.session.worker, old.worker);
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS));
 }
 
 #[test]
-fn a_new_life_gets_only_the_slots_that_the_old_one_cannot_use() {
-    let (mut story, lost) = Story::running(0..6);
-    story.hear(sent_on(lost, 6, SLOTS - 6));
-    story.pass(SELF_FENCE / 2);
-    assert_eq!(story.send().unwrap().exchange.grant, lost);
-    let healthy = story.exchange().grant;
-    story.hear(orders(healthy, 0..1));
-    story.pass(SELF_FENCE / 2);
-    assert_eq!(story.tasks_alive(), 1);
+fn a_new_incarnation_gets_only_the_slots_that_the_old_one_cannot_use() {
+    let (mut scenario, lost) = Scenario::running(0..6);
+    scenario.on_assignments(sent_on(lost, 6, SLOTS - 6));
+    scenario.pass(SELF_FENCE / 2);
+    assert_eq!(scenario.send().unwrap().exchange.session, lost);
+    let healthy = scenario.exchange().session;
+    scenario.on_assignments(assignments(healthy, 0..1));
+    scenario.pass(SELF_FENCE / 2);
+    assert_eq!(scenario.tasks_alive(), 1);
 
-    let sent: Vec<_> = std::iter::from_fn(|| story.send()).collect();
+    let sent: Vec<_> = std::iter::from_fn(|| scenario.send()).collect();
     let [.., leaving, opening] = &sent[..] else { panic!("two exchanges are due") };
-    assert_eq!((leaving.exchange.grant, leaving.exchange.leaving), (healthy, true));
+    assert_eq!((leaving.exchange.session, leaving.exchange.leaving), (healthy, true));
     assert_eq!(leaving.exchange.lent, SLOTS - 6);
-    assert_ne!(opening.exchange.grant.worker, lost.worker);
+    assert_ne!(opening.exchange.session.worker, lost.worker);
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, 6));
 }
 
 #[test]
 fn a_leaving_worker_finishes_its_tasks_and_goes_nowhere() {
-    let (mut story, grant) = Story::running(0..1);
-    story.ledger.leave();
-    assert!(story.exchange().leaving);
-    story.hear(sent_on(grant, 1, SLOTS - 1));
-    story.finish(grant, 0);
-    assert_eq!(reports(&story.exchange()), [(0, false)]);
-    story.hear(sent_on(grant, 1, SLOTS));
-    assert!(story.send().is_none() && !story.ledger.has_grants());
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.ledger.leave();
+    assert!(scenario.exchange().leaving);
+    scenario.on_assignments(sent_on(session, 1, SLOTS - 1));
+    scenario.finish(session, 0);
+    assert_eq!(reports(&scenario.exchange()), [(0, false)]);
+    scenario.on_assignments(sent_on(session, 1, SLOTS));
+    assert!(scenario.send().is_none() && !scenario.ledger.has_sessions());
 }
 
 #[test]
 fn held_tasks_go_on_only_after_a_prompt_answer_and_nothing_starts_before() {
-    let (mut story, grant) = Story::on_hold();
-    story.hear(orders(grant, 2..3));
-    story.send().unwrap();
-    story.pass(HOLD - HEARTBEAT);
-    story.ledger.answered(grant, 1, story.now);
-    story.pass(HOLD - HEARTBEAT);
-    assert_eq!((story.task.held.get(), &story.started[..]), (2, &[0, 1][..]));
+    let (mut scenario, session) = Scenario::on_hold();
+    scenario.on_assignments(assignments(session, 2..3));
+    scenario.send().unwrap();
+    scenario.pass(HOLD - HEARTBEAT);
+    scenario.ledger.answered(session, 1, scenario.now);
+    scenario.pass(HOLD - HEARTBEAT);
+    assert_eq!((scenario.task.held.get(), &scenario.started[..]), (2, &[0, 1][..]));
 
-    let renewal = story.exchange();
-    assert_eq!((renewal.grant, renewal.resend_from, reports(&renewal)), (grant, Some(2), vec![]));
-    story.hear(orders(grant, 2..3));
-    assert_eq!((story.task.held.get(), story.tasks_alive()), (0, 3));
+    let renewal = scenario.exchange();
+    assert_eq!((renewal.session, renewal.resend_from, reports(&renewal)), (session, Some(2), vec![]));
+    scenario.on_assignments(assignments(session, 2..3));
+    assert_eq!((scenario.task.held.get(), scenario.tasks_alive()), (0, 3));
+}
+
+#[test]
+fn renewals_keep_the_leases_of_a_session_whose_exchange_waits_each_from_when_it_was_sent() {
+    let (mut scenario, session) = Scenario::running(0..2);
+    scenario.finish(session, 0);
+    let waiting = scenario.send().unwrap().exchange;
+    let step = SELF_FENCE / 4;
+    for _ in 0..10 {
+        let (renewal, sent_at) = (scenario.ledger.renewal(session).unwrap(), scenario.now);
+        assert!(renewal.can_wait && renewal.exchange.reports.is_empty());
+        scenario.pass(step);
+        scenario.ledger.renewed(session, sent_at, scenario.now);
+        assert!(scenario.send().is_none());
+    }
+    // The late answer takes nothing from what the renewals have gained.
+    scenario.ledger.answered(session, waiting.renewals + 1, scenario.now);
+    scenario.pass(2 * step);
+    assert_eq!(scenario.tasks_alive(), 1);
+    scenario.pass(step);
+    assert_eq!(scenario.tasks_alive(), 0);
 }
 
 #[test]
 fn a_hold_keeps_its_slots_until_it_ends_in_a_fence() {
-    let (mut story, old) = Story::on_hold();
-    assert_eq!(story.send().unwrap().exchange.grant, old);
-    assert!(story.send().is_none());
-    story.pass(HOLD);
-    assert_eq!(story.tasks_alive(), 0);
-    let opening = story.send().unwrap();
-    assert_ne!(opening.exchange.grant.worker, old.worker);
+    let (mut scenario, old) = Scenario::on_hold();
+    assert_eq!(scenario.send().unwrap().exchange.session, old);
+    assert!(scenario.send().is_none());
+    scenario.pass(HOLD);
+    assert_eq!(scenario.tasks_alive(), 0);
+    let opening = scenario.send().unwrap();
+    assert_ne!(opening.exchange.session.worker, old.worker);
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS));
 }
 
 #[test]
 fn held_tasks_whose_leases_have_expired_never_go_on() {
-    let (mut story, old) = Story::on_hold();
-    story.ledger.closed(old, story.now);
-    assert_eq!((story.tasks_alive(), story.task.held.get()), (0, 2));
-    assert_ne!(story.exchange().grant.worker, old.worker);
+    let (mut scenario, old) = Scenario::on_hold();
+    scenario.ledger.closed(old, scenario.now);
+    assert_eq!((scenario.tasks_alive(), scenario.task.held.get()), (0, 2));
+    assert_ne!(scenario.exchange().session.worker, old.worker);
 }
 
 #[test]
-fn an_exchange_repeats_the_last_answer_and_a_worker_whose_grant_was_undone_is_reborn() {
-    let (mut story, old) = Story::running(0..2);
-    story.pass(HEARTBEAT);
-    assert_eq!(story.send().unwrap().exchange.renewals, 1);
-    story.ledger.undone(old);
-    let next = story.exchange();
-    assert_eq!((story.tasks_alive(), next.renewals, next.lent), (0, 0, SLOTS));
-    assert_ne!(next.grant.worker, old.worker);
+fn an_exchange_repeats_the_last_answer_and_an_undone_session_ends_the_incarnation() {
+    let (mut scenario, old) = Scenario::running(0..2);
+    scenario.pass(HEARTBEAT);
+    assert_eq!(scenario.send().unwrap().exchange.renewals, 1);
+    scenario.ledger.undone(old);
+    let next = scenario.exchange();
+    assert_eq!((scenario.tasks_alive(), next.renewals, next.lent), (0, 0, SLOTS));
+    assert_ne!(next.session.worker, old.worker);
+}
+
+fn returned(exchange: &Exchange) -> Vec<LeaseId> {
+    let returned = exchange.reports.iter().filter(|report| matches!(report.outcome, Some(Outcome::Returned)));
+    returned.map(|report| report.lease_id).collect()
+}
+
+#[test]
+fn a_waiting_task_starts_the_moment_that_a_slot_is_free_and_an_urgent_one_first() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS + 2);
+    let mut urgent = assignments(session, 18..19);
+    urgent.assignments[0].priority = 1;
+    scenario.on_assignments(urgent);
+    assert_eq!(scenario.tasks_alive(), 16);
+    (0..2).for_each(|lease_id| scenario.finish(session, lease_id));
+    assert_eq!((scenario.tasks_alive(), &scenario.started[16..]), (16, &[18, 16][..]));
+}
+
+#[test]
+fn a_wide_task_is_not_overtaken_until_it_is_returned() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS);
+    let mut wide = assignments(session, 16..17);
+    wide.assignments[0].slots = 2;
+    scenario.on_assignments(wide);
+    scenario.pass(RESERVE_PATIENCE / 2);
+    scenario.on_assignments(assignments(session, 17..18));
+    scenario.finish(session, 0);
+    assert_eq!(scenario.started.len(), 16);
+    scenario.pass(RESERVE_PATIENCE / 2);
+    scenario.start_waiting();
+    assert_eq!((returned(&scenario.exchange()), &scenario.started[16..]), (vec![16], &[17][..]));
+}
+
+#[test]
+fn a_worker_that_leaves_returns_the_tasks_that_wait() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS + 2);
+    scenario.ledger.leave();
+    scenario.finish(session, 0);
+    assert_eq!((returned(&scenario.exchange()), scenario.started.len()), (vec![16, 17], 16));
+}
+
+#[test]
+fn a_worker_asks_for_a_reserve_only_while_its_tasks_are_short_and_keep_ending() {
+    let reserve_after = |length| {
+        let (mut scenario, session) = Scenario::running(0..SLOTS);
+        scenario.pass(length);
+        (0..SLOTS).for_each(|lease_id| scenario.finish(session, lease_id));
+        scenario.on_assignments(assignments(session, SLOTS..2 * SLOTS));
+        scenario.pass(LINGER);
+        let at_once = scenario.exchange().reserve;
+        scenario.pass(4 * HEARTBEAT);
+        [at_once, scenario.exchange().reserve].map(|reserve| reserve > 0)
+    };
+    assert_eq!(reserve_after(Duration::from_millis(50)), [true, false]);
+    assert_eq!(reserve_after(Duration::from_secs(4)), [false, false]);
+}
+
+#[test]
+fn a_session_whose_task_has_taken_an_earlier_ones_slot_is_lent_it_even_if_the_worker_has_moved_on() {
+    let (mut scenario, first) = Scenario::running(0..SLOTS);
+    scenario.on_assignments(sent_on(first, SLOTS, 0));
+    let second = scenario.exchange().session;
+    scenario.on_assignments(assignments(second, 0..1));
+    scenario.on_assignments(sent_on(second, 1, 0));
+    assert_eq!(scenario.exchange().lent, 0);
+    scenario.finish(first, 0);
+    assert_eq!(scenario.tasks_alive(), 16);
+    scenario.pass(LINGER);
+    assert_eq!(scenario.exchange().session, first);
+    scenario.on_assignments(sent_on(first, SLOTS, 1));
+    assert!(scenario.send().is_none());
+    scenario.pass(LINGER);
+    let exchange = scenario.exchange();
+    assert_eq!((exchange.session, exchange.lent), (second, 1));
+}
+
+#[test]
+fn a_worker_that_abandons_its_tasks_lends_no_slot_that_the_rows_may_still_count() {
+    let (mut scenario, first) = Scenario::running(0..SLOTS);
+    scenario.on_assignments(sent_on(first, SLOTS, 0));
+    let second = scenario.exchange().session;
+    scenario.on_assignments(assignments(second, 0..1));
+    scenario.finish(first, 0);
+    scenario.task.have_processes.set(true);
+    scenario.ledger.abandon();
+    (1..SLOTS).for_each(|lease_id| scenario.finish(first, lease_id));
+    let sent: Vec<_> = iter::from_fn(|| scenario.send()).map(|it| it.exchange).collect();
+    let lent: Vec<_> = sent.iter().map(|exchange| (exchange.session, exchange.lent)).collect();
+    assert_eq!(lent, [(first, SLOTS), (second, 0)]);
 }

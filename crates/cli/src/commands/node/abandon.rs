@@ -6,8 +6,8 @@
 use crate::survey::{PartitionView, Stuck, Survey};
 use crate::{Exit, Global, output};
 use std::time::Instant;
+use tablestack_protocol::admin::Abandon;
 use tablestack_protocol::cluster::Store;
-use tablestack_protocol::membership::Abandon;
 use tablestack_protocol::{NodeId, PartitionId};
 
 const RISKS: &str = "\
@@ -36,7 +36,7 @@ pub struct Args {
 pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let survey = Survey::take(&global.access()?, global.timeout).await?;
     let abandon = plan(&survey, args.stores)?;
-    let map = abandon.applied_to(&survey.map)?;
+    let map = survey.map.abandon(&abandon.stores, &abandon.partitions)?;
     describe(&survey, &abandon);
     if !args.accept_data_loss {
         return Err(Exit::Usage.because("nothing was changed; to go ahead, add --accept-data-loss"));
@@ -51,7 +51,7 @@ pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     await_leaders(global, &abandon.partitions).await?;
     if global.json {
-        return output::json(&serde_json::json!({ "forced": abandon.partitions }));
+        return output::json(&serde_json::json!({ "recovered": abandon.partitions }));
     }
     output::line(
         "The partitions serve again. They regain their replicas as soon as there are stores for them.",
@@ -109,14 +109,14 @@ fn describe(survey: &Survey, abandon: &Abandon) {
     eprintln!("\n{RISKS}\n");
 }
 
-async fn await_leaders(global: &Global, forced: &[PartitionId]) -> anyhow::Result<()> {
+async fn await_leaders(global: &Global, recovered: &[PartitionId]) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
         let survey = Survey::take(&global.access()?, global.timeout).await?;
         let leads = |id: &PartitionId| {
             survey.partitions.iter().any(|it| it.partition_id == *id && it.leader.is_some())
         };
-        if forced.iter().all(leads) {
+        if recovered.iter().all(leads) {
             return Ok(());
         }
         if started.elapsed() > global.timeout {

@@ -6,13 +6,13 @@ use crate::survey::Survey;
 use crate::{Exit, Global, block_on, output};
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
+use tablestack_protocol::admin::SetStoreState;
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Partition, StoreState};
-use tablestack_protocol::membership::SetStoreState;
 use tablestack_protocol::{NodeId, PartitionId};
 
 const POLL: Duration = Duration::from_millis(200);
 
-/// List, drain and remove stores, and force partitions back. A store joins with `store --join`
+/// List, drain and remove stores, and recover partitions that lost their majority. A store joins with `store --join`
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -31,7 +31,7 @@ pub enum Verb {
     Remove(Stores),
     /// Wait until every partition has all its replicas on stores that are up, and none is moving
     Settle,
-    /// Give up dead stores or lost logs, and force the partitions that lost their majority with them to go on
+    /// Unsafe recovery: give up dead stores or lost logs, so that partitions that lost their majority with them go on
     Abandon(abandon::Args),
 }
 

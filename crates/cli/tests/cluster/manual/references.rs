@@ -1,11 +1,13 @@
-//! The references for commands and job files. That for tables is checked with the SQL cookbook.
+//! The references for commands, limits and job files. That for tables is checked with the SQL cookbook.
 
 use super::{page, repository};
 use crate::harness::{Outcome, tablestack};
 use clap::{Arg, Command};
 use std::{env, fs};
+use tablestack_protocol::Limit;
 
 const COMMANDS: &str = "docs/commands.md";
+const LIMITS: &str = "docs/limits.md";
 
 fn row(argument: &Arg) -> String {
     let help = argument.get_long_help().or(argument.get_help()).map(ToString::to_string).unwrap_or_default();
@@ -59,6 +61,20 @@ fn the_reference_of_commands_is_up_to_date() {
         return fs::write(repository().join(COMMANDS), expected).unwrap();
     }
     assert!(page == expected, "{COMMANDS} is stale; run UPDATE_DOCS=1 cargo test reference");
+}
+
+#[test]
+fn the_reference_of_limits_is_up_to_date() {
+    let row = |Limit { what, max, unit, advice }: &Limit| format!("| {what} | {max} {unit} | {advice} |\n");
+    let page = page(LIMITS);
+    let (written, _) = page.split_once("-->\n").unwrap();
+    let rows: String =
+        tablestack_wire::limits::ALL.iter().chain(tablestack_protocol::limits::ALL).map(row).collect();
+    let expected = format!("{written}-->\n\n| what | at most | beyond that |\n| --- | --- | --- |\n{rows}");
+    if env::var_os("UPDATE_DOCS").is_some() {
+        return fs::write(repository().join(LIMITS), expected).unwrap();
+    }
+    assert!(page == expected, "{LIMITS} is stale; run UPDATE_DOCS=1 cargo test reference");
 }
 
 /// The parser lists the fields that it knows when it meets one that it does not.

@@ -1,6 +1,8 @@
 //! `exec` tasks: their files, their logs and their failures.
 
+mod broken;
 mod credentials;
+mod leases;
 pub mod pipeline;
 mod trees;
 

@@ -2,8 +2,9 @@
 
 use super::{error, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, STORES, eventually, is_running};
-use rustix::process::{Pid, Signal, kill_process};
+use crate::harness::{Cluster, STORES, eventually};
+use crate::process::Process;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::Path;
@@ -18,15 +19,17 @@ const TREE: &str = r#"
         (setsid sh -c 'sleep 600 & echo $! $$ >> pids; touch daemon; wait' &)
         until [ -e daemon ]; do sleep 0.01; done
     fi
-    echo $PPID $PWD $$ $(cat pids) > "$NOTE.draft"; mv "$NOTE.draft" "$NOTE"
+    (pwd; for pid in $PPID $$ $(cat pids); do cat /proc/$pid/stat; done) > "$NOTE.draft"
+    mv "$NOTE.draft" "$NOTE"
 "#;
 
 struct Tree {
     worker: Background,
     cluster: Cluster,
-    keeper: i32,
+    keeper: Process,
     folder: String,
-    pids: Vec<i32>,
+    /// The program comes first.
+    processes: Vec<Process>,
 }
 
 impl Tree {
@@ -39,20 +42,21 @@ impl Tree {
         cluster.with_job("submit", "tree", [script("t", &first_time, more)]).ok();
         eventually("the tree has grown", || Path::new(&cluster.path("note")).exists());
         let note = fs::read_to_string(cluster.path("note")).unwrap();
-        let words: Vec<_> = note.split_whitespace().collect();
-        let pids = words[2..].iter().map(|pid| pid.parse().unwrap()).collect();
-        Tree { worker, cluster, keeper: words[0].parse().unwrap(), folder: words[1].into(), pids }
+        let (folder, stats) = note.split_once('\n').unwrap();
+        let mut processes = stats.lines().map(Process::described_by);
+        let keeper = processes.next().unwrap();
+        Tree { worker, cluster, keeper, folder: folder.into(), processes: processes.collect() }
     }
 
     #[track_caller]
     fn standing() -> Tree {
         let tree = Tree::plant("wait", json!({}));
-        assert!(tree.pids.len() == 5 && tree.pids.iter().all(|&pid| is_running(pid)));
+        assert!(tree.processes.len() == 5 && tree.processes.iter().all(Process::is_running));
         tree
     }
 
     fn has_ended(&self) -> bool {
-        !self.pids.iter().any(|&pid| is_running(pid))
+        !self.processes.iter().any(Process::is_running)
     }
 
     #[track_caller]
@@ -78,7 +82,7 @@ fn what_a_program_leaves_running_ends_before_its_result_is_recorded() {
     tree.cluster.run(&["job", "wait", "tree"]).ok();
     assert!(tree.has_ended());
     tree.await_removal();
-    eventually("the idle keeper has gone", || !Path::new(&format!("/proc/{}", tree.keeper)).exists());
+    eventually("the idle keeper has gone", || !tree.keeper.exists());
 }
 
 #[test]
@@ -100,7 +104,7 @@ fn killing_the_worker_ends_the_tree() {
     let tree = Tree::standing();
     tree.worker.signal(Signal::KILL);
     tree.await_removal();
-    eventually("the keeper has gone", || !is_running(tree.keeper));
+    eventually("the keeper has gone", || !tree.keeper.is_running());
     let _another = tree.cluster.start_worker(&[]);
     tree.await_free_rerun();
 }
@@ -127,7 +131,7 @@ fn the_tree_of_a_paused_worker_ends_without_it() {
 #[test]
 fn the_worker_ends_the_tree_of_a_keeper_that_is_killed() {
     let tree = Tree::plant("wait", json!({"env": {"NO_DAEMON": "yes"}}));
-    kill_process(Pid::from_raw(tree.keeper).unwrap(), Signal::KILL).unwrap();
+    tree.keeper.signal(Signal::KILL);
     tree.await_removal();
     tree.cluster.await_state("tree", "t", "failed");
     assert!(error(&tree.cluster, "tree", "t").contains("kept its program was killed"));
@@ -137,8 +141,39 @@ fn the_worker_ends_the_tree_of_a_keeper_that_is_killed() {
 fn a_program_that_is_signalled_along_with_its_worker_uses_no_retry() {
     let tree = Tree::standing();
     tree.worker.signal(Signal::TERM);
-    kill_process(Pid::from_raw(tree.pids[0]).unwrap(), Signal::KILL).unwrap();
+    tree.processes[0].signal(Signal::KILL);
     tree.await_removal();
     let _another = tree.cluster.start_worker(&[]);
     tree.await_free_rerun();
+}
+
+#[test]
+fn a_tree_that_has_stopped_its_keeper_ends_all_the_same() {
+    let tree = Tree::plant("kill -STOP $PPID; wait", json!({"timeout_s": 8}));
+    tree.cluster.await_state("tree", "t", "failed");
+    assert!(tree.has_ended());
+    let error = error(&tree.cluster, "tree", "t");
+    assert!(error.contains("timed out"), "{error}");
+    tree.await_removal();
+}
+
+#[test]
+fn a_tree_that_has_stopped_its_keeper_ends_though_its_worker_is_paused_or_killed() {
+    for signal in [Signal::STOP, Signal::KILL] {
+        let tree = Tree::plant(r#"kill -STOP $PPID; touch "$NOTE.stopped"; wait"#, json!({}));
+        eventually("the keeper has been stopped", || Path::new(&tree.cluster.path("note.stopped")).exists());
+        tree.worker.signal(signal);
+        tree.await_end();
+    }
+}
+
+#[test]
+fn no_task_waits_for_a_keeper_that_is_busy_with_the_last_ones_folder() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
+    cluster.with_job("run", "first", [script("t", "cat /proc/$PPID/stat", json!({}))]).ok();
+    let keeper = Process::described_by(&cluster.run(&["task", "log", "first", "t"]).ok().text());
+    keeper.try_signal(Signal::STOP);
+    cluster.with_job("submit", "next", [script("t", "true", json!({}))]).ok();
+    cluster.await_state("next", "t", "done");
+    keeper.try_signal(Signal::CONT);
 }

@@ -10,8 +10,8 @@ use std::net::TcpStream;
 use std::time::Duration;
 use tablestack_net::{Access, Allowance, ConnectError, Role, Service};
 use tablestack_protocol::content::Content;
+use tablestack_protocol::frames::{Ask, Request};
 use tablestack_protocol::limits::MAX_FRAME_BYTES;
-use tablestack_protocol::wire::{Ask, Request};
 use tablestack_protocol::{Refusal, codec};
 
 /// More than any port has seats for strangers.
@@ -19,18 +19,18 @@ const STRANGERS: usize = 4500;
 /// What a store may grow by under any of this. Far more than that is sent.
 const BOUND_BYTES: u64 = 256 << 20;
 
-fn lone_store() -> Cluster {
+pub(super) fn lone_store() -> Cluster {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     Cluster::start(&["--stores=1", "--workers=1"])
 }
 
-fn stores_peak(cluster: &Cluster) -> u64 {
+pub(super) fn stores_peak(cluster: &Cluster) -> u64 {
     peak_memory(cluster.node("store-1").pid.unwrap())
 }
 
 /// With new connections to both ports.
-fn check_service(cluster: &Cluster, job: &str) {
+pub(super) fn check_service(cluster: &Cluster, job: &str) {
     let writes = [json!({"path": format!("/{job}"), "bytes": 2_000_000})];
     cluster.with_job("run", job, [json!({"id": "task", "sim": {"writes": writes}})]).ok();
     let query = format!("select state from tasks where job = '{job}'");

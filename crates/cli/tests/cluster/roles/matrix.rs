@@ -1,20 +1,22 @@
 //! Every role against every operation. What is expected comes from the tables in `docs/security.md`, and
 //! never from the code that decides.
 
-use super::{Line, block_on};
+use super::{Line, block_on, call};
 use crate::driving::FOR_EVER;
 use crate::harness::Cluster;
 use bytes::Bytes;
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::time::Duration;
+use tablestack_kernel::OS;
 use tablestack_net::{ConnectError, Role, Service};
-use tablestack_protocol::codec::{self, Encoded};
-use tablestack_protocol::exchange::{Claim, Exchange, Outcome, Report, WorkerKey};
+use tablestack_protocol::cluster::GetMap;
+use tablestack_protocol::exchange::{Exchange, Outcome, Report, SessionProof, SessionRefusal, WorkerKey};
 use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_protocol::procedures::{Answer, Call, CallName, Class, Invocation, ReadName};
+use tablestack_protocol::frames::Ask;
+use tablestack_protocol::procedure::{Answer, CallId, Invocation, Signature};
 use tablestack_protocol::tasks::TaskFilter;
-use tablestack_protocol::wire::Ask;
-use tablestack_protocol::{Epoch, GrantId, PartitionId, Refusal, Stamp, Time};
+use tablestack_protocol::{Epoch, Misuse, PartitionId, Path, Refusal, SessionId, Stamp, Time, codec};
 
 const SECURITY: &str = include_str!("../../../../../docs/security.md");
 /// What is allowed is refused here for another reason, and so does nothing.
@@ -35,39 +37,28 @@ fn documented() -> BTreeMap<&'static str, Vec<Role>> {
     rows.flat_map(each).collect()
 }
 
-fn call(partition: PartitionId, invocation: Bytes, orders_for: Option<Claim>) -> Ask {
-    let (invocation, attachment) = (Encoded::from_bytes(invocation), Bytes::new());
-    Ask::Call { partition, class: Class::Vital, orders_for, invocation, attachment }
-}
-
-fn encode(call: impl Into<Call>) -> Bytes {
-    codec::encode(&Invocation { id: None, call: call.into() })
-}
-
 /// One request of every kind. A procedure's arguments are all zeros, unless they decide.
-fn requests() -> Vec<(String, Ask)> {
-    let numbered = |position: usize| [&[position as u8], &[0; 256][..]].concat();
-    let calls = CallName::ALL.iter().enumerate().map(|(position, name)| {
-        let invocation = match name {
-            CallName::Transact => {
-                let (path, recursive) = ("/a".parse().unwrap(), true);
-                encode(Transact { ops: vec![stat(), FileOp::Delete { path, recursive }] })
+fn requests() -> Vec<(&'static str, Ask)> {
+    let transact = |ops| call(NOWHERE, Invocation::new(None, &Transact { ops }), Bytes::new());
+    let procedures = OS.procedures().iter().map(|listed| {
+        let Signature { id, name, .. } = listed.signature;
+        let zeros = Invocation([&codec::encode(&(None::<CallId>, id))[..], &[0; 256]].concat().into());
+        let ask = match name {
+            "Transact" => {
+                transact(vec![stat(), FileOp::Delete { path: "/a".parse().unwrap(), recursive: true }])
             }
-            _ => [vec![0], numbered(position)].concat().into(),
+            _ if listed.is_call => call(NOWHERE, zeros, Bytes::new()),
+            _ => Ask::Read { partition: NOWHERE, read: zeros, wait_ms: 0 },
         };
-        (format!("{name:?}"), call(NOWHERE, invocation, None))
-    });
-    let reads = ReadName::ALL.iter().enumerate().map(|(position, name)| {
-        let read = codec::decode(&numbered(position)).unwrap();
-        (format!("{name:?}"), Ask::Read { partition: NOWHERE, read, wait_ms: 0 })
+        (name, ask)
     });
     let others = [
-        ("Stat", call(NOWHERE, encode(Transact { ops: vec![stat()] }), None)),
+        ("Stat", transact(vec![stat()])),
         ("Fetch", Ask::Fetch { partition: NOWHERE, extents: Vec::new() }),
         ("Status", Ask::Status { known_map: 0 }),
         ("Impose", Ask::Impose(Default::default())),
     ];
-    calls.chain(reads).chain(others.map(|(name, ask)| (name.into(), ask))).collect()
+    procedures.chain(others).collect()
 }
 
 fn stat() -> FileOp {
@@ -86,9 +77,9 @@ fn every_role_is_allowed_exactly_the_documented_requests_and_services() {
         block_on(async {
             let mut line = Line::open(&access, Service::Requests).await.unwrap();
             for (name, ask) in requests() {
-                expect(&name, !matches!(line.ask(ask).await, Err(Refusal::Forbidden { .. })));
+                expect(name, !matches!(line.ask(ask).await, Err(Refusal::Forbidden { .. })));
             }
-            for service in [Service::Replication, Service::Queries, Service::SqlLogin] {
+            for service in [Service::Replication, Service::Queries, Service::SqlLogin, Service::Tunnel] {
                 match Line::open(&access, service).await {
                     Err(ConnectError::Refused(Refusal::Forbidden { .. })) => {
                         expect(&format!("{service:?}"), false)
@@ -166,29 +157,33 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
         let (job, from, filter) = (client.jobs().get("long").await?.id, 0, TaskFilter::All);
         let page =
             client.read(PartitionId(1), tablestack_protocol::tasks::ListTasks { job, from, filter }).await?;
-        let victim = GrantId { worker: page.tasks[0].worker.unwrap(), stay: 1 };
+        let victim = SessionId { worker: page.tasks[0].worker.unwrap(), stay: 1 };
         let outcome = Some(Outcome::Done { result: [0; 32] });
-        let reports = vec![Report { ticket: 0, part: 0, effects: Default::default(), outcome }];
+        let reports =
+            vec![Report { lease_id: 0, part: 0, effects: Default::default(), outcome, worked: None }];
         let finish = Exchange {
-            grant: victim,
+            session: victim,
             opening: None,
             lent: 0,
+            reserve: 0,
             leaving: false,
             resend_from: None,
             renewals: 0,
             reports,
         };
         let (key, mut line) = (WorkerKey(7), Line::open(&access, Service::Requests).await?);
-        let claim = |grant| Some(Claim { grant, key });
+        let own_session = SessionProof { session: SessionId { worker: key.worker(), stay: 1 }, key };
         let mut answers = Vec::new();
-        for claim in [None, claim(victim), claim(GrantId { worker: key.worker(), stay: 1 })] {
-            answers.push(line.ask(call(PartitionId(1), encode(finish.clone()), claim)).await);
+        for proof in [Bytes::new(), codec::encode(&key), codec::encode(&own_session)] {
+            answers.push(line.ask(call(PartitionId(1), Invocation::new(None, &finish), proof)).await);
         }
-        let steal_orders = call(PartitionId(1), encode(Transact { ops: vec![stat()] }), claim(victim));
-        answers.push(line.ask(steal_orders).await);
+        let look = Invocation::new(None, &Transact { ops: vec![stat()] });
+        let steal_assignments = call(PartitionId(1), look, codec::encode(&key));
+        answers.push(line.ask(steal_assignments).await);
         Ok(answers)
     });
-    assert_eq!(answers, vec![Err(Refusal::NotYourGrant); 4]);
+    assert_eq!(answers[..3], vec![Err(SessionRefusal::NotYours.into()); 3]);
+    assert_eq!(answers[3..], [Err(Misuse::NeedlessProof.into())]);
     assert_eq!(cluster.explain("long", "task")["state"], "running");
 }
 
@@ -197,11 +192,7 @@ fn an_observer_cannot_send_the_clock_or_the_epoch_to_their_ends() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let access = cluster.issue(Role::Observer, "watcher");
     let stamp = Stamp { time: Time(u64::MAX), epoch: Epoch(u64::MAX) };
-    let read = Ask::Read {
-        partition: PartitionId::MAP,
-        read: tablestack_protocol::cluster::GetMap.into(),
-        wait_ms: 0,
-    };
+    let read = Ask::Read { partition: PartitionId::MAP, read: Invocation::new(None, &GetMap), wait_ms: 0 };
     block_on(async {
         Line::open(&access, Service::Requests).await.unwrap().ask_stamped(stamp, read).await.unwrap()
     });
@@ -210,4 +201,30 @@ fn an_observer_cannot_send_the_clock_or_the_epoch_to_their_ends() {
         Ok(client.stamp())
     });
     assert!(time.0 < u64::MAX / 2 && epoch.0 < u64::MAX / 2);
+}
+
+#[test]
+fn no_credential_but_a_stores_moves_the_clock_or_the_epoch() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let mut session = cluster.session();
+    for (count, role) in (1..).zip([Role::Worker, Role::Submitter, Role::Observer, Role::Admin]) {
+        let access = cluster.issue(role, &format!("lying-{role}"));
+        let now = cluster.with_client(async |client| Ok(client.stamp()));
+        let in_an_hour = now.time.after(Duration::from_secs(3600));
+        for stamp in [Stamp { epoch: Epoch(u64::MAX), ..now }, Stamp { time: in_an_hour, ..now }] {
+            let look = Transact { ops: vec![FileOp::Stat { path: Path::root() }] };
+            let id = Some(CallId { at: now.time, nonce: rand::random() });
+            let call = call(PartitionId(1), Invocation::new(id, &look), Bytes::new());
+            let read =
+                Ask::Read { partition: PartitionId::MAP, read: Invocation::new(None, &GetMap), wait_ms: 0 };
+            block_on(async {
+                let mut line = Line::open(&access, Service::Requests).await.unwrap();
+                line.ask_stamped(stamp, read).await.unwrap();
+                assert!(matches!(line.ask_stamped(stamp, call).await, Err(Refusal::Ahead { .. })));
+            });
+        }
+        cluster.put(&format!("/{role}"), b"saved");
+        assert_eq!(session.query("select count(*) from files"), count.to_string());
+        assert!(cluster.with_client(async |client| Ok(client.stamp())).time < in_an_hour);
+    }
 }

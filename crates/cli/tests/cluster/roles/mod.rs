@@ -2,14 +2,19 @@
 
 mod abuse;
 mod matrix;
+mod peers;
 mod revoking;
+mod sweeping;
+mod tunnels;
+mod weights;
 
 use crate::harness::{Cluster, Outcome};
-use tablestack::founding::StoreFile;
+use bytes::Bytes;
+use tablestack::bootstrap::StoreFile;
 use tablestack_net::{Access, ConnectError, Connection, Connector, Role, Service};
-use tablestack_protocol::Stamp;
-use tablestack_protocol::procedures::Answer;
-use tablestack_protocol::wire::{Ask, Request, Response, Tell};
+use tablestack_protocol::frames::{Ask, Request, Response, Tell};
+use tablestack_protocol::procedure::{Answer, Invocation};
+use tablestack_protocol::{PartitionId, Stamp};
 
 impl Cluster {
     /// Issues a credential, and leaves it as an access file in `NAME.toml`, also a store's.
@@ -58,6 +63,10 @@ impl Line {
     async fn ends(&mut self) -> bool {
         self.connection.reader.receive_bytes().await.is_err()
     }
+}
+
+fn call(partition: PartitionId, invocation: Invocation, proof: Bytes) -> Ask {
+    Ask::Call { partition, can_wait: false, proof, invocation, blob: Bytes::new() }
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {

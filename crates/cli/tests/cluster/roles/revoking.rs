@@ -9,7 +9,7 @@ use std::fs;
 use std::io::Cursor;
 use std::pin::pin;
 use std::process::Command;
-use tablestack::founding::StoreFile;
+use tablestack::bootstrap::StoreFile;
 use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
 use tablestack_net::{ConnectError, Gate, Role, Service};

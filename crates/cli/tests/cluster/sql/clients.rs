@@ -24,12 +24,17 @@ fn psql_lists_and_describes_tables_and_needs_tls_and_the_password() {
         (r"\dt", "public|tasks|table|"),
         (r"\dt work*", "public|workers|table|tablestack\n(1 row)"),
         (r"\d tasks", "finished_at|timestamp with time zone|"),
+        (r"\dt task*", "public|tasks|table|tablestack\n(1 row)"),
+        (r"\dt sys.*", "sys|loans|table|"),
+        (r"\dt *.tasks", "public|tasks|table|tablestack\nsys|tasks|table|tablestack\n(2 rows)"),
+        (r"\d sys.loans", "Default\npartition_id|bigint|||\ndirectory|bigint|"),
         (r"\d+ leases", "The worker that holds it."),
         ("select id, slots from tasks where state = 'running'", "id|slots\nstuck|2\n(1 row)"),
     ] {
         let text = psql(&url, command).ok().text();
         assert!(text.contains(expected), "{command}\n{text}");
     }
+    psql(&url, r"\d loans").fails(1, "Did not find");
     psql(&url, r"\d nothing").fails(1, "Did not find");
     psql(&url.replacen("@", "x@", 1), "select 1").fails(2, "authentication failed");
     psql(&format!("{}?sslmode=disable", url.split('?').next().unwrap()), "select 1").fails(2, "needs TLS");
@@ -74,6 +79,16 @@ fn psycopg_passes_parameters_keeps_a_snapshot_and_cancels() {
     let script = include_bytes!("psycopg_client.py");
     let mut python = Command::new("/usr/bin/python3");
     Outcome::of(python.arg("-").env("URL", url(&cluster)), script).ok();
+}
+
+#[test]
+fn malformed_messages_get_a_protocol_error_and_nothing_panics() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let mut python = Command::new("/usr/bin/python3");
+    python.arg("-").env("URL", url(&cluster)).env("PORT", cluster.node("store-1").ports[1].to_string());
+    Outcome::of(&mut python, include_bytes!("malformed_client.py")).ok();
+    let log = cluster.log("store-1");
+    assert!(!log.contains("panicked"), "{log}");
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! `docs/sql.md`: its queries give the right answers, and its reference is that of the declarations.
 
+use super::Session;
 use crate::harness::Cluster;
 use std::{env, fs};
+use tablestack_sql::view::{PUBLIC, SYS};
 
 const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/sql.md");
+const STORED_TABLES_PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/sys-tables.md");
 
 /// What each answer must contain.
 const ANSWERS: [(&str, &str); 14] = [
@@ -29,11 +32,16 @@ fn every_recipe_answers_its_question_while_a_store_is_down() {
     cluster.kill(&["store-3"]);
     let mut session = cluster.session();
     session.await_rows("select count(*) = count(leader) from partitions", "t");
+    follow_recipes(&mut session, "Cookbook", &ANSWERS);
+}
+
+/// Runs the query of each recipe in one section of the page, whose answer must contain the given text.
+pub fn follow_recipes(session: &mut Session, heading: &str, answers: &[(&str, &str)]) {
     let page = fs::read_to_string(PAGE).unwrap();
-    let cookbook = page.split("\n## ").find(|section| section.starts_with("Cookbook")).unwrap();
-    let recipes: Vec<_> = cookbook.split("\n### ").skip(1).collect();
-    assert_eq!(recipes.len(), ANSWERS.len());
-    for (recipe, (question, answer)) in recipes.into_iter().zip(ANSWERS) {
+    let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    let recipes: Vec<_> = section.split("\n### ").skip(1).collect();
+    assert_eq!(recipes.len(), answers.len());
+    for (recipe, &(question, answer)) in recipes.into_iter().zip(answers) {
         assert_eq!(recipe.lines().next(), Some(question));
         let rows = session.query(recipe.split("```").nth(1).unwrap().trim_start_matches("sql"));
         assert!(rows.contains(answer), "{question}\n{rows}");
@@ -42,11 +50,20 @@ fn every_recipe_answers_its_question_while_a_store_is_down() {
 
 #[test]
 fn the_reference_is_up_to_date() {
-    let page = fs::read_to_string(PAGE).unwrap();
+    check_reference(PAGE, PUBLIC);
+}
+
+#[test]
+fn the_reference_of_stored_tables_is_up_to_date() {
+    check_reference(STORED_TABLES_PAGE, SYS);
+}
+
+fn check_reference(path: &str, schema: &str) {
+    let page = fs::read_to_string(path).unwrap();
     let (written, _) = page.split_once("-->\n").unwrap();
-    let expected = format!("{written}-->\n{}", tablestack_sql::reference());
+    let expected = format!("{written}-->\n{}", tablestack_views::catalog().reference(schema));
     if env::var_os("UPDATE_DOCS").is_some() {
-        return fs::write(PAGE, expected).unwrap();
+        return fs::write(path, expected).unwrap();
     }
-    assert!(page == expected, "docs/sql.md is stale; run UPDATE_DOCS=1 cargo test reference");
+    assert!(page == expected, "{path} is stale; run UPDATE_DOCS=1 cargo test reference");
 }

@@ -133,7 +133,8 @@ fn a_query_that_builds_huge_values_loses_its_session_and_hurts_nothing_else() {
         "with recursive t(s) as (select 'x' union all select s || s from t) select max(length(s)) from t"
             .into(),
         "select max(value) over () from generate_series(1, 100000000000)".into(),
-        "select arrow_cast(null, 'FixedSizeList(2000000000, Utf8)') from tasks".into(),
+        "select percentile_disc(0.5) within group (order by value) from tasks, generate_series(1, 100000)"
+            .into(),
         format!("select {wide} from tasks, generate_series(1, 10000) group by value"),
     ] {
         cluster.session().fails(&statement, "53200");
@@ -148,6 +149,73 @@ fn a_query_that_builds_huge_values_loses_its_session_and_hurts_nothing_else() {
     let all = processes(&cluster);
     cluster.kill(&STORES);
     eventually("the runners have followed their stores", || !all.iter().any(|&pid| is_running(pid)));
+}
+
+/// The constant is repeated for each row, and that is refused before its memory is taken.
+#[test]
+fn more_text_than_a_batch_can_hold_is_an_error_that_names_the_limit() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let mut session = cluster.session();
+    for value in ["string_agg('a', repeat('x', 1000000))", "repeat('x', 1000000)"] {
+        let error = session.fails(&format!("select {value} from generate_series(1, 2200)"), "54000");
+        assert!(error.contains("2 GiB"), "{error}");
+    }
+    assert_eq!(
+        session.query("select length(string_agg('a', repeat('x', 1000))) from generate_series(1, 3)"),
+        "2003"
+    );
+}
+
+#[test]
+fn no_number_in_a_query_makes_a_store_allocate() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-memory=32M"]);
+    cluster.with_job("submit", "job", (0..200).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
+    let mut session = cluster.session();
+    let rows: usize = session.query("select count(*) from tasks where partition_id = 1").parse().unwrap();
+    let peaks = || STORES.map(|store| peak_memory(cluster.node(store).pid.unwrap()));
+    let before = peaks();
+    for limit in [10_000, 50_000_000, 9_999_999_999_999_999, i64::MAX] {
+        for (select, rest) in [
+            ("distinct id", "order by id"),
+            ("distinct id", ""),
+            ("id", "order by id desc"),
+            ("id", ""),
+            ("id, max(slots)", "group by id order by max(slots) desc"),
+            ("id, min(ready_at)", "group by id order by 2"),
+        ] {
+            let query = format!("select {select} from tasks where partition_id = 1 {rest} limit {limit}");
+            assert_eq!(session.query(&query).lines().count(), rows, "{query}");
+        }
+    }
+    for (before, after) in before.into_iter().zip(peaks()) {
+        assert!(after < before + (100 << 20), "a store grew from {before} to {after} bytes");
+    }
+}
+
+/// Each scan has a batch of wide rows in its hands, and sends next to nothing.
+#[test]
+fn wide_rows_and_many_waiting_scans_stay_within_a_stores_limit() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-memory=32M"]);
+    let wide = |n: u32| json!({"id": format!("{n:0>120}"), "sim": {}});
+    cluster.with_job("submit", "job", (0..40_000).map(wide)).ok();
+    cluster.session().await_rows("select count(id) from tasks", "40000");
+    let peaks = || STORES.map(|store| peak_memory(cluster.node(store).pid.unwrap()));
+    let before = peaks();
+    let scan = |n| format!("select length(id) > {n} from tasks");
+    let scans = (0..40).map(scan).collect::<Vec<_>>().join(" union all ");
+    let mut sessions = [(); 6].map(|()| cluster.session());
+    for session in &mut sessions {
+        match session.try_query(&format!("begin; declare c cursor for {scans}; fetch 1 from c")) {
+            Ok(row) => assert_eq!(row, "t"),
+            Err(error) => assert!(error.to_string().contains("--sql-memory"), "{error}"),
+        }
+    }
+    await_rest(&cluster);
+    for (before, after) in before.into_iter().zip(peaks()) {
+        assert!(after < before + (150 << 20), "a store grew from {before} to {after} bytes");
+    }
+    drop(sessions);
+    cluster.session().await_rows("select count(id) from tasks", "40000");
 }
 
 /// With a limit of one byte, it is as if their neighbours had taken all. And the store has more memory
@@ -169,7 +237,7 @@ fn small_queries_are_answered_whatever_the_others_have_taken() {
 #[test]
 fn a_statement_that_is_stuck_in_planning_is_timed_out_cancelled_or_abandoned() {
     // Constants are folded by the planner, and this one takes a million million steps.
-    const STUCK: &str = "select levenshtein(repeat('ab', 500000), repeat('cd', 500000))";
+    const STUCK: &str = "select repeat('a', 2000000) like '%' || repeat('a', 1000000) || 'b'";
     let cluster = Cluster::start(&["--workers=0", "--sql-timeout=1000"]);
     let mut session = cluster.session();
     session.query("set statement_timeout = 100");

@@ -3,7 +3,11 @@
 mod clients;
 mod cookbook;
 mod limits;
+mod order;
+mod postgres;
 mod snapshots;
+mod stored;
+mod stuck;
 mod subqueries;
 mod tables;
 
@@ -53,7 +57,11 @@ impl Session {
 
 impl Cluster {
     pub fn session(&self) -> Session {
-        let access = self.access("access.toml");
+        self.session_with("access.toml")
+    }
+
+    fn session_with(&self, access_file: &str) -> Session {
+        let access = self.access(access_file);
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         Session { client: runtime.block_on(Client::connect(&access, DEADLINE)).unwrap(), runtime }
     }

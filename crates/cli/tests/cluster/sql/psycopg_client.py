@@ -3,6 +3,7 @@
 import os
 import threading
 from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
 
 import psycopg
 
@@ -30,6 +31,9 @@ def parameters_and_types(connection):
     for placeholder in ["%t", "%b"]:
         row = connection.execute("select " + ", ".join(f"{placeholder} as c{n}" for n in range(len(values))), values).fetchone()
         assert row == values, row
+    typed = "select 1::int2, 2, 3::int8, -12345.060, 0.00001, 0::numeric, date '1999-02-03', interval '-1 day 2 s'"
+    assert connection.execute(typed, binary=True).fetchone() == connection.execute(typed).fetchone()
+    assert connection.execute("select %s / 4, 1 + %s", [Decimal("0.1"), "2"]).fetchone() == (Decimal("0.025"), 3)
     [(_, plan)] = connection.execute("explain select state from tasks where job = %s and id = %s", ["night", "stuck"])
     assert "id=stuck" in plan, plan
     assert sum(1 for _ in connection.cursor().stream("select * from generate_series(1, 30000)")) == 30000
@@ -39,6 +43,7 @@ def transactions(url, fresh):
     state = "select state from jobs where job = %s"
     with psycopg.connect(url) as kept:
         assert kept.execute(state, ["night"]).fetchone() == ("running",)
+        assert kept.execute("select now()").fetchone() == kept.execute("select now()").fetchone()
         fresh.execute("call cancel_job(%s)", ["night"])
         assert fresh.execute(state, ["night"]).fetchone() == ("cancelled",)
         assert kept.execute(state, ["night"]).fetchone() == ("running",)

@@ -71,6 +71,61 @@ fn the_tables_tell_of_a_job_in_progress() {
     assert_eq!(session.query("select count(*) from tasks; select receiver from messages"), "0\nbox");
 }
 
+#[test]
+fn a_task_shows_its_priority_retries_and_command_also_when_it_is_done() {
+    let cluster = Cluster::start(&[]);
+    let argv = ["sh", "-c", "exit 0"];
+    let tasks = [
+        json!({"id": "done program", "priority": -7, "retries": 3, "exec": {"argv": argv}}),
+        json!({"id": "done sim", "priority": 9, "retries": 1, "sim": {}}),
+        json!({"id": "wide program", "priority": 2, "retries": 5, "slots": 999, "exec": {"argv": argv}}),
+    ];
+    cluster.with_job("submit", "job", tasks).ok();
+    let mut session = cluster.session();
+    session.await_rows("select done from jobs", "2");
+    assert_eq!(
+        session.query("select priority, retries, command from tasks order by id"),
+        "-7|3|sh -c 'exit 0'\n9|1|\n2|5|sh -c 'exit 0'"
+    );
+    assert_eq!(session.query("select priority, retries from sys.tasks order by id"), "-7|3\n9|1\n2|5");
+    assert_eq!(session.query("select count(*) from sys.task_commands"), "1");
+
+    session.query("call cancel_job('job')");
+    cluster.run(&["job", "rm", "job"]).ok();
+    session.await_rows("select count(*) from sys.task_commands", "0");
+}
+
+#[test]
+fn a_tree_that_moves_have_nested_beyond_any_path_fails_no_query() {
+    const MOVES: usize = 6;
+    let cluster = Cluster::start(&["--workers=0", "--sql-memory=128M"]);
+    cluster.put("/t0/small", b"x");
+    cluster.put("/t0/large", &noise(1, (1 << 20) + 1));
+    cluster.put("/other/file", b"x");
+    for n in 0..MOVES {
+        let target = format!("/t{}{}", n + 1, "/a".repeat(2000));
+        cluster.run(&["fs", "mv", &format!("/t{n}"), &target]).ok();
+    }
+    // Its path has 4,095 bytes, and its subdirectory's 4,097.
+    let last = format!("/t{MOVES}{}", "/a".repeat(2046));
+    let mut session = cluster.session();
+    for (query, expected) in [
+        ("select count(*) from files", "3"),
+        (
+            "select path, directory, size from files order by size, path",
+            "/other/file|/other|1\n||1\n||1048577",
+        ),
+        ("select count(*), count(path) from blocks", "4|1"),
+        ("select count(*) from directories", &(3 + 2000 * MOVES).to_string()),
+        ("select count(path), max(length(path)), count(directory) from directories", "2049|4095|2049"),
+        (&format!("select count(*), count(path) from directories where directory = '{last}'"), "1|0"),
+        (&format!("select count(*) from directories where path = '{last}'"), "1"),
+        (&format!("select count(*) from directories where path = '{last}/a'"), "0"),
+    ] {
+        assert_eq!(session.query(query), expected, "{query:.80}");
+    }
+}
+
 /// Every task writes into one directory, which therefore spreads, and whose names are on loan for a while.
 #[test]
 fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
@@ -99,6 +154,10 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         ("directories", "path = '/'".into()),
         ("directories", "path like '/%'".into()),
         ("blocks", "path like '/out/%'".into()),
+        ("files", "path like 'nope/%'".into()),
+        ("files", "path = 'x/out/f77'".into()),
+        ("directories", "path = 'anything'".into()),
+        ("directories", "directory = 'x'".into()),
     ];
     lookups.extend((0..TASKS).step_by(150).map(|n| ("files", format!("path = '/out/f{n}'"))));
     for (table, condition) in lookups {

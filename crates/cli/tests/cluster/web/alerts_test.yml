@@ -11,7 +11,8 @@ tests:
       - {series: 'tablestack_replica_leader{job="tablestack",partition="0"}', values: '1x15'}
       - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '1x15'}
       - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '0.2x15'}
-      - {series: 'tablestack_shards_silent{job="tablestack"}', values: '0x15'}
+      - {series: 'tablestack_replica_threads_silent{job="tablestack"}', values: '0x15'}
+      - {series: 'tablestack_tunnels{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '3x7 5x7'}
       - {series: 'tablestack_outbox_oldest_seconds{job="tablestack",partition="0"}', values: '0.1x15'}
@@ -38,7 +39,8 @@ tests:
       - {series: 'tablestack_replica_leader{job="tablestack",partition="0"}', values: '1x15'}
       - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '0x15'}
       - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '60x15'}
-      - {series: 'tablestack_shards_silent{job="tablestack"}', values: '1x15'}
+      - {series: 'tablestack_replica_threads_silent{job="tablestack"}', values: '1x15'}
+      - {series: 'tablestack_tunnels{job="tablestack"}', values: '3x15'}
       - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '1x15'}
       - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '0+2x15'}
       - {series: 'tablestack_outbox_oldest_seconds{job="tablestack",partition="0"}', values: '0+60x15'}
@@ -59,7 +61,8 @@ tests:
           - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
           - {labels: '{alertname="TablestackTooFewCopies"}', value: 1}
           - {labels: '{alertname="TablestackReplicaLags"}', value: 1}
-          - {labels: '{alertname="TablestackShardSilent"}', value: 1}
+          - {labels: '{alertname="TablestackClientsCutFromStore"}', value: 1}
+          - {labels: '{alertname="TablestackReplicaThreadSilent"}', value: 1}
           - {labels: '{alertname="TablestackElectionsRepeat"}', value: 1}
           - {labels: '{alertname="TablestackOutboxStuck"}', value: 1}
           - {labels: '{alertname="TablestackSlowDisk"}', value: 1}

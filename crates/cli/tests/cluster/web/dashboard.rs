@@ -11,7 +11,7 @@ const MARKUP: &str = "<img src=x onerror=alert(1)>'";
 fn every_panel_shows_the_cluster_and_the_page_says_when_it_is_down_or_stale() {
     let cluster = Cluster::unstarted();
     let said = cluster
-        .up_with(&["--partitions=4", "--workers=2", "--slots=8", "--shards=2", "--disk-reserve=16M"])
+        .up_with(&["--partitions=4", "--workers=2", "--slots=8", "--replica-threads=2", "--disk-reserve=16M"])
         .ok();
     let write = |n| json!({"id": format!("{n}"), "sim": {"writes": [{"path": format!("/out/{n:05}"), "bytes": 1500}]}});
     cluster.with_job("run", "quick", (0..400).map(write)).ok();

@@ -161,7 +161,7 @@ fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
         "--dir",
         &cluster.path(""),
         "--partitions=4",
-        "--shards=2",
+        "--replica-threads=2",
         "--disk-reserve=16M",
     ]);
     Outcome::of(up.env("TABLESTACK_LOG_FORMAT", "json"), &[]).ok();
@@ -176,11 +176,9 @@ fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
         lines().iter().filter(|line| line["message"] == "working").count() == 4
     });
     let before = lines();
-    assert!(
-        before
-            .iter()
-            .any(|line| line["message"] == "listening" && line["level"] == "INFO" && line["shards"].is_u64())
-    );
+    assert!(before.iter().any(|line| line["message"] == "listening"
+        && line["level"] == "INFO"
+        && line["replica_threads"].is_u64()));
     run_night(&cluster);
     scrape(&cluster);
     cluster.session().query("select count(*) from tasks");

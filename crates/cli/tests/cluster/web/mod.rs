@@ -26,7 +26,7 @@ fn send(address: &str, request: &[u8]) -> Reply {
     Reply { status, head: head.into(), body: body.into() }
 }
 
-fn get(address: &str, path: &str, password: &str) -> Reply {
+pub fn get(address: &str, path: &str, password: &str) -> Reply {
     send(address, format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {password}\r\n\r\n").as_bytes())
 }
 

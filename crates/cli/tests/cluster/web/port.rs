@@ -11,7 +11,7 @@ const PATHS: [&str; 6] = ["/", "/main.js", "/metrics", "/sql", "/sign-in", "/not
 
 /// Also of a role that could not ask a store for its own.
 fn password_of(cluster: &Cluster, file: &str) -> String {
-    let store = tablestack::founding::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap();
+    let store = tablestack::bootstrap::StoreFile::load(cluster.path("store.toml").as_ref()).unwrap();
     let holder = cluster.access(file);
     Gate::new(&store.access).password(holder.credential().unwrap())
 }

@@ -1,0 +1,91 @@
+"""Two mounts, as on two machines."""
+
+import errno
+import mmap
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import faults, storm
+
+
+@pytest.fixture
+def mounts(cluster):
+    with cluster.mounted("here") as here, cluster.mounted("there") as there:
+        yield here, there
+
+
+def race(*calls, losing):
+    """Which of the calls succeeded. The others must fail with one of the `losing` errnos."""
+
+    def attempt(call):
+        try:
+            call()
+        except OSError as error:
+            assert error.errno in losing, error
+            return False
+        return True
+
+    with ThreadPoolExecutor(len(calls)) as threads:
+        return list(threads.map(attempt, calls))
+
+
+def test_a_name_has_one_winner_across_machines(cluster, mounts):
+    here, there = mounts
+
+    def create(turn):
+        calls = [lambda it=it: (it / f"file{turn}").touch(exist_ok=False) for it in mounts]
+        assert sum(race(*calls, losing=[errno.EEXIST])) == 1
+
+    def make_directory(turn):
+        assert sum(race(*((it / f"folder{turn}").mkdir for it in mounts), losing=[errno.EEXIST])) == 1
+
+    def rename(turn):
+        (here / f"source{turn}").write_text("moved")
+        calls = [lambda it=it: (it / f"source{turn}").rename(it / f"{it.name}{turn}") for it in mounts]
+        won = race(*calls, losing=[errno.ENOENT])
+        assert sum(won) == 1 and [(here / f"{it.name}{turn}").exists() for it in mounts] == won
+
+    def remove_directory(turn):
+        (here / f"doomed{turn}").mkdir()
+        calls = (here / f"doomed{turn}").rmdir, lambda: (there / f"doomed{turn}/new").write_text("saved")
+        removed, saved = race(*calls, losing=[errno.ENOTEMPTY, errno.ENOENT])
+        assert removed != saved
+        assert removed or (here / f"doomed{turn}/new").read_text() == "saved"
+
+    storm(cluster, create, make_directory, rename, remove_directory, least=30, faults=faults.OF_STORES)
+
+
+def test_random_edits_through_one_mount_show_in_the_other(cluster, mounts):
+    here, there = (mount / "edited" for mount in mounts)
+    model = bytearray(b"the first version")
+    here.write_bytes(model)
+
+    def edit(turn):
+        at, new = random.randrange(1, 200_000), random.randbytes(random.randrange(1, 70_000))
+        with here.open("r+b") as file:
+            if turn % 3 == 0:
+                file.seek(at)
+                file.write(new)
+                model.extend(bytes(max(at - len(model), 0)))
+                model[at : at + len(new)] = new
+            elif turn % 3 == 1:
+                file.truncate(at)
+                model[:] = model[:at].ljust(at, b"\0")
+            else:
+                with mmap.mmap(file.fileno(), 0) as mapped:
+                    mapped[at % len(model)] = model[at % len(model)] = new[0]
+                    mapped.flush()
+        os.utime(here, (turn, turn))
+        assert there.read_bytes() == model and there.stat().st_mtime == turn
+
+    def read_after_deleting(turn):
+        path, content = mounts[0] / "deleted", random.randbytes(100_000)
+        path.write_bytes(content)
+        with path.open("rb") as file:
+            path.unlink()
+            assert file.read() == content
+
+    storm(cluster, edit, read_after_deleting, least=30, faults=faults.OF_STORES)

@@ -1,0 +1,172 @@
+"""The runbook: restarts, outages, backups and drains."""
+
+import random
+import re
+import time
+import urllib.request
+
+import pytest
+
+from harness import UNAVAILABLE, faults, storm, until
+
+INPUTS = [f"/inputs-{n}/first" for n in range(8)]
+
+
+def put_and_get(cluster):
+    def put_and_get(turn):
+        cluster.run("fs", "put", "-", f"/written/{turn}", input=str(turn))
+        assert cluster.run("fs", "get", f"/written/{turn // 2}", "-").stdout == str(turn // 2)
+
+    return put_and_get
+
+
+def test_no_call_fails_and_no_task_is_rerun_in_a_rolling_restart(cluster):
+    client = cluster.client()
+
+    def mail(turn):
+        client.mailbox("box").send(str(turn))
+        with client.mailbox("box").receive() as step:
+            assert [letter.body for letter in step.letters] == [b"%d" % turn]
+
+    def function(turn):
+        with client.executor() as executor:
+            assert executor.submit(abs, -turn).result() == turn
+
+    def query(turn):
+        cluster.run("sql", "select count(*) from tasks")
+
+    def through_the_mount(turn):
+        (mount / "note").write_text(str(turn))
+        assert (mount / "note").read_text() == str(turn)
+
+    with cluster.mounted("mount") as mount:
+        clients = put_and_get(cluster), mail, function, query, through_the_mount
+        storm(cluster, *clients, least=10, faults=[faults.rolling_restart] * 3, reruns=False)
+
+
+@pytest.fixture
+def outage(unstarted):
+    """Two stores of six are dead: the majority of some partitions, but not of the map's or the root's."""
+    cluster = unstarted.start(6, partitions=6)
+    for path in INPUTS:
+        cluster.run("fs", "put", "-", path, input="sealed")
+    readers = [{"id": f"t{n}", "group": f"g{n}", "sim": {"reads": INPUTS}} for n in range(60)]
+    cluster.run("run", cluster.job_file("readers", readers))
+    for store in cluster.stores[4:]:
+        store.kill()
+    silent = "select count(*) from nodes where role = 'store' and condition = 'silent'"
+    until(lambda: cluster.value(silent) == 2, "the map calls both silent")
+    return cluster
+
+
+def test_status_and_the_tables_of_stores_answer_without_a_majority(outage):
+    for more_dead in [[], outage.stores[:2]]:
+        for store in more_dead:
+            store.kill()
+        status = outage.run("status", check=False)
+        assert status.returncode == UNAVAILABLE and "no leader" in status.stderr
+        down = outage.value("select count(*) from nodes where role = 'store' and state = 'down'")
+        assert down == 2 + len(more_dead)
+        assert outage.value("select count(*) from partitions where leader is null") > 0
+        assert outage.value("select count(*) from replicas") == 3 * 13
+
+
+def test_new_work_keeps_off_a_partition_without_a_majority(outage):
+    night = outage.job_file("new", [{"id": f"t{n}", "group": f"g{n}", "sim": {}} for n in range(500)])
+    outage.run("run", night, "--name=new")
+    outage.run("verify", night, "--name=new", "--allow-reruns")
+    (outage.folder / "large").write_bytes(random.randbytes(20 << 20))
+    outage.run("fs", "put", outage.folder / "large", "/large")
+    reachable = [
+        it for it in INPUTS if outage.run("--timeout=1", "fs", "stat", it, check=False).returncode == 0
+    ]
+    assert len(reachable) >= 2
+    for path in reachable:
+        outage.run("fs", "put", "-", f"{path}-neighbour", input="a new name under a read lock")
+
+
+@pytest.mark.parametrize("workers", ["stopped", "running"])
+def test_a_backup_from_the_middle_of_a_job_can_be_restored(cluster, workers):
+    def done():
+        return cluster.value("select done from jobs")
+
+    def with_all_stores_stopped(action):
+        for store in cluster.stores:
+            store.stop()
+        outcome = [action(store) for store in cluster.stores]
+        for store in cluster.stores:
+            store.start()
+        cluster.await_health()
+        return dict(zip(cluster.stores, outcome))
+
+    night = cluster.night("night", 6000)
+    cluster.run("submit", night, "--name=night")
+    until(lambda: done() > 500, "the job is under way")
+    backup = with_all_stores_stopped(lambda store: store.copy_disk())
+    at_backup = done()
+    cluster.run("fs", "put", "-", "/later", input="is undone")
+    until(lambda: done() > at_backup + 500, "the job has gone on")
+
+    restarted = cluster.workers if workers == "stopped" else []
+    for worker in restarted:
+        worker.kill()
+    with_all_stores_stopped(lambda store: store.replace_disk(backup[store]))
+    for worker in restarted:
+        worker.start()
+    assert "later" not in cluster.run("fs", "ls", "/").stdout
+    cluster.run("job", "wait", "night")
+    cluster.run("verify", night, "--name=night", "--allow-reruns")
+
+
+def test_a_drained_worker_takes_no_more_tasks(cluster):
+    def drain(turn):
+        node = cluster.add_worker("--slots=4")
+        active = f"select worker from workers where node = '{node.name}' and state = 'active'"
+        [row] = until(lambda: cluster.rows(active), "the worker has come")
+        time.sleep(0.5)
+        node.may_end = True
+        cluster.rows(f"call drain_worker('{row['worker']}'); select 1")
+        drained[row["worker"]] = cluster.value(given.format(row["worker"]))
+
+    drained, given = {}, "select count(*) from tasks where worker = '{}'"
+    storm(cluster, drain, least=5, faults=faults.FAILOVERS * 2)
+    assert sum(drained.values()) > 0
+    assert all(cluster.value(given.format(worker)) <= tasks for worker, tasks in drained.items())
+
+
+def test_metrics_count_each_task_once(cluster):
+    storm(cluster, least=0, faults=faults.OF_STORES)
+    password = cluster.run("dashboard", "--password").stdout.strip()
+
+    def counted():
+        headers = {"Authorization": f"Bearer {password}"}
+        requests = [
+            urllib.request.Request(f"http://{it.http}/metrics", headers=headers) for it in cluster.members
+        ]
+        text = "".join(urllib.request.urlopen(request).read().decode() for request in requests)
+        return sum(map(float, re.findall(r"^tablestack_tasks_done_total\S* (\S+)", text, re.MULTILINE)))
+
+    done = cluster.value("select count(*) from tasks where state = 'done'")
+    assert done >= 1000
+    until(lambda: counted() == done, f"the metrics count {done} tasks")
+
+
+def test_five_replicas_bear_two_failures_and_refuse_at_three(unstarted):
+    cluster = unstarted.start(5, replicas=5)
+
+    def lose_two_disks(cluster, choose):
+        first = choose(range(4))
+        for store in cluster.stores[first : first + 2]:
+            store.kill()
+            store.replace_disk()
+        cluster.run("fs", "put", "--force", "-", "/with-three", input="saved")
+        for store in cluster.stores[first : first + 2]:
+            store.start()
+
+    def pause_three(cluster, choose):
+        one, two, three = cluster.stores[choose(range(3)) :][:3]
+        with one.paused(), two.paused(), three.paused():
+            for call in [("put", "-", "/with-two"), ("ls", "/")]:
+                assert cluster.run("--timeout=2", "fs", *call, check=False).returncode == UNAVAILABLE
+
+    storm(cluster, put_and_get(cluster), least=20, faults=[lose_two_disks, lose_two_disks, pause_three])

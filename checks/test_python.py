@@ -1,0 +1,99 @@
+"""Executors that stay connected through the faults, and are excused no error."""
+
+import concurrent.futures
+import random
+import subprocess
+import sys
+import time
+
+import pytest
+import tablestack
+
+from harness import storm
+
+SUBMITTER = """
+import itertools, sys, tablestack
+job = tablestack.Client().executor(sys.argv[1])
+for n in itertools.count():
+    job.options(id=str(n)).submit(pow, n, 2)
+    if n % 50 == 49:
+        job.flush()
+        print(n + 1, flush=True)
+"""
+
+
+def test_a_named_job_outlives_its_program_with_no_gap(cluster):
+    client = cluster.client()
+
+    def submit_and_die(turn):
+        program = cluster.spawn("-c", SUBMITTER, f"j{turn}", program=sys.executable, stdout=subprocess.PIPE)
+        first = program.stdout.readline()
+        time.sleep(random.uniform(0, 0.05))
+        program.kill()
+        flushed = int((first + program.stdout.read()).split()[-1])
+        job = client.attach(f"j{turn}")
+        job.close()
+        results = sorted(future.result() for future in job.completed())
+        assert len(results) >= flushed and results == [n * n for n in range(len(results))]
+
+    storm(cluster, submit_and_die, least=5)
+
+
+def test_futures_get_their_results_large_values_and_exceptions(cluster):
+    client = cluster.client()
+
+    def use(turn):
+        with client.executor() as executor:
+            large = executor.submit(lambda: random.Random(turn).randbytes(2 << 20))
+            size, error = executor.submit(len, large), executor.submit(divmod, 1, 0)
+            skipped = executor.submit(abs, error)
+            assert list(executor.map(lambda n: n + turn, range(100))) == list(range(turn, turn + 100))
+            assert size.result() == 2 << 20 and large.result() == random.Random(turn).randbytes(2 << 20)
+            assert isinstance(error.exception(), ZeroDivisionError)
+            assert isinstance(skipped.exception(), tablestack.TaskSkipped)
+        time.sleep(0.2)
+
+    storm(cluster, use, least=5)
+
+
+def test_cancel_settles_all_futures_and_retry_gives_new_ones(cluster):
+    client = cluster.client()
+
+    def cancel(turn):
+        job = client.executor(f"cancelled-{turn}")
+        sleeper = job.submit(time.sleep, 3600)
+        futures = [sleeper, *(job.submit(repr, sleeper) for _ in range(20))]
+        job.flush()
+        job.cancel()
+        assert not concurrent.futures.wait(futures, 60).not_done
+        assert all(future.cancelled() for future in futures)
+        time.sleep(0.5)
+
+    def retry(turn):
+        job, path = client.executor(f"retried-{turn}"), f"/needed/{turn}"
+        reader = job.options(id="reader", reads=[path]).submit(lambda: tablestack.current_task().read(path))
+        assert job.wait().state == "failed"
+        with pytest.raises(tablestack.TaskFailed):
+            reader.result()
+        client.files.pipe(path, b"now it is there")
+        job.retry()
+        assert job.future("reader").result() == b"now it is there"
+
+    storm(cluster, cancel, retry, least=5)
+
+
+def test_a_function_whose_input_is_replaced_runs_again(cluster):
+    client = cluster.client()
+
+    def add_one(path):
+        task = tablestack.current_task()
+        task.write(path, str(int(task.read(path)) + 1), replace=True)
+
+    def count(turn):
+        path = f"/counters/{turn}"
+        client.files.pipe(path, b"0")
+        with client.executor() as executor:
+            list(executor.options(reads=[path]).map(add_one, [path] * 8))
+        assert client.files.cat_file(path) == b"8"
+
+    storm(cluster, count, least=5)

@@ -1,0 +1,146 @@
+//! The files that make a cluster: its authority, and a first credential for stores, workers, an observer
+//! and an administrator.
+
+use crate::Exit;
+use crate::global::ACCESS_FILE;
+use crate::issuer::Issuer;
+use anyhow::{Context, anyhow, ensure};
+use clap::value_parser;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::path::{Path, PathBuf};
+use tablestack_net::{Access, Authority, Role, private};
+use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_store::Settings;
+
+pub const STORE_FILE: &str = "store.toml";
+pub const OBSERVER_FILE: &str = "observer.toml";
+pub const WORKER_FILE: &str = "worker.toml";
+
+/// How a new cluster divides its rows, and how often it copies them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+pub struct Partitioning {
+    /// Copies of each partition [default: 3, or one on each store if there are fewer]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=9))]
+    pub replicas: Option<u16>,
+    /// Partitions for tasks, mail, names and small files [default: two for each store up to 64, at least 16, and at least one for each store]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
+    pub partitions: Option<u16>,
+    /// Partitions for the blocks of large files [default: two for each store, or one if they share a machine]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
+    pub bulk_partitions: Option<u16>,
+}
+
+/// What every store of a cluster starts from. Only its addresses may ever be edited.
+#[derive(Serialize, Deserialize)]
+pub struct StoreFile {
+    replicas: u16,
+    partitions: u16,
+    bulk_partitions: u16,
+    /// The hosts and zones of the initial stores, which decided where the replicas began.
+    places: Vec<Location>,
+    /// The stores' credential. It lists the initial stores, in the order of their numbers.
+    pub access: Access,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Location {
+    host: String,
+    zone: String,
+}
+
+impl StoreFile {
+    pub fn load(path: &Path) -> anyhow::Result<StoreFile> {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        // The parser's full report quotes the file, and so might quote the key.
+        let file: StoreFile = toml::from_slice(&bytes).map_err(|error| {
+            let (path, why) = (path.display(), error.message());
+            anyhow!("{path} is not a store's file ({why}); use the {STORE_FILE} that `tablestack init` wrote")
+        })?;
+        let (path, count) = (path.display(), file.places.len());
+        ensure!(
+            file.access.stores.len() == count,
+            "{path} must list {count} stores; others join with --join"
+        );
+        Ok(file)
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        Ok(private::write(path, toml::to_string(self)?.as_bytes())?)
+    }
+
+    pub fn map(&self) -> ClusterMap {
+        let store = |((number, address), place): ((u32, &String), &Location)| Store {
+            host: place.host.as_str().into(),
+            ..Store::new(NodeId(number), address, &place.zone)
+        };
+        let stores = (1..).zip(&self.access.stores).zip(&self.places).map(store).collect();
+        ClusterMap::bootstrap(stores, self.replicas.into(), self.partitions, self.bulk_partitions)
+    }
+}
+
+/// Prepares a store's data folder to bootstrap the cluster of the file at `config`, and returns whether it did.
+///
+/// A receipt beside that file outlasts the data folder. Without it, a flag left in every store's start
+/// script would begin a new and empty cluster on the day that no disk is mounted.
+pub fn prepare_once(config: &Path, settings: &Settings) -> anyhow::Result<bool> {
+    let receipt = receipt(config, settings.node);
+    let cluster = settings.access.cluster.as_bytes();
+    if fs::read(&receipt).is_ok_and(|bootstrapped| bootstrapped == cluster) {
+        return Ok(false);
+    }
+    private::write(&receipt, cluster).with_context(|| format!("cannot write {}", receipt.display()))?;
+    let bootstrapped = tablestack_store::bootstrap(settings);
+    if bootstrapped.is_err() {
+        fs::remove_file(&receipt)?;
+    }
+    Ok(bootstrapped.map(|()| true)?)
+}
+
+pub fn receipt(config: &Path, node: NodeId) -> PathBuf {
+    config.with_file_name(format!("{}.bootstrapped", store_name(node.0)))
+}
+
+pub fn store_name(number: u32) -> String {
+    Store::name_of(NodeId(number)).into()
+}
+
+/// Writes a new cluster's files, over any that are there.
+pub fn write_credentials(
+    folder: &Path,
+    stores: Vec<String>,
+    zones: &[String],
+    partitioning: Partitioning,
+) -> anyhow::Result<()> {
+    let count = u16::try_from(stores.len()).unwrap_or(u16::MAX).min(4096);
+    let replicas = partitioning.replicas.unwrap_or(count.min(3));
+    if replicas > count {
+        return Err(Exit::Usage.because(format!("{replicas} replicas need as many stores, not {count}")));
+    }
+    let authority = Authority::generate()?;
+    let place = |(position, address): (usize, &String)| Location {
+        host: Store::host_of(address).into(),
+        zone: zones.get(position).cloned().unwrap_or_default(),
+    };
+    let places: Vec<_> = stores.iter().enumerate().map(place).collect();
+    // A partition has one connection to each follower, and that alone does not fill a network's link.
+    let bulk_each = if places.iter().all(|place| place.host == places[0].host) { 1 } else { 2 };
+    let store_file = StoreFile {
+        places,
+        replicas,
+        partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
+        bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.saturating_mul(bulk_each).max(2)),
+        access: authority.issue(Role::Store, stores.clone())?,
+    };
+    let write = || {
+        private::create_folder(folder)?;
+        let mut issuer = Issuer::new(folder, authority);
+        issuer.record(STORE_FILE, &store_file.access)?;
+        store_file.save(&folder.join(STORE_FILE))?;
+        issuer.issue(Role::Worker, WORKER_FILE, stores.clone())?;
+        issuer.issue(Role::Observer, OBSERVER_FILE, stores.clone())?;
+        issuer.issue(Role::Admin, ACCESS_FILE, stores).map(drop)
+    };
+    write().with_context(|| format!("cannot write the credentials to {}", folder.display()))
+}

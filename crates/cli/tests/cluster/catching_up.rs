@@ -1,0 +1,230 @@
+//! A replica that the log has left behind: what it is sent, how fast, and what `status` says meanwhile.
+
+use crate::harness::*;
+use crate::recovery::{CHECKPOINT_OFTEN, rebuild_from};
+use serde_json::json;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use tablestack_protocol::limits::MAX_FRAME_BYTES;
+
+const MIB: usize = 1 << 20;
+const FILE_BYTES: usize = 4 * MIB;
+/// The partition that has the blocks of large files.
+const BULK: usize = 2;
+
+/// It keeps so little log that a store which misses two files needs a checkpoint.
+fn start(flags: &[&str]) -> Cluster {
+    let small = ["--partitions=1", "--bulk-partitions=1", "--workers=0", CHECKPOINT_OFTEN, "--kept-log=2M"];
+    Cluster::start(&[&small, flags].concat())
+}
+
+fn put(cluster: &Cluster, number: u64) {
+    let arguments = ["fs", "put", "-", &format!("/{number}"), "--force"];
+    cluster.run_with_input(&arguments, &noise(number, FILE_BYTES)).ok();
+}
+
+fn follower(cluster: &Cluster, partition: usize) -> &'static str {
+    let leader = cluster.leader(partition);
+    STORES.into_iter().find(|&store| store != leader).unwrap()
+}
+
+/// A follower of the bulk partition, once it has all that was saved.
+fn follower_with_all(cluster: &Cluster) -> &'static str {
+    let store = follower(cluster, BULK);
+    let goal = cluster.status()["partitions"][BULK]["committed"].as_u64();
+    eventually("every replica has all blocks", || {
+        let status = cluster.status();
+        let replicas = status["partitions"][BULK]["replicas"].as_array().unwrap();
+        replicas.iter().all(|replica| replica["committed"].as_u64() > goal)
+    });
+    store
+}
+
+fn kill_follower(cluster: &Cluster) -> &'static str {
+    let store = follower_with_all(cluster);
+    cluster.kill(&[store]);
+    store
+}
+
+/// Puts files until the leader has written two more checkpoints, and so has dropped its log. Returns the next number.
+fn outrun_the_log(cluster: &Cluster, mut number: u64) -> u64 {
+    let manifest = cluster.node(&cluster.leader(BULK)).data.join(format!("checkpoints/{BULK}/manifest"));
+    for _ in 0..3 {
+        let before = fs::read(&manifest).ok();
+        put(cluster, number);
+        number += 1;
+        eventually("there is another checkpoint", || fs::read(&manifest).ok() != before);
+    }
+    number
+}
+
+/// How many bytes of one kind came with each checkpoint of a partition.
+fn received(cluster: &Cluster, store: &str, partition: usize, field: &str) -> Vec<usize> {
+    let (log, partition) = (cluster.log(store), format!("partition={partition} "));
+    let lines =
+        log.lines().filter(|line| line.contains("received a checkpoint") && line.contains(&partition));
+    let values = lines.flat_map(str::split_whitespace).filter_map(|word| word.strip_prefix(field));
+    values.map(|bytes| bytes.parse().unwrap()).collect()
+}
+
+fn blob_log_received(cluster: &Cluster, store: &str) -> Vec<usize> {
+    received(cluster, store, BULK, "blob_log_bytes=")
+}
+
+/// Spoils two blocks at the start of a store's blob log.
+fn damage_two_blocks(cluster: &Cluster, store: &str) {
+    let blob_log = fs::File::options().write(true).open(&segments(cluster, store)[0]).unwrap();
+    blob_log.write_all_at(b"rot", 100).unwrap();
+    blob_log.write_all_at(&[0; 4096], FILE_BYTES as u64 + 100).unwrap();
+}
+
+fn segments(cluster: &Cluster, store: &str) -> Vec<PathBuf> {
+    files_under(&cluster.node(store).data.join(format!("blob_logs/{BULK}")))
+}
+
+/// The segments in which a store has the blocks of a file, and their offsets.
+fn blocks_of(cluster: &Cluster, store: &str, number: u64) -> Vec<(PathBuf, u64)> {
+    let read = |segment| (fs::read(&segment).unwrap(), segment);
+    let segments: Vec<_> = segments(cluster, store).into_iter().map(read).collect();
+    let find = |block: &[u8]| {
+        segments.iter().find_map(|(bytes, segment)| {
+            let index = bytes.chunks(MIB).position(|chunk| chunk == block)?;
+            Some((segment.clone(), (index * MIB) as u64))
+        })
+    };
+    noise(number, FILE_BYTES).chunks(MIB).filter_map(find).collect()
+}
+
+/// Puts files until a follower has got two by the log alone. Returns that follower, and the next number.
+fn put_two_without_a_checkpoint(cluster: &Cluster, mut number: u64) -> (&'static str, u64) {
+    let mut store = follower_with_all(cluster);
+    eventually("a follower has kept up", || {
+        let before = (store, blob_log_received(cluster, store));
+        (number..number + 2).for_each(|number| put(cluster, number));
+        number += 2;
+        store = follower_with_all(cluster);
+        before == (store, blob_log_received(cluster, store))
+    });
+    (store, number)
+}
+
+/// How many extents a store has fetched by itself.
+fn mended(cluster: &Cluster, store: &str) -> usize {
+    let log = cluster.log(store);
+    let count =
+        |line: &str| line.split_once("mended ")?.1.split_once(" damaged extents")?.0.parse::<usize>().ok();
+    log.lines().filter_map(count).sum()
+}
+
+/// The refill after a start races with the transfer, so a damaged block comes by either, or by both.
+#[test]
+fn a_store_that_was_down_is_sent_only_the_bytes_that_are_new_or_damaged() {
+    let cluster = start(&[]);
+    (0..10).for_each(|number| put(&cluster, number));
+    let saved = outrun_the_log(&cluster, 10);
+    let store = kill_follower(&cluster);
+    let all = outrun_the_log(&cluster, saved);
+    damage_two_blocks(&cluster, store);
+
+    cluster.heal();
+    let (received, new) = (blob_log_received(&cluster, store), (all - saved) as usize * FILE_BYTES);
+    let sent_again = (0..=2).find(|blocks| received.iter().sum::<usize>() == new + blocks * MIB);
+    let mended = mended(&cluster, store);
+    assert!(mended <= 2 && sent_again.is_some_and(|blocks| blocks + mended >= 2), "{received:?}, {mended}");
+    rebuild_from(&cluster, store);
+    assert!((0..all).all(|number| cluster.get(&format!("/{number}")) == noise(number, FILE_BYTES)));
+}
+
+/// A store that is only paused has no refill afterwards, so the transfer must find the damage. It does not read again
+/// what an earlier transfer has verified, so the damage is in files that came after any such.
+#[test]
+fn a_checkpoint_brings_the_blocks_that_its_receiver_has_damaged() {
+    let cluster = start(&[]);
+    (0..10).for_each(|number| put(&cluster, number));
+    let (store, saved) = put_two_without_a_checkpoint(&cluster, outrun_the_log(&cluster, 10));
+    let last_files = || [saved - 2, saved - 1].map(|number| blocks_of(&cluster, store, number));
+    let intact = last_files();
+    assert!(intact.iter().all(|blocks| blocks.len() == FILE_BYTES / MIB));
+    cluster.pause(store);
+    // Its sockets take some of these.
+    let all = outrun_the_log(&cluster, outrun_the_log(&cluster, saved));
+    for (blocks, rot) in intact.iter().zip([&b"rot"[..], &[0; 4096]]) {
+        let (segment, offset) = &blocks[0];
+        fs::File::options().write(true).open(segment).unwrap().write_all_at(rot, offset + 100).unwrap();
+    }
+
+    let earlier = blob_log_received(&cluster, store).len();
+    cluster.resume(store);
+    eventually("it has been sent a checkpoint", || blob_log_received(&cluster, store).len() > earlier);
+    assert_eq!(last_files(), intact);
+    let sent: usize = blob_log_received(&cluster, store)[earlier..].iter().sum();
+    assert!(sent <= (all - saved) as usize * FILE_BYTES + 2 * MIB, "{sent}");
+}
+
+/// At its rate alone, each transfer would take so long that the log was gone again by its end.
+#[test]
+fn a_store_catches_up_while_clients_write_far_faster_than_the_catch_up_rate() {
+    let cluster = start(&["--catch-up-rate=1M"]);
+    let store = kill_follower(&cluster);
+    let saved = outrun_the_log(&cluster, 0);
+    let has_caught_up = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let began = std::time::Instant::now();
+            let numbers = (0..saved).cycle().take_while(|_| began.elapsed() < DEADLINE * 2);
+            numbers
+                .take_while(|_| !has_caught_up.load(Ordering::Relaxed))
+                .for_each(|number| put(&cluster, number));
+        });
+        cluster.heal();
+        let committed = |replica: &serde_json::Value| replica["committed"].as_u64();
+        let goal = committed(&cluster.status()["partitions"][BULK]);
+        eventually("it follows the log", || {
+            let status = cluster.status();
+            status["partitions"][BULK]["replicas"].as_array().unwrap().iter().all(|it| committed(it) > goal)
+        });
+        has_caught_up.store(true, Ordering::Relaxed);
+    });
+    assert!(!blob_log_received(&cluster, store).is_empty());
+    assert!(!cluster.log(store).contains("no replica in reach has them"));
+}
+
+/// A store that has only been paused goes on voting.
+#[test]
+fn status_fails_and_names_a_replica_that_votes_but_is_behind() {
+    let cluster = start(&["--catch-up-rate=1M"]);
+    let store = follower(&cluster, BULK);
+    cluster.pause(store);
+    // These take longer to send than the test waits.
+    (0..DEADLINE.as_secs() / 3).for_each(|number| put(&cluster, number));
+    outrun_the_log(&cluster, DEADLINE.as_secs());
+    cluster.resume(store);
+    let words = format!("partition {BULK}: {store} is catching up, and is ");
+    eventually("status says that it is behind", || cluster.run(&["status"]).stderr.contains(&words));
+    cluster.run(&["status"]).fails(1, "");
+}
+
+/// The rows of 64 tasks share a page. Long tasks have sections, and large pages have pieces: either is enough here.
+#[test]
+fn an_emptied_store_is_rebuilt_though_a_page_is_larger_than_a_frame() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0"]);
+    let text = |seed| {
+        noise(seed, 4_400_000).into_iter().map(|byte| char::from(b'0' + byte % 43)).collect::<String>()
+    };
+    let line =
+        |number| json!({"id": format!("{number}"), "group": "all", "exec": {"argv": ["true", text(number)]}});
+    cluster.with_job("submit", "long", (0..64).map(line)).ok();
+    let checkpoint = cluster.node(&cluster.leader(1)).data.join("checkpoints/1/manifest");
+    eventually("there is a checkpoint", || checkpoint.exists());
+    let store = follower(&cluster, 1);
+    // The first that it is sent may date from the middle of the submission.
+    eventually("it is rebuilt from a checkpoint with all the lines", || {
+        cluster.wipe(store);
+        cluster.heal();
+        let pages = received(&cluster, store, 1, "page_bytes=");
+        *pages.last().expect("it was fed from the log") > MAX_FRAME_BYTES
+    });
+}

@@ -1,0 +1,95 @@
+//! Stores that were removed boot again, from disks that do not know it.
+
+use crate::driving::Background;
+use crate::harness::*;
+use std::fs;
+
+const CURRENT: [&str; 3] = ["store-4", "store-5", "store-6"];
+
+impl Cluster {
+    /// `/file` is `new`. The initial stores' folders `old-1` and `old-2` have `old`, and `old-3` is empty. The access
+    /// file lists all six stores, and `initial_stores.toml` only the initial stores.
+    fn with_initial_stores_retired() -> Cluster {
+        let cluster =
+            Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1", "--replica-threads=1"]);
+        cluster.put("/file", b"old");
+        cluster.down().ok();
+        [1, 2].iter().for_each(|node| cluster.copy_folder(&format!("store-{node}"), &format!("old-{node}")));
+        fs::copy(cluster.path("access.toml"), cluster.path("initial_stores.toml")).unwrap();
+        cluster.heal();
+        cluster.up_with(&["--add-stores=3"]).ok();
+        cluster.run(&["node", "remove", "store-1", "store-2", "store-3"]).ok();
+        eventually("they have exited", || !STORES.iter().any(|it| is_running(cluster.node(it).pid.unwrap())));
+        cluster.run_with_input(&["fs", "put", "--force", "-", "/file"], b"new").ok();
+        cluster
+    }
+
+    fn boot_retired(&self) -> [Background; 3] {
+        [1, 2, 3].map(|node| self.start_store_on(node, &format!("old-{node}")))
+    }
+
+    fn read_as_initial_stores_know_it(&self) -> Outcome {
+        self.run(&["fs", "get", "/file", "-", "--timeout=1", "--cluster", &self.path("initial_stores.toml")])
+    }
+}
+
+#[test]
+fn the_cluster_tells_them_and_they_exit() {
+    let cluster = Cluster::with_initial_stores_retired();
+    for mut store in cluster.boot_retired() {
+        eventually("it has exited", || store.0.try_wait().unwrap().is_some());
+        assert_eq!(store.0.wait().unwrap().code(), Some(2));
+    }
+    assert_eq!(cluster.get("/file"), b"new");
+}
+
+#[test]
+fn they_serve_no_client_that_knows_of_a_store_which_it_cannot_reach() {
+    let cluster = Cluster::with_initial_stores_retired();
+    cluster.kill(&CURRENT);
+    let _retired = cluster.boot_retired();
+    // Nothing can tell this client, or them.
+    eventually("they have revived", || cluster.read_as_initial_stores_know_it().stdout == b"old");
+
+    let join = ["store", "--config", &cluster.path("store.toml"), "--data", &cluster.path("newcomer")];
+    let join = [&join[..], &["--join=127.0.0.1:1"]].concat();
+    for command in [
+        &["fs", "get", "/file", "-"][..],
+        &["fs", "mkdir", "/lost"],
+        &["sql", "select count(*) from files"],
+        &["dashboard"],
+        &["status"],
+        &["node", "abandon"],
+        &join,
+    ] {
+        cluster.run(&[command, &["--timeout=3"]].concat()).fails(3, "may be retired ones");
+    }
+}
+
+#[test]
+fn a_client_that_can_reach_both_takes_the_current_stores() {
+    let cluster = Cluster::with_initial_stores_retired();
+    cluster.put("/another", b"");
+    CURRENT.iter().for_each(|store| cluster.pause(store));
+    let _retired = cluster.boot_retired();
+    eventually("they have revived", || cluster.read_as_initial_stores_know_it().stdout == b"old");
+    // They answer first, and until then nobody has told them.
+    let asked = [&["fs", "get", "/file", "-"][..], &["sql", "--json", "select count(*) as n from files"]];
+    let [file, count] = std::thread::scope(|scope| {
+        let asking = asked.map(|command| scope.spawn(|| cluster.run(command).ok()));
+        cluster.run(&["status", "--timeout=2"]).fails(3, "may be retired ones");
+        CURRENT.iter().for_each(|store| cluster.resume(store));
+        asking.map(|asking| asking.join().unwrap())
+    });
+    assert_eq!(file.text(), "new");
+    assert!(count.text().contains('2'), "{}", count.text());
+}
+
+#[test]
+fn a_listed_store_that_is_only_dead_keeps_no_client_out() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    cluster.put("/file", b"kept");
+    cluster.pause("store-1");
+    assert_eq!(cluster.get("/file"), b"kept");
+    cluster.run(&["sql", "select 1"]).ok();
+}

@@ -1,0 +1,41 @@
+//! What a store passes on for others, and what it does not.
+
+use super::Line;
+use crate::harness::{Cluster, eventually};
+use tablestack_net::{ConnectError, Connector, Role};
+use tablestack_protocol::cluster::StoreStatus;
+use tablestack_protocol::frames::Ask;
+use tablestack_protocol::limits::MAX_OBSERVER_TUNNELS;
+use tablestack_protocol::{NodeId, Refusal, codec};
+
+#[test]
+fn tunnels_lead_only_to_other_stores_lend_no_rights_and_are_bounded_and_revoked() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (rogue, honest) = (cluster.issue(Role::Observer, "rogue"), cluster.issue(Role::Observer, "honest"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let open = |access, to| {
+        let connector = Connector::new(access).unwrap();
+        let connection = runtime.block_on(connector.connect_through(&rogue.stores[0], NodeId(to)))?;
+        Ok::<_, ConnectError>(Line { connection, last_id: 0 })
+    };
+    assert!(open(&honest, 1).is_err() && open(&honest, 4).is_err());
+
+    let mut lines: Vec<_> = (0..MAX_OBSERVER_TUNNELS).map(|_| open(&rogue, 2).unwrap()).collect();
+    let status = runtime.block_on(lines[0].ask(Ask::Status { known_map: 0 })).unwrap();
+    let status: StoreStatus = codec::decode(&status).unwrap();
+    assert_eq!(status.node, NodeId(2));
+    let imposed = runtime.block_on(lines[0].ask(Ask::Impose(status.map.into())));
+    assert!(matches!(imposed, Err(Refusal::Forbidden { .. })));
+
+    assert!(matches!(open(&rogue, 3), Err(ConnectError::Refused(Refusal::Full(_)))));
+    assert!(open(&honest, 3).is_ok());
+    lines.pop();
+    eventually("a closed tunnel's place is free", || open(&rogue, 3).is_ok());
+
+    // So that it is the first store that ends them.
+    cluster.pause("store-2");
+    cluster.run(&["credentials", "revoke", "rogue"]).ok();
+    lines.iter_mut().for_each(|line| assert!(runtime.block_on(line.ends())));
+    assert!(matches!(open(&rogue, 3), Err(ConnectError::Refused(Refusal::Revoked(_)))));
+    cluster.resume("store-2");
+}

@@ -1,0 +1,81 @@
+-- One query to a line. Each must have PostgreSQL's answer, or fail there too if it says so.
+select to_char(timestamp '2027-01-02 03:04:05', 'YYYY-MM-DD HH24:MI')
+select (timestamptz '2027-07-01 02:00:00+00' at time zone 'America/New_York')::date
+select (2 ^ 10)::int
+select 2.7::int
+select 9223372036854775807 + 1 -- fails
+select 1.0 / 0 -- fails
+select extract(epoch from interval '1 day 2 hours')::int
+select extract(minute from timestamp '2027-01-02 03:04:05' - timestamp '2027-01-02 01:00:00')::int
+select date '2027-01-10' - date '2027-01-01'
+select extract(dow from date '2027-01-03')::int
+select round(2.5)::int
+select substr('abcdef', 0, 3)
+select 'a' || null is null
+select log(100)::int
+select 7 / 2
+
+select 2147483647 + n from stored -- fails
+select sum(9223372036854775807 - slots), avg(slots), sum(slots::int) from tasks
+select sum(9223372036854775807 - slots)::bigint from tasks -- fails
+select abs(-9223372036854775807 - slots) from tasks where slots = 1 -- fails
+select -(-32767 - slots)::int2 from tasks where slots = 1 -- fails
+select count(*) from tasks where 1 / (slots - 7) > 0 -- fails
+select count(*) from tasks where slots::float8 / (slots - 7) > 0 -- fails
+select sum(f * 1e308) from stored -- fails
+select sum(case when slots <> 7 then 100 / (slots - 7) end) from tasks
+select -2 ^ 2, 2 ^ 3 ^ 2, -2147483648, 1 is distinct from 1 or true, not 1 = 2, 'a' || 1 + 2
+select 0.1 + 0.2, 1 / 3.0, 0.1::float8 + 0.2, 1e23::float8, round(100.0 * 7 / nullif(9, 0), 1), 5 % -3
+select 1 union select 2.5
+select 10k -- fails
+select slots::text from tasks order by slots limit 3
+select * from (select slots::text from tasks order by slots limit 3) first
+select -slots as slots, id from tasks order by slots limit 3
+select id, sum(slots) as slots from tasks group by id order by sum(slots) desc limit 3
+select n from edges where 1 not in (select i4 from stored)
+select id from tasks where slots not in (select n from edges) and (slots in (select i4 from edges) or slots > 18)
+select n from stored where i2 not in (2, 1, 5, null) and i2 in (3, 7, 8, 9)
+select pg_size_pretty(sum(slots * 1000000)), round(avg(slots), 2), round(avg(slots::float8)::numeric, 2) from tasks
+select percentile_cont(0.99) within group (order by f), round(stddev(f)::numeric, 6) from stored
+select date_trunc('hour', tz), count(*), max(tz) - min(ts), avg(v) from stored group by 1
+select date_bin('5 minutes', tz, '2000-01-01'), to_char(tz at time zone 'Europe/Paris', 'Dy DD Mon HH24:MI') from stored
+select to_char(v, 'DD HH24:MI:SS'), date_trunc('second', v / 7), extract(epoch from v), v > '1 day' from stored
+select split_part(s, '/', -1), substring(s from '[0-9]+$'), regexp_replace(s, '[0-9]+', 'N', 'g'), s ~ '^t1' from stored
+select d, count(*) from edges where n <> 2 group by d order by d desc limit 9
+select distinct f * 2 as twice from stored order by twice limit 5
+select distinct on (b) b, n, v from stored order by b, v desc limit 9
+select n, sum(i8) over (order by n), avg(d) over (order by n rows 2 preceding), tz - lag(tz) over (order by n) from stored
+select round(avg(n) / avg(avg(n)) over (), 2) from stored group by b
+select b, i2 + 1, grouping(b), count(*) from stored group by rollup (b, i2 + 1)
+select n from stored where d > (select avg(d) from stored) and exists (select 1 from edges where edges.i4 = stored.i8)
+select n from stored where n in (select d from edges) order by 1 limit 2 + 1 offset 0
+select id, null as size from tasks union all select id, slots from tasks
+select count(*), sum(g) from generate_series(1, 2 * 50, 3) g
+select g, g::date from generate_series(timestamptz '2027-01-31', '2027-05-01', interval '1 month') t(g)
+with recursive t(n, half) as (select 1, 1.0 union all select n + 1, half / 2 from t where n < 5) select * from t
+select string_agg(upper(chr(c)) || lower(chr(c)), '' order by c) from generate_series(1, 400) c
+select upper('ᾀᾳß')
+select now() = current_timestamp, now() - interval '1 hour' < now(), current_date = now()::date
+select * from (select id from tasks order by slots desc) v limit 2
+with v as (select id from tasks order by slots desc) select * from v limit 2
+select string_agg(distinct id, ',') from tasks
+select id, rank() over w from tasks window w as (partition by slots % 2 order by slots)
+select id from tasks t where exists (select 1 from tasks u where u.slots = 2 * t.slots limit 1) order by id
+select id from tasks t where slots in (select max(slots) from tasks)
+with sample as (select id from tasks order by random() limit 5) select count(id) from sample
+select count(*) from tasks a join tasks b -- fails
+select id, a.slots from tasks z left join (select * from tasks where slots = 1) a using (id)
+select id, n from tasks t left join lateral (select count(*) as n from tasks u where u.id = t.id) v on n > 0
+select id, rank() over (order by slots) from tasks t where exists (select 1 from tasks u where u.slots = 2 * t.slots)
+select count(*) from (select id from tasks order by slots) v
+
+select sum(slots) from (select slots from (select slots from tasks order by slots desc offset 3) v order by -slots % 7, 1 limit 5) w
+select string_agg(id, '' order by id) from (select distinct on (slots % 5) id from tasks order by slots % 5 desc, id offset 3) v
+select n, k from (select 'x' as k, slots % 2 as n from tasks) v group by cube (n, k) order by k nulls first, n limit 9
+select k, count(*) from (select 1 as k) one right join tasks on slots % 2 = k group by k
+select count(*) from stored x join stored y on x.b is not distinct from y.b join stored z on z.n = y.n
+select count(*) from tasks having (select max(slots) from tasks) > 99
+select id, n from tasks left join (select count(distinct slots) as n from tasks) v on false
+select v.b, count(*) from tasks left join (select b, count(*) as n from stored group by b) v on slots = n group by v.b
+select v.b, n from tasks left join (select b, count(*) as n from stored group by b) v on slots = n order by 1, 2 limit 99
+select v.b, n from tasks left join (select b, count(*) as n from stored group by b) v on slots = n order by 1, 2 desc limit 99

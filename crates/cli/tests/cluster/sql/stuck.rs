@@ -1,0 +1,126 @@
+//! The recipes of `docs/sql.md` that find what is stuck, on a cluster that is.
+
+use super::cookbook::follow_recipes;
+use crate::driving::FOR_EVER;
+use crate::harness::Cluster;
+use std::thread;
+use tablestack_protocol::codec::Encoded;
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::jobs::OpenJob;
+use tablestack_protocol::tasks::{NewTask, Outputs, Spec, Submit, Work};
+use tablestack_protocol::{JobId, PartitionId, Path, TaskNumber};
+
+/// Each of these has a store to itself.
+const HOME: PartitionId = PartitionId(1);
+const HOLDER: PartitionId = PartitionId(2);
+const WAITER: PartitionId = PartitionId(3);
+const DOWN: PartitionId = PartitionId(4);
+
+const ANSWERS: [(&str, &str); 5] = [
+    (
+        "What does each task wait for?",
+        "align|ready|names|0|0\nnext|ready|slots|0|0\npublish|waiting|tasks|1|0\nreport|waiting|messages|0|2",
+    ),
+    ("Which name does this task wait for, and which partition has it?", "start|genome|read|[2]|t|1|"),
+    ("Who holds this name, and who wants it?", "[2]|t|2|write|f|call|||"),
+    ("What does that holder wait for?", "old|write|4"),
+    ("Which stream is behind?", "2|4|"),
+];
+
+/// A rename has taken `/reference/genome` from its home, and waits for its target, whose home is down. A task wants to
+/// read that file.
+#[test]
+fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
+    let cluster = Cluster::start(&["--stores=5", "--replicas=1", "--bulk-partitions=2", "--workers=0"]);
+    let job = cluster.with_client(async |client| {
+        client.call(HOME, touch("/reference/genome")).await?;
+        client.call(DOWN, touch("/archive/other")).await?;
+        // This brings the name `/archive` home from the partition that made it.
+        client.call(HOME, Transact { ops: vec![FileOp::Stat { path: path("/archive") }] }).await?;
+        Ok(client.call(PartitionId::MAP, OpenJob { name: "night".into(), block_lines: 1 }).await?.id)
+    });
+    let down = cluster.leader(DOWN.0.into());
+    cluster.kill(&[&down]);
+
+    thread::scope(|scope| {
+        let _heal = HealOnDrop(&cluster);
+        scope.spawn(|| cluster.with_client(async |client| Ok(client.call(HOLDER, rename()).await?)));
+        let mut session = cluster.session();
+        let locks = "select name, waiting from sys.lock_requests where partition_id = 2 and need = 'write' order by 1";
+        session.await_rows(locks, "genome|f\nold|t");
+
+        let _worker = cluster.start_worker(&["--slots=2"]);
+        submit(
+            &cluster,
+            job,
+            0,
+            "align",
+            Spec { reads: ["/reference/genome"].into_iter().collect(), ..nap() },
+        );
+        session.await_rows("select name from sys.lock_requests where partition_id = 3 and waiting", "genome");
+        session.await_rows(
+            "select requests <> '[]' from sys.lent_names where partition_id = 1 and name = 'genome'",
+            "t",
+        );
+        submit(&cluster, job, 1, "first", nap());
+        submit(&cluster, job, 2, "save", writing("/archive/new"));
+        let parked = "select purpose, job, task from parked where partition_id = 3 order by 1";
+        session.await_rows(parked, "commit|night|save\nstart|night|align");
+        session.await_rows("select sum(slots) from leases where partition_id = 3", "2");
+        submit(&cluster, job, 3, "next", nap());
+        submit(&cluster, job, 4, "publish", Spec { after: 1, ..nap() });
+        submit(&cluster, job, 5, "report", Spec { messages: 2, ..nap() });
+
+        follow_recipes(&mut session, "Finding what is stuck", &ANSWERS);
+        let in_transit = "select distinct messages from sys.outbox_batches where partition_id <> 4";
+        assert_eq!(session.query(in_transit), "<secret>");
+        assert!(session.fails("select * from sys.loans", "57P03").contains("partition 4"));
+    });
+}
+
+/// Lets the rename end, also when the test has failed.
+struct HealOnDrop<'a>(&'a Cluster);
+
+impl Drop for HealOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.heal();
+    }
+}
+
+fn path(text: &str) -> Path {
+    text.parse().unwrap()
+}
+
+fn touch(file: &str) -> Transact {
+    Transact { ops: vec![FileOp::Write { path: path(file), content: NewContent::Empty, replace: false }] }
+}
+
+fn rename() -> Transact {
+    Transact {
+        ops: vec![FileOp::Rename {
+            from: path("/reference/genome"),
+            to: path("/archive/old"),
+            replace: true,
+        }],
+    }
+}
+
+fn nap() -> Spec {
+    Spec {
+        work: Encoded::new(&Work::Sim { sleep_ms: FOR_EVER, outputs: Outputs::default() }),
+        ..Spec::default()
+    }
+}
+
+fn writing(file: &str) -> Spec {
+    let outputs = Outputs { writes: vec![(path(file), 1)], ..Outputs::default() };
+    Spec { work: Encoded::new(&Work::Sim { sleep_ms: 0, outputs }), ..Spec::default() }
+}
+
+/// A submitter would need every partition.
+fn submit(cluster: &Cluster, job: JobId, number: TaskNumber, id: &str, spec: Spec) {
+    let tasks = vec![NewTask { number, id: id.into(), slots: 1, spec }];
+    let chunk = Submit { job, chunk: number, tasks, edges: Vec::new() };
+    cluster.with_client(async |client| Ok(client.call(WAITER, chunk).await?));
+}

@@ -1,0 +1,106 @@
+//! Work goes on when workers and clients are cut from a store that the other stores still reach.
+
+use crate::harness::{DEADLINE, eventually, noise};
+use crate::web::get;
+use std::fs;
+use std::net::Ipv4Addr;
+use tablestack_faults::cluster::node::Programs;
+use tablestack_faults::cluster::{CLIENTS, Cluster, Size};
+use tablestack_net::Access;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+struct Scene {
+    cluster: Cluster,
+    runtime: Runtime,
+    folder: TempDir,
+}
+
+impl Scene {
+    /// Every store leads, and the workers have connections for a cut to silence.
+    fn new() -> Scene {
+        let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let programs = Programs::prepare(env!("CARGO_BIN_EXE_tablestack").as_ref(), folder.path()).unwrap();
+        let size = Size { stores: 3, store_flags: String::new(), partitions: 6, workers_in_a_process: 4 };
+        let cluster = runtime.block_on(Cluster::bootstrap(&programs, folder.path(), size, false)).unwrap();
+        runtime.block_on(async { cluster.nodes().for_each(|node| node.start().unwrap()) });
+        let scene = Scene { cluster, runtime, folder };
+        eventually("every store leads", || {
+            let status = scene.runtime.block_on(scene.cluster.status()).unwrap();
+            let leaders = || status["partitions"].as_array().into_iter().flatten().map(|it| &it["leader"]);
+            scene.cluster.stores.iter().all(|store| leaders().filter(|&it| *it == *store.name).count() > 1)
+        });
+        scene.work(1);
+        scene
+    }
+
+    #[track_caller]
+    fn run(&self, words: &str) -> String {
+        let words = format!("--timeout={} {words}", DEADLINE.as_secs());
+        let ran = async { tokio::time::timeout(DEADLINE, self.cluster.expect(&words)).await };
+        self.runtime.block_on(ran).expect(&words).unwrap()
+    }
+
+    /// Calls, uploads and fetches, by workers and by commands, on all partitions.
+    fn work(&self, seed: u64) {
+        let (path, bytes) = (|name| self.folder.path().join(name), noise(seed, 9 << 20));
+        fs::write(path("job"), self.run(&format!("generate night --tasks=300 --seed={seed}"))).unwrap();
+        self.run(&format!("run job --name=night{seed}"));
+        self.run(&format!("verify job --name=night{seed}"));
+        fs::write(path("in"), &bytes).unwrap();
+        self.run(&format!("fs put in /in{seed}"));
+        self.run(&format!("exec --input in=/in{seed} --output out=/out{seed} -- cp in out"));
+        self.run(&format!("fs get /out{seed} out{seed}"));
+        assert!(fs::read(self.folder.path().join(format!("out{seed}"))).unwrap() == bytes);
+    }
+
+    fn outsiders(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.cluster.workers.iter().map(|worker| worker.host).chain([CLIENTS])
+    }
+
+    fn cut_from(&self, store: usize) {
+        self.outsiders().for_each(|host| self.cluster.network.cut(host, self.cluster.stores[store].host));
+    }
+
+    fn metric(&self, store: usize, name: &str) -> u64 {
+        let mut only = Access::load(&self.folder.path().join("access.toml")).unwrap();
+        only.stores = vec![self.cluster.stores[store].advertised_address()];
+        only.save(&self.folder.path().join("only.toml")).unwrap();
+        let link = self.run("--cluster only.toml dashboard");
+        let password = self.run("--cluster only.toml dashboard --password");
+        let metrics = get(link.split('/').nth(2).unwrap(), "/metrics", password.trim()).body;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("tablestack_{name} ")));
+        value.unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Scene {
+    fn drop(&mut self) {
+        self.runtime.block_on(self.cluster.kill_all());
+    }
+}
+
+#[test]
+fn work_goes_round_silent_cuts_from_leaders_and_the_direct_way_when_they_heal() {
+    let scene = Scene::new();
+    scene.cut_from(0);
+    scene.work(2);
+    // This silences the tunnels through that store too.
+    scene.cut_from(1);
+    scene.work(3);
+    assert!(scene.metric(2, "tunnels") > 0);
+    let log = fs::read_to_string(scene.folder.path().join("store-3.log")).unwrap();
+    assert!(log.contains("only by a tunnel through this one"), "{log}");
+
+    scene.cluster.network.heal();
+    eventually("no tunnel is left", || (0..3).all(|store| scene.metric(store, "tunnels") == 0));
+    scene.work(4);
+}
+
+#[test]
+fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
+    let scene = Scene::new();
+    scene.outsiders().for_each(|host| scene.cluster.network.refuse(host, scene.cluster.stores[0].host));
+    scene.work(2);
+    assert!((1..3).any(|store| scene.metric(store, "tunnel_requests_total") > 0));
+}

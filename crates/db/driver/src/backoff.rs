@@ -1,0 +1,27 @@
+//! How long to wait before another try.
+
+use std::time::Duration;
+
+/// The slowest rate, in bytes a second, at which a large request is still given time to arrive.
+const SLOWEST_TRANSFER: f64 = 2e6;
+
+pub(crate) fn transfer_time(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOWEST_TRANSFER)
+}
+
+/// Exponential backoff: pauses that double from 2 ms to a quarter of a second, jittered so that clients don't move
+/// in step.
+#[derive(Default)]
+pub(crate) struct Backoff(u32);
+
+impl Backoff {
+    pub fn has_paused(&self) -> bool {
+        self.0 > 0
+    }
+
+    pub fn next(&mut self, random: u64) -> Duration {
+        let longest = 2_000 << self.0;
+        self.0 = (self.0 + 1).min(7);
+        Duration::from_micros(longest / 2 + random % (longest / 2))
+    }
+}

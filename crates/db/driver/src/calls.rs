@@ -1,0 +1,225 @@
+//! Typed calls and reads, each of which ends in an answer or a clear error.
+
+use crate::driver::Driver;
+use crate::error::{Error, Result};
+use crate::retry::{Errand, catch_up_with_epoch};
+use bytes::Bytes;
+use std::marker::PhantomData;
+use std::time::Duration;
+use tablestack_wire::builtin::AwaitAnswer;
+use tablestack_wire::cost::Class;
+use tablestack_wire::frames::Ask;
+use tablestack_wire::procedure::{Call, CallId, Invocation, Read};
+use tablestack_wire::{PartitionId, Refusal, codec};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// How long a leader holds a read that waits. A leader that stalls meanwhile is noticed this much later.
+const LONG_POLL: Duration = Duration::from_secs(1);
+
+/// What travels with a call, besides its arguments.
+#[derive(Clone, Default)]
+pub struct Envelope {
+    /// Bytes for the partition's blob log.
+    pub blob: Bytes,
+    /// Shows that the caller is the [subscriber](Call::subscriber) that the call names. That subscriber's news then
+    /// comes to [this driver](Driver::sibling_with_pushes).
+    pub proof: Bytes,
+    /// The call is not urgent, and may wait for an entry that is written anyway.
+    pub can_wait: bool,
+}
+
+/// An idempotent call that is encoded once, however often it is [made](Driver::call_prepared).
+pub struct Prepared<C> {
+    invocation: Invocation,
+    class: Class,
+    of: PhantomData<fn() -> C>,
+}
+
+impl<C: Call> Prepared<C> {
+    pub fn new(call: &C) -> Prepared<C> {
+        const { assert!(C::IDEMPOTENT, "any other call is encoded with its id") };
+        Prepared { invocation: Invocation::new(None, call), class: call.class(), of: PhantomData }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.invocation.0.len()
+    }
+}
+
+impl Driver {
+    /// Runs a stored procedure. However often it has to be sent, it takes effect at most once.
+    pub async fn call<C: Call>(&self, partition: PartitionId, call: C) -> Result<C::Output> {
+        self.send(partition, call, Envelope::default()).await
+    }
+
+    /// Like [`call`](Driver::call), for a caller that keeps the call, to repeat it after an error.
+    pub async fn call_prepared<C: Call>(
+        &self,
+        partition: PartitionId,
+        call: &Prepared<C>,
+    ) -> Result<C::Output> {
+        let ask = Envelope::default().around(partition, call.invocation.clone());
+        Ok(codec::decode(&Errand::new(self, partition).of_class(call.class).run(ask).await?)?)
+    }
+
+    /// Like [`call`](Driver::call), with bytes for the partition's blob log.
+    pub async fn call_with<C: Call>(
+        &self,
+        partition: PartitionId,
+        call: C,
+        blob: Bytes,
+    ) -> Result<C::Output> {
+        self.send(partition, call, Envelope { blob, ..Envelope::default() }).await
+    }
+
+    /// Like [`call`](Driver::call), with all that can travel with it.
+    pub async fn send<C: Call>(
+        &self,
+        partition: PartitionId,
+        call: C,
+        envelope: Envelope,
+    ) -> Result<C::Output> {
+        let class = Class::of(&call, envelope.blob.len());
+        let answer = if C::IDEMPOTENT {
+            let ask = envelope.around(partition, Invocation::new(None, &call));
+            drop(call);
+            Errand::new(self, partition).of_class(class).run(ask).await
+        } else {
+            self.send_with_id(partition, class, call, envelope).await
+        };
+        Ok(codec::decode(&answer?)?)
+    }
+
+    /// The call is encoded once for each id, however many tries that id has.
+    async fn send_with_id(
+        &self,
+        partition: PartitionId,
+        class: Class,
+        call: impl Call,
+        envelope: Envelope,
+    ) -> Result<Bytes> {
+        if class != Class::Lookup && partition != PartitionId::MAP {
+            catch_up_with_epoch(self).await;
+        }
+        let mut errand = Errand::new(self, partition).of_class(class);
+        loop {
+            let id = self.new_call_id();
+            let ask = envelope.clone().around(partition, Invocation::new(Some(id), &call));
+            match errand.run(ask).await {
+                Err(Error::Refused(Refusal::Parked)) => match self.await_answer(partition, id).await {
+                    // A lookup's answer is not kept for long, but a lookup is safe to repeat.
+                    Err(Error::OutcomeUnknown { cause, .. }) if class == Class::Lookup => {
+                        errand.pause(cause).await?
+                    }
+                    answer => return answer,
+                },
+                // No try can have been acted on, so this is still a new call, and may have a new id.
+                Err(Error::Refused(refusal @ Refusal::Forgotten)) => errand.pause(refusal).await?,
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn await_answer(&self, partition: PartitionId, id: CallId) -> Result<Bytes> {
+        let cause = match timeout(self.timeout(), self.wait_for(partition, AwaitAnswer { id })).await {
+            Ok(Ok(answer)) => return Ok(answer?),
+            Ok(Err(Error::Unavailable { cause, .. })) => cause,
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => Refusal::Parked.to_string(),
+        };
+        Err(Error::OutcomeUnknown { partition, cause })
+    }
+
+    /// A linearizable read: the leader answers only after it has confirmed that it still leads.
+    pub async fn read<R: Read>(&self, partition: PartitionId, read: R) -> Result<R::Output> {
+        let ask = Ask::Read { partition, read: Invocation::new(None, &read), wait_ms: 0 };
+        Ok(codec::decode(&Errand::new(self, partition).run(ask).await?)?)
+    }
+
+    /// Repeats a read until it is no longer refused with `NotYet`, for as long as the partition answers.
+    pub async fn wait_for<R: Read>(&self, partition: PartitionId, read: R) -> Result<R::Output> {
+        let wait_ms = LONG_POLL.as_millis() as u32;
+        let ask = Ask::Read { partition, read: Invocation::new(None, &read), wait_ms };
+        loop {
+            let asked_at = Instant::now();
+            match Errand::new(self, partition).run(ask.clone()).await {
+                // A leader with no room for another waiting read answers at once.
+                Err(Error::Refused(Refusal::NotYet)) => sleep_until(asked_at + LONG_POLL / 10).await,
+                answer => return Ok(codec::decode(&answer?)?),
+            }
+        }
+    }
+}
+
+impl Envelope {
+    fn around(self, partition: PartitionId, invocation: Invocation) -> Ask {
+        let Envelope { blob, proof, can_wait } = self;
+        Ask::Call { partition, can_wait, proof, invocation, blob }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::driver::Options;
+    use crate::network::{Connection, Network};
+    use futures::channel::mpsc;
+    use futures::future::{self, BoxFuture};
+    use futures::{FutureExt, SinkExt, StreamExt};
+    use std::io;
+    use std::sync::Arc;
+    use tablestack_wire::cluster::{ClusterMap, Store, StoreStatus};
+    use tablestack_wire::content::TouchUploads;
+    use tablestack_wire::frames::{Request, Response, Tell};
+    use tablestack_wire::{NodeId, Stamp, Time};
+
+    const STORE: NodeId = NodeId(1);
+
+    /// Leads to one store, which refuses the first call on a connection, and notes whether each call can wait.
+    struct RefusesOnce(Refusal, mpsc::UnboundedSender<bool>);
+
+    impl Network for RefusesOnce {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let map = ClusterMap::bootstrap(vec![Store::new(STORE, address, "")], 1, 1, 0);
+            let status = StoreStatus {
+                node: STORE,
+                map_version: map.version,
+                map,
+                replicas: Vec::new(),
+                short_of: None,
+            };
+            let (mut refusal, notes) = (Some(self.0.clone()), self.1.clone());
+            let respond = move |Request { id, ask, .. }| {
+                let answer = match ask {
+                    Ask::Call { can_wait, .. } => {
+                        notes.unbounded_send(can_wait).unwrap();
+                        refusal.take().map_or(Ok(Bytes::new()), Err)
+                    }
+                    _ => Ok(codec::encode(&status)),
+                };
+                Ok(Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } })
+            };
+            let (requests, received) = mpsc::unbounded();
+            let requests = Box::pin(requests.sink_map_err(io::Error::other));
+            future::ok(Connection { requests, responses: received.map(respond).boxed() }).boxed()
+        }
+    }
+
+    /// Whether a heartbeat can wait at its first try, which is refused, and at its second.
+    async fn tries_of_a_heartbeat(refusal: Refusal) -> Vec<bool> {
+        let (notes, noted) = mpsc::unbounded();
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let network = Arc::new(RefusesOnce(refusal, notes));
+        let driver = Driver::connect(network, &["store".into()], options).await.unwrap();
+        let envelope = Envelope { can_wait: true, ..Envelope::default() };
+        driver.send(PartitionId(1), TouchUploads { uploads: Vec::new() }, envelope).await.unwrap();
+        noted.take(2).collect().await
+    }
+
+    /// If it were hurried, a partition whose leader's clock is slow would never come to rest.
+    #[tokio::test(start_paused = true)]
+    async fn a_heartbeat_is_hurried_when_it_looks_for_its_leader_but_not_when_it_is_ahead_of_it() {
+        assert_eq!(tries_of_a_heartbeat(Refusal::NotLeader { leader: None }).await, [true, false]);
+        assert_eq!(tries_of_a_heartbeat(Refusal::Ahead { time: Time::default() }).await, [true, true]);
+    }
+}

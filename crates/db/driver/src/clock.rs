@@ -1,0 +1,78 @@
+//! A client's idea of the cluster's time and epoch.
+//!
+//! Every call carries both, and a leader logs the call only when its own clock has come that far. So a client's
+//! call is never dated before anything that the client has seen, and no global snapshot shows the call without its
+//! causes.
+
+use crate::lock::lock;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use tablestack_wire::{Epoch, Stamp, Time};
+use tokio::time::Instant;
+
+/// The newest epoch that any of several clients has heard of.
+#[derive(Clone, Default)]
+pub struct SharedEpoch(Arc<AtomicU64>);
+
+pub(crate) struct Clock {
+    origin: Instant,
+    reading: Mutex<Reading>,
+    epoch: SharedEpoch,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    running: tablestack_wire::Clock,
+    /// A clock that has run ahead of the stores' waits here for them, so that it never goes back.
+    paused_at: Time,
+}
+
+impl Clock {
+    pub fn new(epoch: SharedEpoch) -> Clock {
+        Clock { origin: Instant::now(), reading: Mutex::default(), epoch }
+    }
+
+    pub fn sibling(&self) -> Clock {
+        Clock { origin: self.origin, reading: Mutex::new(*lock(&self.reading)), epoch: self.epoch.clone() }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        let Reading { running, paused_at } = *lock(&self.reading);
+        Stamp { time: running.stamp(self.origin.elapsed()).time.max(paused_at), epoch: self.epoch() }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.epoch.0.load(SeqCst))
+    }
+
+    pub fn hear(&self, stamp: Stamp, now: Instant) {
+        lock(&self.reading).running.hear(stamp, now - self.origin);
+        // Thousands of drivers share the epoch, and a write to it would be felt by all.
+        if stamp.epoch > self.epoch() {
+            self.epoch.0.fetch_max(stamp.epoch.0, SeqCst);
+        }
+    }
+
+    /// Stands still until a store's clock, which shows `time` now, has caught up.
+    pub fn pause_for(&self, time: Time) {
+        let paused_at = self.stamp().time;
+        self.set(time, paused_at);
+    }
+
+    /// Gives up on a time that the stores will not reach soon.
+    pub fn set_back(&self, time: Time) {
+        self.set(time, Time::default());
+    }
+
+    fn set(&self, time: Time, paused_at: Time) {
+        let mut running = tablestack_wire::Clock::default();
+        running.hear(Stamp { time, ..Stamp::default() }, self.origin.elapsed());
+        *lock(&self.reading) = Reading { running, paused_at };
+    }
+
+    /// Sets the epoch to `current`, which the map partition has reported, if this clock still shows the `believed`
+    /// that it showed before asking. This can lower the epoch, but only after a restore.
+    pub fn correct_epoch(&self, believed: Epoch, current: Epoch) {
+        let _ = self.epoch.0.compare_exchange(believed.0, current.0, SeqCst, SeqCst);
+    }
+}

@@ -1,0 +1,114 @@
+//! Where to find each partition's leader, as far as anyone has said.
+//!
+//! All of this is hints. A wrong one costs a round trip, since only a real leader acts on a request.
+
+use crate::sightings::Sightings;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_wire::cluster::{ClusterMap, PartitionKind, StoreStatus};
+use tablestack_wire::{Name, NodeId, PartitionId};
+use tokio::time::Instant;
+
+/// However many requests are overdue, one store is asked for its status no more often than this.
+const SURVEY_GAP: Duration = Duration::from_millis(200);
+/// A survey also asks one store that the map does not name as a replica, no more often than this.
+const OUTSIDER_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    pub map: Arc<ClusterMap>,
+    pub sightings: Sightings,
+    hints: BTreeMap<PartitionId, Hint>,
+    surveyed: BTreeMap<NodeId, Instant>,
+    outsider_asked: Option<Instant>,
+    /// When the client last began to [confirm its map](crate::discovery). The lock is held while it does so.
+    pub confirmed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Hint {
+    leader: NodeId,
+    /// The highest term that a status has named. A store that speaks of an older one is behind.
+    term: u64,
+}
+
+/// One store, and which of the two connections to it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    pub address: Name,
+    /// Large transfers have a connection of their own, so that they never queue ahead of a heartbeat.
+    pub bulk: bool,
+}
+
+impl Directory {
+    pub fn learn(&mut self, status: StoreStatus) {
+        // A store with so old a map may be a retired one, which has leaders of its own.
+        if self.map.is_far_ahead_of(status.map_version) {
+            return;
+        }
+        self.sightings.note(&status);
+        if status.map.version > self.map.version {
+            self.hints.retain(|&partition, hint| status.map.holds(hint.leader, partition));
+            self.map = Arc::new(status.map);
+        }
+        for replica in status.replicas {
+            let Some(leader) = replica.leader else { continue };
+            if self.hints.get(&replica.partition).is_none_or(|hint| hint.term <= replica.term) {
+                self.hints.insert(replica.partition, Hint { leader, term: replica.term });
+            }
+        }
+    }
+
+    pub fn replicas(&self, partition: PartitionId) -> &[NodeId] {
+        self.map.partitions.get(&partition).map_or(&[], |partition| &partition.replicas)
+    }
+
+    pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
+        let hinted = self.hints.get(&partition).map(|hint| hint.leader);
+        hinted
+            .filter(|&node| self.map.stores.contains_key(&node) && !self.map.is_removed(node))
+            .or(self.replicas(partition).first().copied())
+    }
+
+    pub fn route(&self, node: NodeId, bulk: bool) -> Option<Route> {
+        Some(Route { address: self.map.stores.get(&node)?.address.clone(), bulk })
+    }
+
+    pub fn route_to_leader(&self, partition: PartitionId) -> Option<(NodeId, Route)> {
+        let bulk = self.map.partitions.get(&partition)?.kind == PartitionKind::Bulk;
+        let leader = self.leader(partition)?;
+        Some((leader, self.route(leader, bulk)?))
+    }
+
+    /// Turns from a store that did not act as the leader to the one that it named, or else to the next.
+    pub fn turn_from(&mut self, partition: PartitionId, failed: NodeId, named: Option<NodeId>) {
+        if self.leader(partition) != Some(failed) {
+            return;
+        }
+        let replicas = self.replicas(partition);
+        let next = replicas.iter().skip_while(|&&node| node != failed).nth(1).or(replicas.first());
+        if let Some(leader) = named.filter(|&node| node != failed).or(next.copied()) {
+            self.hints.entry(partition).or_insert(Hint { leader, term: 0 }).leader = leader;
+        }
+    }
+
+    /// The partition's replicas that have not been asked for their status lately, and now will be.
+    pub fn due_for_survey(&mut self, partition: PartitionId) -> Vec<Route> {
+        let now = Instant::now();
+        let mut due = self.replicas(partition).to_vec();
+        // All the replicas may have moved since this map was made, and then only another store can say so.
+        let others = self.map.members().map(|(node, _)| node).filter(|node| !due.contains(node));
+        // Among stores not yet asked, begin after this partition's first replica, or all clients would ask the same.
+        let outsider = others.min_by_key(|node| (self.surveyed.get(node), Some(node) < due.first()));
+        if let Some(outsider) =
+            outsider.filter(|_| self.outsider_asked.is_none_or(|at| now >= at + OUTSIDER_GAP))
+        {
+            self.outsider_asked = Some(now);
+            due.push(outsider);
+        }
+        due.retain(|node| self.surveyed.get(node).is_none_or(|&at| now >= at + SURVEY_GAP));
+        self.surveyed.extend(due.iter().map(|&node| (node, now)));
+        due.into_iter().filter_map(|node| self.route(node, false)).collect()
+    }
+}

@@ -1,0 +1,233 @@
+//! The handle on a cluster: its connections, and all that it has learned.
+
+use crate::clock::Clock;
+use crate::directory::{Directory, Route};
+use crate::ears::{Ears, Push};
+use crate::epoch::Questions;
+use crate::error::{Error, Result};
+use crate::link::{Broken, Link};
+use crate::lock::lock;
+use crate::network::Network;
+use crate::throttle::Throttle;
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tablestack_wire::cluster::{ClusterMap, StoreStatus};
+use tablestack_wire::frames::Ask;
+use tablestack_wire::procedure::CallId;
+use tablestack_wire::{NodeId, PartitionId, Stamp, codec};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+
+/// How many pushes may wait for a subscriber. Further ones are dropped, as the network might have dropped them.
+const PUSH_QUEUE: usize = 1024;
+/// A connection that has been unused for this long is closed when another is opened.
+const IDLE_LINK: Duration = Duration::from_secs(20);
+/// The most connections that a subscriber keeps open for calls.
+const SUBSCRIBER_LINKS: usize = 8;
+/// The same for large transfers, which go to any store, and start slowly on a new connection.
+const SUBSCRIBER_BULK_LINKS: usize = 32;
+/// How long one store is given to tell its status before it is asked again.
+const STATUS_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long to keep trying while nothing succeeds.
+    pub timeout: Duration,
+    /// Call ids are drawn from this seed, so no two clients of a cluster may ever have the same one.
+    pub seed: u64,
+}
+
+/// Clones share their connections, which are made when first needed and end with the last clone.
+#[derive(Clone)]
+pub struct Driver {
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+struct Shared {
+    network: Arc<dyn Network>,
+    ears: Arc<Ears>,
+    links: Mutex<BTreeMap<Route, Arc<Link>>>,
+    random: Mutex<SmallRng>,
+    epoch_questions: Questions,
+    /// Shared with its siblings.
+    throttle: Arc<Throttle>,
+}
+
+impl Driver {
+    /// A driver that knows of no store yet.
+    pub(crate) fn new(network: Arc<dyn Network>, options: Options) -> Driver {
+        let ears = Ears::new(Arc::default(), Clock::new(network.epoch()));
+        Driver::assemble(network, ears, Arc::default(), options)
+    }
+
+    fn assemble(network: Arc<dyn Network>, ears: Ears, throttle: Arc<Throttle>, options: Options) -> Driver {
+        let random = Mutex::new(SmallRng::seed_from_u64(options.seed));
+        let shared = Shared {
+            network,
+            ears: Arc::new(ears),
+            links: Mutex::default(),
+            random,
+            epoch_questions: Questions::default(),
+            throttle,
+        };
+        Driver { shared: Arc::new(shared), timeout: options.timeout }
+    }
+
+    /// Asks one store for its status, without retrying.
+    pub async fn status(&self, address: &str) -> Result<StoreStatus> {
+        let status: StoreStatus =
+            codec::decode(&self.ask_store(address, Ask::Status { known_map: 0 }).await?)?;
+        self.directory().learn(status.clone());
+        Ok(status)
+    }
+
+    /// Asks one store, once, to [take a map](Ask::Impose) that the map partition did not make.
+    pub async fn impose(&self, address: &str, map: ClusterMap) -> Result<()> {
+        self.ask_store(address, Ask::Impose(map.into())).await.map(drop)
+    }
+
+    async fn ask_store(&self, address: &str, ask: Ask) -> Result<Bytes> {
+        let link = self.link(&Route { address: address.into(), bulk: false });
+        let unreachable = |cause| Error::Unreachable { waited: STATUS_LIMIT, cause };
+        match timeout(STATUS_LIMIT, link.ask(ask)).await {
+            Ok(Ok(answer)) => Ok(answer?),
+            Ok(Err(Broken { refusal: Some(refusal), .. })) => Err(refusal.into()),
+            Ok(Err(broken)) if broken.rejected => Err(Error::Rejected(broken.cause)),
+            Ok(Err(broken)) => Err(unreachable(broken.cause)),
+            Err(_) => Err(unreachable(format!("{address} is silent"))),
+        }
+    }
+
+    /// A driver with connections of its own, which shares what this one learns about leaders.
+    pub fn sibling(&self) -> Driver {
+        let ears = &self.shared.ears;
+        let ears = Ears::new(ears.directory.clone(), ears.clock.sibling());
+        Driver::assemble(
+            self.shared.network.clone(),
+            ears,
+            self.shared.throttle.clone(),
+            Options { timeout: self.timeout, seed: self.random() },
+        )
+    }
+
+    /// A [sibling](Driver::sibling) for a subscriber, with the pushes that its connections receive. A call whose
+    /// [proof](crate::Envelope::proof) names the subscriber has them sent there.
+    pub fn sibling_with_pushes(&self) -> (Driver, mpsc::Receiver<Push>) {
+        let (sibling, (pushes, pushed)) = (self.sibling(), mpsc::channel(PUSH_QUEUE));
+        sibling.shared.ears.pushes.get_or_init(|| pushes);
+        (sibling, pushed)
+    }
+
+    /// A clone with a different timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Driver {
+        Driver { shared: self.shared.clone(), timeout }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// For a process that has more to upload than the stores can take at once.
+    pub fn throttle(&self) -> &Throttle {
+        &self.shared.throttle
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.directory().map.clone()
+    }
+
+    /// The cluster's time and epoch, as far as this client has heard.
+    pub fn stamp(&self) -> Stamp {
+        self.clock().stamp()
+    }
+
+    /// The next random number from this client's seed.
+    pub fn random(&self) -> u64 {
+        lock(&self.shared.random).random()
+    }
+
+    /// A number that nobody can guess, as one could the next [`random`](Driver::random) from earlier ones.
+    pub fn secret(&self) -> u128 {
+        self.shared.network.secret()
+    }
+
+    pub(crate) fn new_call_id(&self) -> CallId {
+        CallId { at: self.stamp().time, nonce: lock(&self.shared.random).random() }
+    }
+
+    pub(crate) fn epoch_questions(&self) -> &Questions {
+        &self.shared.epoch_questions
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.shared.ears.clock
+    }
+
+    pub(crate) fn directory(&self) -> MutexGuard<'_, Directory> {
+        lock(&self.shared.ears.directory)
+    }
+
+    /// Asks a partition's replicas who leads. Their answers go to the directory.
+    pub(crate) fn survey(&self, partition: PartitionId) {
+        let due = self.directory().due_for_survey(partition);
+        due.iter().for_each(|route| self.link(route).survey());
+    }
+
+    pub(crate) fn link(&self, route: &Route) -> Arc<Link> {
+        let mut links = lock(&self.shared.links);
+        if let Some(link) = links.get(route).filter(|link| link.is_sound()) {
+            return link.clone();
+        }
+        let idle = |link: &Link| link.heard_at().is_some_and(|at| at.elapsed() > IDLE_LINK);
+        links.retain(|_, link| link.is_sound() && !idle(link));
+        if self.shared.ears.pushes.get().is_some() {
+            make_room(&mut links, route.bulk);
+        }
+        let link = Arc::new(Link::open(self.shared.network.clone(), route, self.shared.ears.clone()));
+        links.insert(route.clone(), link.clone());
+        link
+    }
+
+    /// The ordinary connection that was heard from last, unless `route` is open itself.
+    pub(crate) fn link_instead_of(&self, route: &Route) -> Option<Arc<Link>> {
+        let links = lock(&self.shared.links);
+        if links.get(route).is_some_and(|link| link.is_sound()) {
+            return None;
+        }
+        let open = links.iter().filter(|(route, link)| !route.bulk && link.is_sound());
+        open.map(|(_, link)| link).max_by_key(|link| link.heard_at()).cloned()
+    }
+
+    /// Whether a leader whose connection has been silent `since` is alive beyond a cut. If so, the next
+    /// connection to it need not wait for a [tunnel](crate::tunnel).
+    pub(crate) fn find_cut(&self, leader: NodeId, route: &Route, since: Instant) -> bool {
+        let is_cut =
+            self.shared.network.tunnels().is_some() && self.directory().sightings.is_cut_off(leader, since);
+        if is_cut {
+            lock(&self.shared.ears.outages).begin(route, since);
+        }
+        is_cut
+    }
+
+    /// Has later requests use a new connection. This one closes when nobody waits on it any more.
+    pub(crate) fn retire(&self, link: &Arc<Link>) {
+        lock(&self.shared.links).retain(|_, other| !Arc::ptr_eq(link, other));
+    }
+}
+
+/// Closes a subscriber's stalest connections of one kind, so that it does not end up connected to all of a
+/// large cluster. Those that a request is waiting on stay.
+fn make_room(links: &mut BTreeMap<Route, Arc<Link>>, bulk: bool) {
+    let of_kind = || links.iter().filter(|(route, _)| route.bulk == bulk);
+    let excess =
+        (of_kind().count() + 1).saturating_sub(if bulk { SUBSCRIBER_BULK_LINKS } else { SUBSCRIBER_LINKS });
+    let unused = of_kind().filter(|(_, link)| Arc::strong_count(link) == 1);
+    let mut stalest: Vec<_> = unused.map(|(route, link)| (link.heard_at(), route.clone())).collect();
+    stalest.sort_unstable();
+    stalest.iter().take(excess).for_each(|(_, route)| drop(links.remove(route)));
+}

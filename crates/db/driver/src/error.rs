@@ -1,0 +1,81 @@
+//! What can go wrong, as a program or a person needs to know it.
+
+use std::time::Duration;
+use tablestack_wire::codec::DecodeError;
+use tablestack_wire::refusal::Reason;
+use tablestack_wire::{Name, PartitionId, Refusal};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster said no, and nothing has changed.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("no store has answered for {waited:.0?} ({cause}); is the cluster up?")]
+    Unreachable { waited: Duration, cause: String },
+    #[error("the stores turned this client away at {0}")]
+    Rejected(String),
+    #[error(
+        "the stores that answer have never heard of {0}, which does not answer, so they may be retired ones; \
+         start that store, or take it out of the access file if it is not this cluster's"
+    )]
+    UnknownStore(Name),
+    /// Nothing has changed.
+    #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
+    Unavailable { partition: PartitionId, cause: String },
+    /// The call has taken effect once or not at all, and may yet do so.
+    #[error(
+        "partition {partition} gave no answer ({cause}), so the change may or may not take effect; \
+         check before you repeat it"
+    )]
+    OutcomeUnknown { partition: PartitionId, cause: String },
+    /// A change that takes several calls has stopped after some of them took effect.
+    #[error("a part of the change was made, so check before you repeat it; the rest failed: {0}")]
+    Halfway(Box<Error>),
+    #[error("a store's answer made no sense ({0}); is it another version of tablestack?")]
+    Garbled(#[from] DecodeError),
+    /// The caller's own reader or writer failed.
+    #[error(transparent)]
+    Local(#[from] std::io::Error),
+}
+
+impl Error {
+    pub fn refused(reason: impl Into<Refusal>) -> Error {
+        Error::Refused(reason.into())
+    }
+
+    /// The reason for which the request was refused, if it is one of the enum `R`.
+    pub fn named<R: Reason>(&self) -> Option<R> {
+        let Error::Refused(refusal) = self else { return None };
+        refusal.named()
+    }
+
+    /// Whether the request was refused for this reason.
+    pub fn is<R: Reason + PartialEq>(&self, reason: R) -> bool {
+        self.named() == Some(reason)
+    }
+
+    /// Whether the cluster's health is to blame, rather than the request.
+    pub fn is_unavailable(&self) -> bool {
+        match self {
+            Error::Unreachable { .. } | Error::Rejected(_) | Error::UnknownStore(_) => true,
+            Error::Unavailable { .. } | Error::OutcomeUnknown { .. } => true,
+            Error::Halfway(cause) => cause.is_unavailable(),
+            _ => false,
+        }
+    }
+
+    /// Whether the credentials are to blame, so that trying again cannot help.
+    pub fn is_barred(&self) -> bool {
+        matches!(self, Error::Refused(Refusal::Forbidden { .. } | Refusal::Revoked(_)))
+    }
+
+    /// For a call that changes nothing that anyone can see, so that its outcome does not matter.
+    pub fn harmless(self) -> Error {
+        match self {
+            Error::OutcomeUnknown { partition, cause } => Error::Unavailable { partition, cause },
+            other => other,
+        }
+    }
+}

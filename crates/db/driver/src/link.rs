@@ -1,0 +1,298 @@
+//! One connection to one store, which many requests share.
+//!
+//! A link connects, carries frames until it breaks, and is then replaced. It retries nothing.
+
+use crate::directory::Route;
+use crate::ears::{Ears, Push};
+use crate::lock::lock;
+use crate::network::{Connection, Network};
+use crate::task::Owned;
+use crate::tunnel;
+use futures::future::{self, BoxFuture};
+use futures::{SinkExt, StreamExt};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tablestack_wire::cluster::StoreStatus;
+use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::procedure::Answer;
+use tablestack_wire::{Refusal, Stamp, codec};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+/// Requests that wait to be written. Callers wait for room.
+const SEND_QUEUE: usize = 64;
+/// A store that takes longer than this to shake hands is tried afresh.
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// A connection that has carried nothing at all for this long, though asked, is replaced.
+pub(crate) const DEAF: Duration = Duration::from_secs(2);
+/// The id of a request for a store's status that nobody waits for: the answer goes to the directory.
+const SURVEY_ID: u64 = 0;
+
+/// Why a link has ended.
+#[derive(Clone, Debug)]
+pub(crate) struct Broken {
+    pub cause: String,
+    /// Whether any request can have reached the store.
+    pub was_connected: bool,
+    pub rejected: bool,
+    /// Why no store will let this client in.
+    pub refusal: Option<Refusal>,
+}
+
+pub(crate) struct Link {
+    requests: mpsc::Sender<Request>,
+    state: Arc<Mutex<State>>,
+    ears: Arc<Ears>,
+    _carrier: Owned,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
+    connected: bool,
+    is_tunnel: bool,
+    /// It is a tunnel, and the direct way is open again.
+    is_needless: bool,
+    heard_at: Option<Instant>,
+    /// When the first survey since `heard_at` was sent. A store answers those at once, however long calls queue.
+    surveyed_at: Option<Instant>,
+    broken: Option<Broken>,
+}
+
+impl Link {
+    pub fn open(network: Arc<dyn Network>, route: &Route, ears: Arc<Ears>) -> Link {
+        let (requests, queue) = mpsc::channel(SEND_QUEUE);
+        let state = Arc::<Mutex<State>>::default();
+        let carrier = Carrier { state: state.clone(), ears: ears.clone() };
+        let (direct, route) = (network.connect(&route.address), route.clone());
+        let carrying = Owned::spawn(async move {
+            let mut queue = queue;
+            let error = match timeout(CONNECT_LIMIT, carrier.connect(direct, &*network, &route)).await {
+                Ok(Ok(connection)) => tokio::select! {
+                    biased;
+                    error = carrier.carry(connection, &mut queue) => error,
+                    error = carrier.leave_tunnel(&*network, &route) => error,
+                },
+                Ok(Err(error)) => error,
+                Err(_) => io::ErrorKind::TimedOut.into(),
+            };
+            carrier.end(&route.address, &error);
+        });
+        Link { requests, state, ears, _carrier: carrying }
+    }
+
+    /// Whether the link is still worth a new request. A silent link is not, because TCP's retransmission backoff
+    /// grows during an outage, and keeps the connection silent well after it.
+    pub fn is_sound(&self) -> bool {
+        let state = lock(&self.state);
+        let is_deaf = state.surveyed_at.is_some_and(|at| at.elapsed() >= DEAF);
+        !is_deaf && !state.is_needless && state.broken.is_none() && !self.requests.is_closed()
+    }
+
+    /// When the store last sent anything.
+    pub fn heard_at(&self) -> Option<Instant> {
+        lock(&self.state).heard_at
+    }
+
+    /// Sends one request, and waits for its answer for as long as the link lasts.
+    pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
+        self.ask_after(Stamp::default(), ask).await
+    }
+
+    /// Like [`ask`](Link::ask), for a call that must come after `stamp`.
+    pub async fn ask_after(&self, stamp: Stamp, ask: Ask) -> Result<Answer, Broken> {
+        let closed = || Broken {
+            cause: "the runtime has ended".into(),
+            was_connected: true,
+            rejected: false,
+            refusal: None,
+        };
+        let (answer, answered) = oneshot::channel();
+        // A store ignores a call that many with higher ids have overtaken, so an id is given only once
+        // the request has its place in the queue.
+        let room = self.requests.reserve().await;
+        let _waiter = {
+            let mut state = lock(&self.state);
+            if let Some(broken) = &state.broken {
+                return Err(Broken { was_connected: false, ..broken.clone() });
+            }
+            let room = room.map_err(|_| closed())?;
+            state.last_id += 1;
+            let id = state.last_id;
+            state.waiting.insert(id, answer);
+            room.send(Request { id, stamp, ask });
+            Waiter { id, state: &self.state }
+        };
+        answered.await.map_err(|_| lock(&self.state).broken.clone().unwrap_or_else(closed))
+    }
+
+    /// Asks the store who leads, without waiting for the answer.
+    pub fn survey(&self) {
+        let ask = Ask::Status { known_map: lock(&self.ears.directory).map.version };
+        let sent = self.requests.try_send(Request { id: SURVEY_ID, stamp: Stamp::default(), ask });
+        let mut state = lock(&self.state);
+        if sent.is_ok() && state.connected {
+            state.surveyed_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// Sends a survey, unless the store has been heard from after `since` or already owes an answer to one. A
+    /// machine that has restarted resets its old connections only when something arrives on them.
+    pub fn probe(&self, since: Instant) {
+        let is_due = |state: &State| {
+            state.connected && state.surveyed_at.is_none() && state.heard_at.is_none_or(|at| at < since)
+        };
+        if is_due(&lock(&self.state)) {
+            self.survey();
+        }
+    }
+}
+
+/// Forgets a request whose caller has stopped waiting.
+struct Waiter<'a> {
+    id: u64,
+    state: &'a Mutex<State>,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        lock(self.state).waiting.remove(&self.id);
+    }
+}
+
+/// The link's own future.
+struct Carrier {
+    state: Arc<Mutex<State>>,
+    ears: Arc<Ears>,
+}
+
+impl Carrier {
+    async fn connect(
+        &self,
+        direct: BoxFuture<'static, io::Result<Connection>>,
+        network: &dyn Network,
+        route: &Route,
+    ) -> io::Result<Connection> {
+        let Some(tunnels) = network.tunnels() else { return direct.await };
+        let (connection, is_tunnel) = tunnel::connect(direct, tunnels, route, &self.ears).await?;
+        lock(&self.state).is_tunnel = is_tunnel;
+        Ok(connection)
+    }
+
+    /// Has later requests use a new connection, once that would be a direct one, and then ends this.
+    async fn leave_tunnel(&self, network: &dyn Network, route: &Route) -> io::Error {
+        if !lock(&self.state).is_tunnel {
+            return future::pending().await;
+        }
+        tunnel::await_direct_way(network, route).await;
+        lock(&self.state).is_needless = true;
+        while !lock(&self.state).waiting.is_empty() {
+            sleep(DEAF).await;
+        }
+        io::Error::other("its tunnel is no longer needed")
+    }
+
+    async fn carry(&self, connection: Connection, queue: &mut mpsc::Receiver<Request>) -> io::Error {
+        let Connection { mut requests, mut responses } = connection;
+        lock(&self.state).connected = true;
+        let write = async {
+            while let Some(request) = queue.recv().await {
+                requests.feed(request).await?;
+                if queue.is_empty() {
+                    requests.flush().await?;
+                }
+            }
+            Ok(())
+        };
+        let read = async {
+            while let Some(response) = responses.next().await {
+                self.hear(response?);
+            }
+            Ok(())
+        };
+        let ended: io::Result<()> = tokio::select! {
+            biased;
+            ended = write => ended,
+            ended = read => ended,
+        };
+        ended.err().unwrap_or_else(|| io::Error::other("the store closed the connection"))
+    }
+
+    fn hear(&self, Response { stamp, tell }: Response) {
+        let now = Instant::now();
+        self.ears.clock.hear(stamp, now);
+        let mut state = lock(&self.state);
+        (state.heard_at, state.surveyed_at) = (Some(now), None);
+        match tell {
+            Tell::Push(news) => self.ears.push(Push::News(news)),
+            Tell::Answer { id: SURVEY_ID, answer } => {
+                if let Some(status) = answer.ok().and_then(|bytes| codec::decode::<StoreStatus>(&bytes).ok())
+                {
+                    let mut directory = lock(&self.ears.directory);
+                    if !state.is_tunnel {
+                        directory.sightings.note_direct_answer(status.node);
+                    }
+                    directory.learn(status);
+                }
+            }
+            Tell::Answer { id, answer } => {
+                if let Some(waiter) = state.waiting.remove(&id) {
+                    let _ = waiter.send(answer);
+                }
+            }
+        }
+    }
+
+    fn end(&self, address: &str, error: &io::Error) {
+        let mut state = lock(&self.state);
+        state.broken = Some(Broken {
+            cause: format!("{address}: {error}"),
+            was_connected: state.connected,
+            rejected: error.kind() == io::ErrorKind::PermissionDenied,
+            refusal: error.get_ref().and_then(|inner| inner.downcast_ref()).cloned(),
+        });
+        state.waiting.clear();
+        if state.connected {
+            self.ears.push(Push::Disconnected);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::Clock;
+    use futures::{FutureExt, channel, stream};
+
+    /// Takes every request, and answers none.
+    struct Drain(channel::mpsc::UnboundedSender<Request>);
+
+    impl Network for Drain {
+        fn connect(&self, _: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let requests = Box::pin(self.0.clone().sink_map_err(io::Error::other));
+            future::ok(Connection { requests, responses: stream::pending().boxed() }).boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_is_overtaken_while_it_waits_for_room_has_the_higher_id() {
+        let (drain, sent) = channel::mpsc::unbounded();
+        let (directory, epoch) = Default::default();
+        let ears = Ears::new(directory, Clock::new(epoch));
+        let route = Route { address: "store".into(), bulk: false };
+        let link = Link::open(Arc::new(Drain(drain)), &route, Arc::new(ears));
+        let mut ids = sent.map(|request| request.id);
+
+        (0..SEND_QUEUE).for_each(|_| link.survey());
+        let mut overtaken = link.ask(Ask::Status { known_map: 0 }).boxed();
+        assert!((&mut overtaken).now_or_never().is_none());
+        ids.by_ref().take(SEND_QUEUE).count().await;
+        assert!(link.ask(Ask::Status { known_map: 0 }).now_or_never().is_none());
+        assert!(overtaken.now_or_never().is_none());
+
+        assert_eq!(ids.take(2).collect::<Vec<_>>().await, [1, 2]);
+    }
+}

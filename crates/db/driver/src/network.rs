@@ -1,0 +1,47 @@
+//! All that a client needs from a network: connections that carry frames.
+//!
+//! Nothing relies on a connection being reliable. Frames may be lost, repeated or reordered.
+
+use crate::clock::SharedEpoch;
+use futures::Sink;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
+use std::io;
+use std::pin::Pin;
+use tablestack_wire::NodeId;
+use tablestack_wire::frames::{Request, Response};
+
+pub trait Network: Send + Sync + 'static {
+    /// Connects to the store at `host:port`. An error of kind
+    /// [`PermissionDenied`](io::ErrorKind::PermissionDenied) says that trying again cannot help. If it
+    /// holds a [`Refusal`](tablestack_wire::Refusal), neither can another store.
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;
+
+    /// The epoch that a new client shares with the others of its process and its cluster.
+    fn epoch(&self) -> SharedEpoch {
+        SharedEpoch::default()
+    }
+
+    /// Its way round a cut between a client and one store, if it has one.
+    fn tunnels(&self) -> Option<&dyn Tunnels> {
+        None
+    }
+
+    /// A number that nobody can guess. Only a simulated network, whose runs must repeat, draws it in another way.
+    fn secret(&self) -> u128 {
+        OsRng.unwrap_err().random()
+    }
+}
+
+pub trait Tunnels: Sync {
+    /// Connects to the store `to` by way of the one at `via`.
+    fn connect_through<'a>(&'a self, via: &'a str, to: NodeId) -> BoxFuture<'a, io::Result<Connection>>;
+}
+
+/// A connection has broken once either half fails or ends. Dropping it closes it.
+pub struct Connection {
+    pub requests: Pin<Box<dyn Sink<Request, Error = io::Error> + Send>>,
+    pub responses: BoxStream<'static, io::Result<Response>>,
+}

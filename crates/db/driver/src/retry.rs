@@ -1,0 +1,308 @@
+//! Getting one request to a partition's leader, through failovers and silence.
+//!
+//! A paused store looks just like a busy one. The client must leave a paused store quickly, but must not add to a
+//! busy store's load. So an overdue request is not repeated. The client asks the partition's replicas who leads,
+//! and moves when they name another. Only after a much longer silence, which grows each time, does it take the
+//! request for lost and send it to the same store again.
+
+use crate::backoff::{Backoff, transfer_time};
+use crate::directory::Route;
+use crate::driver::Driver;
+use crate::error::{Error, Result};
+use crate::link::{Broken, DEAF, Link};
+use crate::task::Owned;
+use crate::{discovery, epoch};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Either};
+use std::mem;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_wire::cluster::GetEpoch;
+use tablestack_wire::cost::Class;
+use tablestack_wire::frames::Ask;
+use tablestack_wire::procedure::{Answer, Invocation};
+use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time, codec, limits};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// After this long without an answer, the client starts asking who leads.
+const OVERDUE: Duration = Duration::from_millis(400);
+/// A request that has been turned away for this long has the client ask for the map.
+const MOVED: Duration = Duration::from_millis(50);
+/// How often an overdue request looks at what has been learned.
+const RECHECK: Duration = Duration::from_millis(100);
+/// After this long a request is taken for lost. What heartbeats keep alive must outlast two such losses in a row.
+const LOST: Duration = Duration::from_millis(1200);
+/// Like [`LOST`], for calls that bring new work. Those queue behind all others, and are costly to repeat.
+const LOST_GROWTH: Duration = Duration::from_secs(5);
+/// A stamp that a leader has not reached after this long is given up. Stores hear from each other sooner.
+const UNREACHED: Duration = Duration::from_millis(500);
+
+/// All the tries of one request.
+pub(crate) struct Errand<'a> {
+    driver: &'a Driver,
+    partition: PartitionId,
+    /// Whether it brings new work, and so queues behind all other calls.
+    is_growth: bool,
+    started: Instant,
+    backoff: Backoff,
+    /// Whether some try may have been logged without our hearing its answer.
+    in_doubt: bool,
+    /// The time and epoch that a leader must have reached before it logs the call. The stamp does not advance
+    /// between tries, so a store whose clock is behind does reach it.
+    stamp: Stamp,
+    /// When a leader first said that it had not reached `stamp`.
+    ahead_since: Option<Instant>,
+}
+
+/// How one try ended.
+enum Try {
+    Answered(Answer),
+    Broken(Broken),
+    Silent,
+}
+
+impl<'a> Errand<'a> {
+    pub fn new(driver: &'a Driver, partition: PartitionId) -> Errand<'a> {
+        Errand {
+            driver,
+            partition,
+            is_growth: false,
+            started: Instant::now(),
+            backoff: Backoff::default(),
+            in_doubt: false,
+            stamp: Stamp::default(),
+            ahead_since: None,
+        }
+    }
+
+    pub fn of_class(self, class: Class) -> Errand<'a> {
+        Errand { is_growth: class == Class::Growth, ..self }
+    }
+
+    pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
+        let (partition, is_call) = (self.partition, matches!(ask, Ask::Call { .. }));
+        limits::CALL.check(size(&ask))?;
+        self.stamp = self.driver.stamp();
+        let mut has_broken = false;
+        loop {
+            let (node, route) = self.find_leader().await?;
+            let link = self.driver.link(&route);
+            if link.heard_at().is_none() {
+                hurry(&mut ask);
+            }
+            let turn = |named| self.driver.directory().turn_from(partition, node, named);
+            let cause = match self.try_store(node, &route, &link, &ask).await {
+                Try::Answered(Ok(output)) => return Ok(output),
+                Try::Answered(Err(refusal)) => {
+                    match refusal {
+                        Refusal::NotLeader { leader } => turn(leader),
+                        Refusal::LeaderChanged { leader } => {
+                            turn(leader);
+                            self.in_doubt |= is_call;
+                        }
+                        Refusal::Busy if route.bulk => self.driver.throttle().refused(size(&ask)),
+                        Refusal::Busy => {}
+                        Refusal::Unconfirmed => self.confirm(node, &link).await,
+                        // The store is the leader, so this skips `hurry`, and a heartbeat may still wait.
+                        Refusal::Ahead { time } => {
+                            self.fall_back(time).await;
+                            self.pause(refusal).await?;
+                            continue;
+                        }
+                        Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
+                        Refusal::Forgotten | Refusal::TooLarge(_) if self.in_doubt => {
+                            return Err(self.give_up(refusal.to_string()));
+                        }
+                        _ => return Err(refusal.into()),
+                    }
+                    refusal.to_string()
+                }
+                Try::Broken(Broken { refusal: Some(refusal), .. }) => {
+                    return Err(if self.in_doubt {
+                        self.give_up(refusal.to_string())
+                    } else {
+                        refusal.into()
+                    });
+                }
+                Try::Broken(broken) => {
+                    // One broken connection says little of its store, and when thousands break at once,
+                    // turning away would have each shake hands with every replica.
+                    if mem::replace(&mut has_broken, true) || !broken.was_connected {
+                        turn(None);
+                    }
+                    self.in_doubt |= is_call && broken.was_connected;
+                    broken.cause
+                }
+                Try::Silent => {
+                    self.in_doubt |= is_call;
+                    format!("{} is silent", route.address)
+                }
+            };
+            // The replicas may have moved, and every status brings the latest map.
+            if self.started.elapsed() >= MOVED {
+                self.driver.survey(partition);
+            }
+            self.pause(cause).await?;
+            hurry(&mut ask);
+        }
+    }
+
+    /// Handles a leader whose clock shows `time`, and which has not reached the call's stamp. It usually catches up
+    /// in a moment. If it does not, the stamp came from a store that died before it told others, or from before a
+    /// restore.
+    async fn fall_back(&mut self, time: Time) {
+        let clock = self.driver.clock();
+        if self.ahead_since.get_or_insert_with(Instant::now).elapsed() < UNREACHED {
+            if time < self.stamp.time {
+                clock.pause_for(time);
+            }
+            return;
+        }
+        if time < self.stamp.time {
+            clock.set_back(time);
+        } else {
+            catch_up_with_epoch(self.driver).await;
+        }
+        self.stamp = clock.stamp();
+        self.ahead_since = None;
+    }
+
+    /// Tells a leader that may be a retired store to go ahead, unless a newer map names another.
+    async fn confirm(&self, node: NodeId, link: &Link) {
+        discovery::confirm_map(self.driver).await;
+        if self.driver.directory().leader(self.partition) == Some(node) {
+            // If this is lost, the next try is refused in the same way.
+            let _ = timeout(OVERDUE, link.ask(Ask::Confirm { partition: self.partition })).await;
+        }
+    }
+
+    async fn find_leader(&mut self) -> Result<(NodeId, Route)> {
+        loop {
+            if let Some(found) = self.driver.directory().route_to_leader(self.partition) {
+                return Ok(found);
+            }
+            // The partition may be newer than our map, and every status brings the latest.
+            self.driver.survey(PartitionId::MAP);
+            self.pause("it is not in the cluster's map").await?;
+        }
+    }
+
+    /// Waits a little before the next try, unless it is time to give up.
+    pub async fn pause(&mut self, cause: impl ToString) -> Result<()> {
+        if self.out_of_time() {
+            return Err(self.give_up(cause.to_string()));
+        }
+        sleep(self.backoff.next(self.driver.random())).await;
+        Ok(())
+    }
+
+    /// Asks one store until it answers, or there is reason to turn elsewhere. The first copy of the request
+    /// stays awaited beside the latest, so a store that is only slow is not made to start over.
+    async fn try_store(&mut self, node: NodeId, route: &Route, link: &Arc<Link>, ask: &Ask) -> Try {
+        let sent_at = Instant::now();
+        let (held, mut lost) = patience(ask, self.is_growth);
+        // After a first try the store may be a guess, whose silence is no sign that it holds the request.
+        let overdue = if self.backoff.has_paused() { OVERDUE } else { held + OVERDUE };
+        let (mut check_at, mut lost_at) = (sent_at + overdue, sent_at + held + lost);
+        let mut first = pin!(link.ask_after(self.stamp, ask.clone()));
+        let mut repeat = Either::Left(future::pending());
+        loop {
+            let answer = future::select(&mut first, &mut repeat).map(|either| either.factor_first().0);
+            match timeout_at(check_at, answer).await {
+                Ok(Ok(answer)) => return Try::Answered(answer),
+                Ok(Err(broken)) => return Try::Broken(broken),
+                Err(_) => {}
+            }
+            let now = Instant::now();
+            if self.out_of_time() || self.driver.directory().leader(self.partition) != Some(node) {
+                return Try::Silent;
+            }
+            // A heartbeat cannot afford the wait for a second loss.
+            let due_at = sent_at + held + transfer_time(size(ask));
+            let is_deaf = link.heard_at().is_some_and(|at| at.max(due_at) + DEAF <= now);
+            if is_deaf && self.driver.find_cut(node, route, due_at) {
+                self.driver.retire(link);
+                return Try::Silent;
+            }
+            if now >= lost_at {
+                if now >= sent_at + held + DEAF && link.heard_at().is_none_or(|at| at + DEAF <= now) {
+                    self.driver.retire(link);
+                    return Try::Silent;
+                }
+                self.in_doubt |= matches!(ask, Ask::Call { .. });
+                repeat = Either::Right(Box::pin(link.ask_after(self.stamp, ask.clone())));
+                lost += lost.min(LOST_GROWTH);
+                lost_at = now + held + lost;
+            }
+            // Probe for a dead connection. Other requests need no probe: they are soon repeated, which tests it too.
+            if self.is_growth && now >= sent_at + OVERDUE + transfer_time(size(ask)) {
+                link.probe(now - OVERDUE);
+            }
+            self.driver.survey(self.partition);
+            check_at = now + RECHECK;
+        }
+    }
+
+    fn out_of_time(&self) -> bool {
+        self.started.elapsed() >= self.driver.timeout()
+    }
+
+    fn give_up(&self, cause: String) -> Error {
+        match self.in_doubt {
+            true => Error::OutcomeUnknown { partition: self.partition, cause },
+            false => Error::Unavailable { partition: self.partition, cause },
+        }
+    }
+}
+
+/// Has the driver learn of [every epoch](epoch) that has been opened. The future is boxed because it makes a request and
+/// is also awaited inside one, so its type would contain itself.
+pub(crate) fn catch_up_with_epoch(driver: &Driver) -> BoxFuture<'_, ()> {
+    let watch = || Owned::spawn(await_map_partition(driver.sibling()));
+    Box::pin(driver.epoch_questions().catch_up(ask_for_epoch(driver), watch))
+}
+
+async fn ask_for_epoch(driver: &Driver) -> Result<()> {
+    let believed = driver.clock().epoch();
+    let ask = Ask::Read { partition: PartitionId::MAP, read: Invocation::new(None, &GetEpoch), wait_ms: 0 };
+    let current = codec::decode(&Errand::new(driver, PartitionId::MAP).run(ask).await?)?;
+    driver.clock().correct_epoch(believed, current);
+    Ok(())
+}
+
+async fn await_map_partition(driver: Driver) {
+    while ask_for_epoch(&driver).await.is_err() {
+        sleep(epoch::PATIENCE).await;
+    }
+}
+
+fn size(ask: &Ask) -> usize {
+    match ask {
+        Ask::Call { invocation, blob, .. } => invocation.0.len() + blob.len(),
+        _ => 0,
+    }
+}
+
+/// How long the leader is asked to hold a request, and how much longer it takes to count as lost.
+fn patience(ask: &Ask, is_growth: bool) -> (Duration, Duration) {
+    match ask {
+        Ask::Call { .. } => {
+            let lost = if is_growth { LOST_GROWTH } else { LOST };
+            (Duration::ZERO, lost + transfer_time(size(ask)))
+        }
+        Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
+        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Impose(_) | Ask::Confirm { .. } => {
+            (Duration::ZERO, LOST)
+        }
+    }
+}
+
+/// Clears `can_wait`, which lets the leader hold a heartbeat until its next tick. After a retry or on a new
+/// connection, the leader cannot push to the subscriber until this heartbeat is handled.
+fn hurry(ask: &mut Ask) {
+    if let Ask::Call { can_wait, .. } = ask {
+        *can_wait = false;
+    }
+}

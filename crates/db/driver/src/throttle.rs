@@ -1,0 +1,102 @@
+//! How much one process uploads at a time.
+//!
+//! A leader whose queue is full refuses a block only after the block has crossed the network. Left alone, thousands
+//! of uploads would each send theirs again and again, and a large one would wait its turn anew for every block. So
+//! whole uploads wait here, in order. The limit follows the refusals, as TCP's congestion window follows losses: it
+//! falls by the size of every block that is refused, and rises by a small part of every block that is saved.
+
+use crate::lock::lock;
+use crate::unsaved::Unsaved;
+use std::sync::Mutex;
+use tokio::sync::Notify;
+
+const FIRST_LIMIT_BYTES: usize = 16 << 20;
+const MAX_LIMIT_BYTES: usize = 256 << 20;
+/// The limit is steady when one byte is refused for so many that are saved.
+const SAVED_FOR_ONE_REFUSED: usize = 32;
+
+pub struct Throttle {
+    bytes: Mutex<Flow>,
+    /// Held by the first in line.
+    line: tokio::sync::Mutex<()>,
+    eased: Notify,
+    pub(crate) unsaved: Unsaved,
+}
+
+struct Flow {
+    admitted: usize,
+    limit: usize,
+}
+
+/// An upload's share of the limit. It is given back when dropped.
+pub struct Admission<'a> {
+    throttle: &'a Throttle,
+    bytes: usize,
+}
+
+impl Default for Throttle {
+    fn default() -> Throttle {
+        let bytes = Mutex::new(Flow { admitted: 0, limit: FIRST_LIMIT_BYTES });
+        Throttle { bytes, line: Default::default(), eased: Notify::new(), unsaved: Unsaved::default() }
+    }
+}
+
+impl Throttle {
+    /// Waits until an upload may keep so many bytes in flight. One upload always may, so nobody waits for
+    /// ever, as long as no upload's source waits for another upload.
+    pub async fn admit(&self, bytes: usize) -> Admission<'_> {
+        let _first = self.line.lock().await;
+        while !lock(&self.bytes).take(bytes) {
+            self.eased.notified().await;
+        }
+        Admission { throttle: self, bytes }
+    }
+
+    pub(crate) fn saved(&self, bytes: usize) {
+        let mut flow = lock(&self.bytes);
+        flow.limit = (flow.limit + bytes / SAVED_FOR_ONE_REFUSED).min(MAX_LIMIT_BYTES);
+        self.eased.notify_one();
+    }
+
+    pub(crate) fn refused(&self, bytes: usize) {
+        let mut flow = lock(&self.bytes);
+        flow.limit = flow.limit.saturating_sub(bytes);
+    }
+}
+
+impl Flow {
+    fn take(&mut self, bytes: usize) -> bool {
+        let has_room = self.admitted <= self.limit;
+        self.admitted += if has_room { bytes } else { 0 };
+        has_room
+    }
+}
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        lock(&self.throttle.bytes).admitted -= self.bytes;
+        self.throttle.eased.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+    use std::pin::pin;
+
+    #[test]
+    fn refusals_leave_one_upload_at_a_time_and_saved_blocks_let_more_in() {
+        let throttle = Throttle::default();
+        throttle.refused(MAX_LIMIT_BYTES);
+        let first = throttle.admit(100).now_or_never().unwrap();
+        let mut second = pin!(throttle.admit(100));
+        assert!((&mut second).now_or_never().is_none());
+        throttle.saved(100 * SAVED_FOR_ONE_REFUSED);
+        let _second = second.now_or_never().unwrap();
+        let mut third = pin!(throttle.admit(1));
+        assert!((&mut third).now_or_never().is_none());
+        drop(first);
+        assert!(third.now_or_never().is_some());
+    }
+}

@@ -1,0 +1,85 @@
+//! The real network: TLS over TCP.
+
+use crate::clock::SharedEpoch;
+use crate::lock::lock;
+use crate::network::{Connection, Network, Tunnels};
+use futures::future::BoxFuture;
+use futures::{FutureExt, Sink, StreamExt, stream};
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::Mutex;
+use std::task::{Context, Poll, ready};
+use tablestack_net::{Connector, FrameError, Writer};
+use tablestack_wire::NodeId;
+use tablestack_wire::frames::Request;
+
+/// Requests are gathered into one write up to this size.
+const WRITE_BYTES: usize = 48 << 10;
+
+impl Network for Connector {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (connector, address) = (self.clone(), address.to_owned());
+        Box::pin(async move { Ok(connector.connect(&address).await?.into()) })
+    }
+
+    fn epoch(&self) -> SharedEpoch {
+        static BY_CLUSTER: Mutex<BTreeMap<String, SharedEpoch>> = Mutex::new(BTreeMap::new());
+        lock(&BY_CLUSTER).entry(self.cluster().into()).or_default().clone()
+    }
+
+    fn tunnels(&self) -> Option<&dyn Tunnels> {
+        Some(self)
+    }
+}
+
+impl Tunnels for Connector {
+    fn connect_through<'a>(&'a self, via: &'a str, to: NodeId) -> BoxFuture<'a, io::Result<Connection>> {
+        Box::pin(async move { Ok(Connector::connect_through(self, via, to).await?.into()) })
+    }
+}
+
+impl From<tablestack_net::Connection> for Connection {
+    fn from(connection: tablestack_net::Connection) -> Connection {
+        let responses = stream::unfold(connection.reader, |mut reader| async move {
+            Some((reader.receive().await.map_err(io::Error::other), reader))
+        });
+        let requests = Requests { idle: Some(connection.writer), flushing: None };
+        Connection { requests: Box::pin(requests), responses: responses.boxed() }
+    }
+}
+
+/// The writer is in one field or the other, and in neither once it has failed.
+struct Requests {
+    idle: Option<Writer>,
+    flushing: Option<BoxFuture<'static, Result<Writer, FrameError>>>,
+}
+
+impl Sink<Request> for Requests {
+    type Error = io::Error;
+
+    fn poll_ready(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        match &self.idle {
+            Some(writer) if writer.pending() < WRITE_BYTES => Poll::Ready(Ok(())),
+            _ => self.poll_flush(context),
+        }
+    }
+
+    fn start_send(mut self: Pin<&mut Self>, request: Request) -> io::Result<()> {
+        self.idle.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.push(&request).map_err(io::Error::other)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(mut writer) = self.idle.take() {
+            self.flushing = Some(async move { writer.flush().await.map(|()| writer) }.boxed());
+        }
+        let flushed = ready!(self.flushing.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.poll_unpin(context));
+        self.flushing = None;
+        self.idle = Some(flushed.map_err(io::Error::other)?);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_close(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_flush(context)
+    }
+}

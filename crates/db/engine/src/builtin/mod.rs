@@ -1,0 +1,135 @@
+//! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
+
+mod uploads;
+
+use crate::dedup::MARK_EVERY_TICKS;
+use crate::txn::SystemMessage;
+use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
+use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
+use tablestack_wire::cluster::{ClusterMap, GetEpoch, GetMap, OpenEpoch, PartitionKind};
+use tablestack_wire::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_wire::limits::KEPT_ANSWER_BYTES;
+use tablestack_wire::membership::TendMap;
+use tablestack_wire::procedure::{Answer, ServiceId};
+use tablestack_wire::streams::{Deliver, Trim};
+use tablestack_wire::{Epoch, Refusal};
+
+pub(crate) struct Builtin;
+
+impl Service for Builtin {
+    const ID: ServiceId = BUILTIN;
+    const PROCEDURES: &[Stored<Builtin>] = &[
+        Stored::internal::<Deliver>(),
+        Stored::internal::<Trim>(),
+        Stored::internal::<TendMap>(),
+        Stored::call::<OpenEpoch>(),
+        Stored::call::<BeginUpload>(),
+        Stored::call::<TouchUploads>(),
+        Stored::call::<PutBlock>(),
+        Stored::read::<AwaitAnswer>(),
+        Stored::read::<GetMap>(),
+        Stored::read::<GetEpoch>(),
+        Stored::read::<LocateBlocks>(),
+        Stored::message::<SystemMessage>(),
+    ];
+    type Context<'a> = &'a mut Txn;
+
+    fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
+        if occasion != Occasion::Tick {
+            return;
+        }
+        uploads::review(txn);
+        let (now, allowed) = (txn.now(), txn.allowed(KEPT_ANSWER_BYTES));
+        if txn.is_time_for(MARK_EVERY_TICKS) {
+            txn.system.dedup.mark(now);
+        }
+        txn.system.dedup.forget_old(allowed);
+    }
+}
+
+impl Handle<Builtin> for SystemMessage {
+    fn handle(self, _: &mut Builtin, txn: &mut Txn, from: Sender) {
+        let content = &mut txn.system.content;
+        match self {
+            SystemMessage::FreeExtent(address) => content.free_extent(address),
+            SystemMessage::UploadLinked(upload) => _ = content.unlinked.remove(&upload),
+            SystemMessage::UploadFreed(upload) => content.free_blocks(upload),
+            SystemMessage::RepeatUploadFreed(upload, stripes) => txn.free_upload(upload, &stripes),
+            SystemMessage::UploadDoubted(upload) if content.uploads.contains(&upload) => {}
+            SystemMessage::UploadDoubted(upload) => {
+                txn.send(from.partition, &SystemMessage::UploadAbandoned(upload))
+            }
+            SystemMessage::UploadAbandoned(upload) if !content.unlinked.contains(&upload) => {}
+            SystemMessage::UploadAbandoned(upload) => content.free_blocks(upload),
+            SystemMessage::Map(map) => txn.system.map = map,
+            SystemMessage::Full => txn.on_full(from.partition),
+        }
+    }
+}
+
+impl Run<Builtin> for Deliver {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
+        let from = self.from;
+        let has_lost_entries = txn.has_lost_entries();
+        let (batches, next) = txn.system.streams.accept(self, has_lost_entries);
+        txn.arrived = Some((from, batches));
+        Ok(next)
+    }
+}
+
+impl Run<Builtin> for Trim {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        for (to, below) in self.delivered {
+            if let Some(outbox) = txn.system.streams.outboxes.get_mut(&to) {
+                outbox.trim(below);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Run<Builtin> for TendMap {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        let imposed = self.imposed.filter(|imposed| imposed.version > txn.map().version);
+        let mut map = imposed.unwrap_or_else(|| txn.map().clone());
+        map.revoked.extend(&txn.map().revoked);
+        for (node, health) in self.health {
+            map.stores.entry(node).and_modify(|store| store.health = health);
+        }
+        self.reports.into_iter().for_each(|report| _ = map.advance(report));
+        txn.commit_map(map);
+        Ok(())
+    }
+}
+
+impl Run<Builtin> for OpenEpoch {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<Epoch, Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        let epoch = &mut txn.system.header.stamp.epoch;
+        epoch.0 = epoch.0.saturating_add(1);
+        Ok(*epoch)
+    }
+}
+
+impl Query<Builtin> for GetEpoch {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Epoch, Refusal> {
+        system.require_kind(PartitionKind::Map)?;
+        Ok(system.stamp().epoch)
+    }
+}
+
+impl Query<Builtin> for GetMap {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<ClusterMap, Refusal> {
+        Ok(system.map().clone())
+    }
+}
+
+impl Query<Builtin> for AwaitAnswer {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Answer, Refusal> {
+        match system.dedup.recall(self.id) {
+            Some(Err(Refusal::Parked)) => Err(Refusal::NotYet),
+            Some(Err(Refusal::Forgotten)) | None => Err(Refusal::Forgotten),
+            Some(answer) => Ok(answer),
+        }
+    }
+}

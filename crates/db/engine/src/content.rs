@@ -1,0 +1,96 @@
+//! Values stored out of line: which bytes on the blob log are still wanted.
+//!
+//! Each blob that some row refers to has a row of its own, with a reference count. A `Content` value *is* one
+//! reference: it moves from row to row, across partitions too, and whoever drops it must [free](crate::Txn::free) it.
+//! The store frees the disk space that no row covers.
+
+use serde::{Deserialize, Serialize};
+use tablestack_schema::Row;
+use tablestack_tables::{Tables, Tree};
+use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::{PartitionId, Time, UploadId};
+
+/// The count of uploads.
+#[derive(Clone, Default, Tables)]
+pub struct Storage {
+    /// The blobs on the partition's blob log that rows still refer to.
+    #[table(key(..))]
+    pub blobs: Tree<Address, Blob>,
+    /// On a work partition: the uploads that have begun, and are not yet linked.
+    #[table(key(upload))]
+    pub uploads: Tree<UploadId, Upload>,
+    /// On a bulk partition: the blocks of large content.
+    #[table(key(upload, block))]
+    pub blocks: Tree<(UploadId, u64), Extent>,
+    /// On a bulk partition: the uploads that are not known to be linked, and when it last asked about each.
+    #[table(name = "unlinked_uploads", key(upload), value(asked_at))]
+    pub unlinked: Tree<UploadId, Time>,
+    /// The serial number of the partition's latest upload.
+    pub(crate) uploads_begun: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub struct Blob {
+    /// Its size in bytes.
+    pub len: u32,
+    /// The CRC-32 of its bytes. It is masked, since any role may fetch an extent whose checksum it knows.
+    #[column(secret)]
+    pub checksum: u32,
+    /// How many values lie in it.
+    pub references: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, Row)]
+pub struct Upload {
+    /// The bulk partitions that hold its blocks.
+    pub stripes: Vec<PartitionId>,
+    /// The tick at which it was last touched.
+    pub touched: u64,
+}
+
+impl Storage {
+    /// The blobs that are still referred to, in order of address.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.extents_from(Address::default())
+    }
+
+    /// The blobs that are still referred to and end after `from`, in order of address.
+    pub fn extents_from(&self, from: Address) -> impl Iterator<Item = Extent> {
+        let blobs = &self.blobs;
+        let holder = blobs
+            .floor(&from)
+            .filter(|(start, row)| start.segment == from.segment && from.offset - start.offset < row.len);
+        let rows = blobs.iter_from(&holder.map_or(from, |&(start, _)| start));
+        rows.map(|&(address, row)| Extent { address, len: row.len, checksum: row.checksum })
+    }
+
+    /// The blob that holds `address`, if it is still referred to.
+    pub fn extent_at(&self, address: Address) -> Option<Extent> {
+        self.extents_from(address).next().filter(|extent| extent.address <= address)
+    }
+
+    pub(crate) fn refer(&mut self, Extent { address, len, checksum }: Extent, references: u32) {
+        self.blobs.get_or_insert_with(&address, || Blob { len, checksum, references: 0 }).references +=
+            references;
+    }
+
+    /// Drops one reference to the blob that holds `address`. After an unsafe recovery, the blob may be unknown.
+    pub(crate) fn free_extent(&mut self, address: Address) {
+        let Some(&(start, row)) = self.blobs.floor(&address) else { return };
+        match row.references - 1 {
+            0 => self.blobs.remove(&start),
+            references => self.blobs.insert(start, Blob { references, ..row }),
+        };
+    }
+
+    pub(crate) fn blocks_of(&self, upload: UploadId, from: u64) -> impl Iterator<Item = (u64, Extent)> {
+        let rows = self.blocks.iter_from(&(upload, from));
+        rows.map_while(move |&((owner, block), extent)| (owner == upload).then_some((block, extent)))
+    }
+
+    pub(crate) fn free_blocks(&mut self, upload: UploadId) {
+        self.unlinked.remove(&upload);
+        let free = |_, extent: Extent| _ = self.blobs.remove(&extent.address);
+        self.blocks.drain_from(&(upload, 0), |&(owner, _)| owner == upload, free);
+    }
+}

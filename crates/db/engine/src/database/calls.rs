@@ -1,0 +1,123 @@
+//! Running an entry's calls.
+//!
+//! They run one at a time and in order. But they are decoded a group at a time, so that the services can
+//! [warm](tablestack_tables::warm) the cache for a whole group before its first call runs.
+
+use super::Database;
+use crate::NextCalls;
+use crate::service::Decoded;
+use tablestack_wire::content::Extent;
+use tablestack_wire::planted::Bug;
+use tablestack_wire::procedure::{Answer, CallId, Opened, ProcedureId};
+use tablestack_wire::{Misuse, Refusal, ensure};
+
+/// A group ends with the call that brings it to so many calls or bytes.
+const CALLS_A_GROUP: usize = 24;
+const BYTES_A_GROUP: usize = 16 << 10;
+
+/// All of a call but its arguments.
+struct Head {
+    id: Option<CallId>,
+    procedure: ProcedureId,
+    blob: Option<Extent>,
+}
+
+impl Database {
+    /// Runs encoded [`Invocation`](tablestack_wire::procedure::Invocation)s with their blobs, except those that have run
+    /// before. Returns the answer to each.
+    pub fn calls<'a>(&mut self, calls: impl IntoIterator<Item = (&'a [u8], Option<Extent>)>) -> Vec<Answer> {
+        let mut calls = calls.into_iter().peekable();
+        let mut answers = Vec::with_capacity(calls.size_hint().0);
+        let mut heads = Vec::new();
+        let mut arguments = Vec::new();
+        self.format().during(|| {
+            while calls.peek().is_some() {
+                self.decode_group(&mut calls, &mut heads, &mut arguments);
+                self.warm_for_calls(&arguments);
+                for (head, arguments) in heads.drain(..).zip(arguments.drain(..)) {
+                    answers.push(head.and_then(|head| self.run_call(head, arguments)));
+                }
+            }
+        });
+        answers
+    }
+
+    /// Runs a single call.
+    pub fn call(&mut self, invocation: &[u8], blob: Option<Extent>) -> Answer {
+        self.calls([(invocation, blob)]).pop().expect("each call has an answer")
+    }
+
+    fn decode_group<'a>(
+        &self,
+        calls: impl Iterator<Item = (&'a [u8], Option<Extent>)>,
+        heads: &mut Vec<Result<Head, Refusal>>,
+        arguments: &mut Vec<Decoded>,
+    ) {
+        let mut bytes = 0;
+        for (invocation, blob) in calls.take(CALLS_A_GROUP) {
+            let (head, decoded) = match self.decode_call(invocation, blob) {
+                Ok((head, decoded)) => (Ok(head), decoded),
+                Err(refusal) => (Err(refusal.clone()), Err(refusal)),
+            };
+            heads.push(head);
+            arguments.push(decoded);
+            bytes += invocation.len();
+            if bytes >= BYTES_A_GROUP {
+                break;
+            }
+        }
+    }
+
+    /// This looks at no table, so it can be done before the calls ahead have run.
+    fn decode_call(&self, invocation: &[u8], blob: Option<Extent>) -> Result<(Head, Decoded), Refusal> {
+        let Opened { id, procedure, arguments } = Opened::new(invocation)?;
+        let listed = self.application.procedure(procedure, true)?;
+        let decode = listed.decode.ok_or(Misuse::NoSuchProcedure)?;
+        ensure(id.is_some() || listed.is_idempotent, Misuse::NoCallId)?;
+        Ok((Head { id, procedure, blob }, decode(arguments)))
+    }
+
+    fn warm_for_calls(&self, calls: &[Decoded]) {
+        for service in &self.application.services {
+            service.warm_for_calls(self.tables.as_ref(), NextCalls(calls));
+        }
+    }
+
+    fn run_call(&mut self, Head { id, procedure, blob }: Head, arguments: Decoded) -> Answer {
+        let service = self.application.service(procedure.service)?;
+        if let Some(answer) = id.and_then(|id| self.earlier_answer(id)) {
+            return answer;
+        }
+
+        self.pack_if_swollen();
+        self.txn.call_id = id;
+        self.txn.blob = blob;
+        let (answer, is_lookup) = match arguments {
+            Ok(call) => service.call(self.tables.as_mut(), &mut self.txn, procedure, call),
+            Err(refusal) => (Err(refusal), false),
+        };
+        if let Some(id) = id {
+            self.remember(id, is_lookup, &answer);
+        }
+        if let Some((partition, batches)) = self.txn.arrived.take() {
+            batches.iter().for_each(|batch| self.receive_batch(partition, batch));
+        }
+        answer
+    }
+
+    fn earlier_answer(&self, id: CallId) -> Option<Answer> {
+        // An id from the future would keep its row for ever, or push the horizon past everybody else's calls.
+        self.dedup.recall(id).or_else(|| (id.at > self.now()).then_some(Err(Refusal::Forgotten)))
+    }
+
+    fn remember(&mut self, id: CallId, is_lookup: bool, answer: &Answer) {
+        let is_worth_keeping = match answer {
+            Err(Refusal::Busy | Refusal::Full(_)) => false,
+            Err(Refusal::Parked) => true,
+            _ => !is_lookup,
+        };
+        if is_worth_keeping && !Bug::SkipDedupTable.is_planted() {
+            self.txn.system.dedup.remember(id, is_lookup, answer.clone());
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Running one entry of the log: [`begin`](Database::begin), its [`calls`](Database::calls), and
+//! [`finish`](Database::finish).
+//!
+//! The entry's format is in force throughout. So its calls are decoded as they were written, and an old entry that is
+//! run again sends and saves the very bytes that it did the first time.
+
+use super::Database;
+use crate::streams::{Fragment, Messages, RawMessage};
+use crate::{Header, Message, Occasion, OrBroken, Sender, invariant};
+use serde::{Deserialize, Serialize};
+use tablestack_tables::Persist;
+use tablestack_wire::builtin::BUILTIN;
+use tablestack_wire::procedure::{ServiceId, Subscriber};
+use tablestack_wire::streams::Batch;
+use tablestack_wire::{PartitionId, Stamp};
+
+/// What one fragment costs of an entry's budget, in rows.
+const EFFORT_A_FRAGMENT: usize = 256;
+/// The cache is warmed for so many messages at a time.
+const MESSAGES_A_GROUP: usize = 48;
+
+/// The sender has had an unsafe recovery, and may have lost its last entries.
+#[derive(Serialize, Deserialize)]
+struct LossAdmitted;
+
+impl Message for LossAdmitted {
+    const TO: ServiceId = BUILTIN;
+    const NUMBER: u8 = 2;
+}
+
+impl Database {
+    pub fn begin(&mut self, header: Header) {
+        header.format.during(|| self.open_entry(header));
+    }
+
+    /// Ends the entry. Returns who is to get [pushes](Database::pushes), and from where.
+    pub fn finish(&mut self) -> Vec<(Subscriber, u64)> {
+        self.format().during(|| self.close_entry())
+    }
+
+    fn open_entry(&mut self, header: Header) {
+        // Reads and pushes may have made reports. Only the leader runs those, so they must not reach the tables.
+        invariant::take_reports();
+        self.txn.swelling.begin();
+        let before = *self.header();
+        let stamp = Stamp {
+            time: header.stamp.time.max(before.stamp.time),
+            epoch: header.stamp.epoch.max(before.stamp.epoch),
+        };
+        self.txn.system.header = Header { stamp, ..header };
+        if header.term != before.term {
+            let leader = self.map().stores.get(&header.leader).map(|store| store.name.clone());
+            self.txn.log_event("election", leader.unwrap_or_default(), format!("term {}", header.term));
+            self.tell(Occasion::Elected { last_term: before.term });
+        }
+        if header.unsafe_recoveries > before.unsafe_recoveries {
+            self.admit_loss();
+        }
+        if header.ticks > 0 {
+            self.txn.system.all_ticks += u64::from(header.ticks);
+            self.txn.forget_fullness();
+        }
+        self.txn.announce_fullness(before.held);
+        self.tell(Occasion::Begin);
+    }
+
+    fn close_entry(&mut self) -> Vec<(Subscriber, u64)> {
+        if self.has_ticked() {
+            self.tell(Occasion::Tick);
+        }
+        self.tell(Occasion::Resume);
+        while self.deliver_own_batch() {
+            self.tell(Occasion::Resume);
+        }
+        for service in self.application.services.iter().rev() {
+            service.on(self.tables.as_mut(), &mut self.txn, Occasion::Finish);
+        }
+        for rule in invariant::take_reports() {
+            self.txn.system.broken_invariants += 1;
+            self.txn.log_event("invariant_broken", format!("partition {}", self.here()), rule);
+        }
+        let now = self.now();
+        self.txn.system.streams.pack(now);
+        self.txn.effort = 0;
+
+        let mut notices = std::mem::take(&mut self.txn.notices);
+        notices.sort_unstable();
+        notices.dedup_by_key(|&mut (subscriber, _)| subscriber);
+        notices
+    }
+
+    fn tell(&mut self, occasion: Occasion) {
+        for service in &self.application.services {
+            service.on(self.tables.as_mut(), &mut self.txn, occasion);
+        }
+    }
+
+    /// Handles the oldest batch that this partition has sent to itself, as far as the entry's budget goes. Returns
+    /// whether it handled anything.
+    fn deliver_own_batch(&mut self) -> bool {
+        let (here, now) = (self.here(), self.now());
+        let batch = self.txn.has_budget().then(|| self.txn.system.streams.take_own(here, now));
+        let Some((number, batch)) = batch.flatten() else { return false };
+        let mut messages = Messages::of(&batch);
+        for position in 0.. {
+            if !self.txn.has_budget() {
+                break;
+            }
+            let Some(message) = self.next_message(&mut messages, position) else { break };
+            self.receive(Sender { partition: here, at: batch.at }, message);
+            self.txn.spend(1);
+        }
+        if !messages.rest.is_empty() {
+            let rest = Batch { messages: batch.messages.slice_ref(messages.rest), ..batch };
+            self.txn.system.streams.put_back_own(here, number, rest);
+        }
+        true
+    }
+
+    /// Handles a batch from another partition.
+    pub(super) fn receive_batch(&mut self, partition: PartitionId, batch: &Batch) {
+        let mut messages = Messages::of(batch);
+        for position in 0.. {
+            let Some(message) = self.next_message(&mut messages, position) else { break };
+            self.receive(Sender { partition, at: batch.at }, message);
+        }
+    }
+
+    /// Takes the message at `position`. If that begins a group, the services first warm the cache for the group.
+    #[inline]
+    fn next_message<'a>(&self, messages: &mut Messages<'a>, position: usize) -> Option<RawMessage<'a>> {
+        if position.is_multiple_of(MESSAGES_A_GROUP) && messages.clone().nth(1).is_some() {
+            for service in &self.application.services {
+                service.warm_for_messages(self.tables.as_ref(), messages.clone().take(MESSAGES_A_GROUP));
+            }
+        }
+        messages.next()
+    }
+
+    fn receive(&mut self, from: Sender, message: RawMessage) {
+        self.pack_if_swollen();
+        if let Some(fragment) = message.decode::<Fragment>() {
+            self.txn.spend(EFFORT_A_FRAGMENT);
+            let id = fragment.of;
+            if let Some(bytes) = self.txn.system.streams.join(from.partition, fragment) {
+                self.receive(from, RawMessage { id, bytes: &bytes, ..message });
+            }
+        } else if let Some(LossAdmitted) = message.decode() {
+            self.tell(Occasion::PeerLoss(from.partition));
+        } else if let Some(service) =
+            self.application.service(message.id.service).ok().or_broken("a message is for a service")
+        {
+            service.handle(self.tables.as_mut(), &mut self.txn, from, message);
+        }
+    }
+
+    /// Goes on after an unsafe recovery. The partition cannot know what it has lost, and other partitions have acted on
+    /// some of it. That cannot be repaired, but it must not hang the cluster or pass for a correct result.
+    ///
+    /// Streams skip to numbers that were never used, so no new batch is taken for a repeat. The partition also stops
+    /// waiting for the batches that it has lost and their senders have dropped. The rest is up to each service.
+    fn admit_loss(&mut self) {
+        let others: Vec<_> = self.other_partitions().collect();
+        let unsafe_recoveries = self.header().unsafe_recoveries;
+        self.txn.log_event(
+            "unsafe_recovery",
+            format!("partition {}", self.here()),
+            "it may have lost its last entries",
+        );
+        for &to in &others {
+            self.txn.system.streams.outboxes.entry(to).or_default().skip_ahead(unsafe_recoveries);
+        }
+        self.tell(Occasion::Loss);
+        others.iter().for_each(|&to| self.txn.send(to, &LossAdmitted));
+    }
+
+    #[inline]
+    pub(super) fn pack_if_swollen(&mut self) {
+        let Database { txn, tables, .. } = self;
+        if txn.swelling.is_excessive() {
+            txn.swelling.undo_with(|sweep| {
+                txn.system.pack(sweep);
+                tables.pack(sweep);
+            });
+        }
+    }
+}

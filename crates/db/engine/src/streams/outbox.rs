@@ -1,0 +1,102 @@
+//! The batches for one partition that are not known to have been delivered.
+
+use std::time::Duration;
+use tablestack_tables::{Tables, Tree};
+use tablestack_wire::Time;
+use tablestack_wire::planted::Bug;
+use tablestack_wire::streams::Batch;
+
+/// An outbox of this size holds back the work that would add messages to it.
+const CONGESTED_BYTES: u64 = 16 << 20;
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// The bits of a batch's number above these count its sender's unsafe recoveries.
+pub(super) const SKIP_BITS: u32 = 44;
+
+/// The outbox to each partition, the partition's own included.
+#[derive(Clone, Default, Tables)]
+#[variables(name = "outboxes")]
+pub struct Outbox {
+    /// The batches of partition messages that are not known to have been delivered.
+    #[table(name = "outbox_batches", key(number))]
+    batches: Tree<u64, Batch>,
+    /// The number that the next batch will have.
+    next_batch: u64,
+    /// The size of its batches.
+    bytes: u64,
+}
+
+impl Outbox {
+    /// The number of the oldest batch that is not known to have been delivered.
+    pub fn first(&self) -> u64 {
+        self.batches.first().map_or(self.next_batch, |(number, _)| *number)
+    }
+
+    pub fn end(&self) -> u64 {
+        self.next_batch
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn len(&self) -> usize {
+        self.batches.len()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.bytes >= CONGESTED_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn iter_from(&self, number: u64) -> impl Iterator<Item = &Batch> {
+        self.batches.iter_from(&number).map(|(_, batch)| batch)
+    }
+
+    /// The first batch from `number` on, and those that follow it without a gap in their numbers.
+    pub fn run_from(&self, number: u64) -> (u64, impl Iterator<Item = &Batch>) {
+        let first = self.batches.iter_from(&number).next().map_or(self.next_batch, |(first, _)| *first);
+        let numbered = self.batches.iter_from(&first).zip(first..);
+        (first, numbered.map_while(|((number, batch), expected)| (*number == expected).then_some(batch)))
+    }
+
+    pub(crate) fn skip_ahead(&mut self, unsafe_recoveries: u32) {
+        if !Bug::ReuseStreamNumbers.is_planted() {
+            self.next_batch = self.next_batch.max(u64::from(unsafe_recoveries) << SKIP_BITS);
+        }
+    }
+
+    pub(super) fn push(&mut self, batch: Batch) {
+        self.bytes += batch.messages.len() as u64;
+        self.batches.insert(self.next_batch, batch);
+        self.next_batch += 1;
+    }
+
+    pub(crate) fn trim(&mut self, below: u64) {
+        self.batches.drain_from(
+            &0,
+            |&number| number < below,
+            |_, batch| self.bytes -= batch.messages.len() as u64,
+        );
+    }
+
+    /// Takes the oldest batch, with its number.
+    pub(super) fn pop(&mut self) -> Option<(u64, Batch)> {
+        let (number, batch) = self.batches.first().cloned()?;
+        self.trim(number + 1);
+        Some((number, batch))
+    }
+
+    /// Puts back what is left of a batch that was taken.
+    pub(super) fn put_back(&mut self, number: u64, rest: Batch) {
+        self.bytes += rest.messages.len() as u64;
+        self.batches.insert(number, rest);
+    }
+
+    /// Whether its oldest batch has waited so long that the receiver is probably down.
+    pub(super) fn is_stalled(&self, now: Time) -> bool {
+        self.batches.first().is_some_and(|(_, batch)| now.since(batch.at) > STALLED_AFTER)
+    }
+}

@@ -1,0 +1,160 @@
+//! The database's own tables on one partition, and what any procedure may learn from them.
+
+use crate::content::Storage;
+use crate::dedup::Dedup;
+use crate::events::Events;
+use crate::streams::Streams;
+use crate::{Header, Outbox, check};
+use std::sync::Arc;
+use tablestack_tables::Tables;
+use tablestack_wire::cluster::{ClusterMap, PartitionKind};
+use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES, MAX_UNSAFE_RECOVERIES};
+use tablestack_wire::{Format, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
+
+/// Serial numbers have 48 bits, and each unsafe recovery skips this many of them.
+const SERIALS_SKIPPED: u64 = (1 << 48) / (MAX_UNSAFE_RECOVERIES as u64 + 1);
+
+/// Where each partition stands: the header of its latest entry, and its copy of the map.
+#[derive(Clone, Default, Tables)]
+pub struct System {
+    /// The partition.
+    pub(crate) partition: PartitionId,
+    /// The cluster's map. Only partition 0's copy is sure to say where the replicas are now.
+    pub(crate) map: Arc<ClusterMap>,
+    #[column(flatten)]
+    pub(crate) header: Header,
+    /// All ticks so far, under every leader.
+    pub(crate) all_ticks: u64,
+    /// How often a procedure has found an invariant broken. Any such case is a bug.
+    pub(crate) broken_invariants: u64,
+    #[tables]
+    pub(crate) dedup: Dedup,
+    #[tables]
+    pub streams: Streams,
+    #[tables]
+    pub events: Events,
+    #[tables]
+    pub content: Storage,
+}
+
+impl System {
+    pub fn here(&self) -> PartitionId {
+        self.partition
+    }
+
+    /// The cluster's time at the latest entry. It never goes back.
+    pub fn now(&self) -> Time {
+        self.header.stamp.time
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.header.stamp
+    }
+
+    /// The header of the latest entry.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The format in which the latest entry was written.
+    ///
+    /// After an upgrade, some replicas run old entries again with the new code, while others have a checkpoint of what
+    /// the old code did. So whatever a new version does differently must be guarded: `if txn.format().has::<9>()`.
+    pub fn format(&self) -> Format {
+        self.header.format
+    }
+
+    /// All [ticks](tablestack_wire::limits::TICK) so far. Timeouts are counted in these, since the time that a failover
+    /// takes has none.
+    pub fn ticks(&self) -> u64 {
+        self.all_ticks
+    }
+
+    /// How often a procedure has found an [invariant](crate::invariant) broken.
+    pub fn broken_invariants(&self) -> u64 {
+        self.broken_invariants
+    }
+
+    /// Whether this entry counts any tick.
+    pub fn has_ticked(&self) -> bool {
+        self.header.ticks > 0
+    }
+
+    /// Whether this entry's ticks have reached or passed a multiple of `period`.
+    pub fn is_time_for(&self, period: u64) -> bool {
+        self.all_ticks % period < self.header.ticks.into()
+    }
+
+    /// The cluster's map. Only the map partition's copy is sure to say where the replicas are now.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn shared_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    pub fn is_kind(&self, partition: PartitionId, kind: PartitionKind) -> bool {
+        self.map.partitions.get(&partition).is_some_and(|partition| partition.kind == kind)
+    }
+
+    /// Guards a procedure that belongs on one kind of partition.
+    pub fn require_kind(&self, kind: PartitionKind) -> Result<(), Refusal> {
+        ensure(self.is_kind(self.partition, kind), Misuse::WrongPartition(kind))
+    }
+
+    pub fn other_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.map.partitions.keys().copied().filter(|&other| other != self.partition)
+    }
+
+    pub fn other_work_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.map.of_kind(PartitionKind::Work).filter(|&other| other != self.partition)
+    }
+
+    /// Whether the stream to `to` seems stuck. Messages that are only advice are then not worth sending.
+    pub fn is_stalled(&self, to: PartitionId) -> bool {
+        self.streams.is_stalled(to, self.now())
+    }
+
+    /// The outboxes to other partitions.
+    pub fn outboxes(&self) -> impl Iterator<Item = (PartitionId, &Outbox)> {
+        let all = self.streams.outboxes.iter().map(|(&to, outbox)| (to, outbox));
+        all.filter(|&(to, _)| to != self.partition)
+    }
+
+    /// Lowers `bound` while a store is full. It is for tables that grow by vital calls, which a full store still takes.
+    pub fn allowed(&self, bound: usize) -> usize {
+        if self.header.held { bound / CRAMPED_DIVISOR } else { bound }
+    }
+
+    /// Whether the partition has had an unsafe recovery, so that others may know of changes that it has lost.
+    pub fn has_lost_entries(&self) -> bool {
+        self.header.unsafe_recoveries > 0
+    }
+
+    /// A 48-bit serial number up to this one may have been given out in entries that an unsafe recovery has lost.
+    pub fn serials_skipped(&self) -> u64 {
+        u64::from(self.header.unsafe_recoveries) * SERIALS_SKIPPED
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
+        check!(self.broken_invariants == 0, "a procedure has found an invariant broken");
+        for (to, outbox) in &self.streams.outboxes {
+            let largest = outbox.iter_from(0).map(|batch| batch.messages.len()).max().unwrap_or(0);
+            check!(largest <= MAX_BATCH_BYTES, "a batch for partition {to} has {largest} bytes");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn census(&self) -> Vec<(&'static str, usize)> {
+        let System { content, streams, .. } = self;
+        vec![
+            ("blobs", content.blobs.len()),
+            ("uploads", content.uploads.len()),
+            ("blocks", content.blocks.len()),
+            ("unlinked uploads", content.unlinked.len()),
+            ("fragments of partition messages", streams.fragments.len()),
+            ("bytes in outboxes", streams.outboxes.values().map(|outbox| outbox.bytes() as usize).sum()),
+        ]
+    }
+}

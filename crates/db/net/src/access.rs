@@ -1,0 +1,75 @@
+//! The access file: all that a process needs to find a cluster and be let in.
+
+use crate::certificate::credential_in;
+use crate::{Credential, private};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use std::{fmt, fs, io};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Access {
+    /// Tells this cluster from all others.
+    pub cluster: String,
+    /// The `host:port` of some stores. Any one of them knows the rest.
+    pub stores: Vec<String>,
+    pub(crate) authority: String,
+    pub(crate) certificate: String,
+    pub(crate) key: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AccessError {
+    #[error("cannot read the access file {path}: {cause}")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("{path} is not an access file ({why}); `tablestack up` and `tablestack init` write one")]
+    Malformed { path: PathBuf, why: String },
+    #[error("the credentials in the access file are damaged ({0}); get a fresh copy")]
+    Damaged(String),
+}
+
+impl Access {
+    pub fn load(path: &Path) -> Result<Access, AccessError> {
+        let bytes = fs::read(path).map_err(|cause| AccessError::Unreadable { path: path.into(), cause })?;
+        let malformed = |why: &str| AccessError::Malformed { path: path.into(), why: why.into() };
+        // The parser's full report quotes the file, and so might quote the key.
+        let access: Access = toml::from_slice(&bytes).map_err(|error| malformed(error.message()))?;
+        if access.stores.is_empty() {
+            return Err(malformed("it names no store"));
+        }
+        Ok(access)
+    }
+
+    /// What a program such as Prometheus needs to know a store. It is no secret.
+    pub fn authority_pem(&self) -> &str {
+        &self.authority
+    }
+
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate
+    }
+
+    /// Who its holder is.
+    pub fn credential(&self) -> Result<Credential, AccessError> {
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok();
+        let credential = certificate.as_ref().and_then(credential_in);
+        credential.ok_or_else(|| AccessError::Damaged("the certificate names no role".into()))
+    }
+
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        let fields = toml::to_string(self).map_err(io::Error::other)?;
+        let credential = self.credential().map_err(io::Error::other)?;
+        let text = format!(
+            "# Whoever holds this file can use the cluster as {credential}. Keep it secret.\n{fields}"
+        );
+        private::write(path, text.as_bytes())
+    }
+}
+
+impl fmt::Debug for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = f.debug_struct("Access");
+        fields.field("cluster", &self.cluster).field("stores", &self.stores).finish_non_exhaustive()
+    }
+}

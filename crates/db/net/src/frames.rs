@@ -1,0 +1,187 @@
+//! Frames: a length, a checksum and an encoded value.
+//!
+//! A store has thousands of connections, most of them quiet, so buffers are small unless they are in
+//! use. A length is only a claim: memory is taken as the bytes arrive.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io;
+use tablestack_wire::codec::{self, DecodeError};
+use tablestack_wire::limits::MAX_FRAME_BYTES;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const HEADER_BYTES: usize = 8;
+/// The least room that a read is offered.
+const READ_BYTES: usize = 4 << 10;
+/// An empty buffer that is larger than this is given back.
+const IDLE_BYTES: usize = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error("the connection was closed")]
+    Closed,
+    #[error("the connection failed: {0}")]
+    Io(#[from] io::Error),
+    #[error("a frame of {0} bytes is too large")]
+    TooLarge(usize),
+    #[error("a frame arrives too slowly")]
+    TooSlow,
+    #[error("a frame does not match its checksum")]
+    Damaged,
+    #[error("a frame cannot be decoded: {0}")]
+    Undecodable(DecodeError),
+}
+
+/// Appends one frame to `buffer`, or nothing if it is too large.
+pub fn append_frame<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    codec::encode_into(value, buffer);
+    let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
+    let len = body.len();
+    if len > MAX_FRAME_BYTES {
+        buffer.truncate(start);
+        return Err(FrameError::TooLarge(len));
+    }
+    write_header(header, body);
+    Ok(())
+}
+
+fn write_header(header: &mut [u8], body: &[u8]) {
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&codec::checksum(body).to_le_bytes());
+}
+
+pub struct FrameReader<R> {
+    source: R,
+    buffer: Vec<u8>,
+    /// How much of the buffer has been handed out.
+    consumed: usize,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(source: R) -> Self {
+        FrameReader { source, buffer: Vec::new(), consumed: 0 }
+    }
+
+    pub(crate) fn into_source(self) -> R {
+        self.source
+    }
+
+    /// Waits for the next frame and decodes it. Cancelling this loses nothing.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
+        codec::decode(self.receive_bytes().await?).map_err(FrameError::Undecodable)
+    }
+
+    /// Like [`receive`](Self::receive), but leaves the frame encoded.
+    pub async fn receive_bytes(&mut self) -> Result<&[u8], FrameError> {
+        loop {
+            let unread = &self.buffer[self.consumed..];
+            let (len, checksum) = header(unread).unwrap_or_default();
+            if len > MAX_FRAME_BYTES {
+                return Err(FrameError::TooLarge(len));
+            }
+            if unread.len() >= HEADER_BYTES + len {
+                self.consumed += HEADER_BYTES + len;
+                let body = &self.buffer[self.consumed - len..self.consumed];
+                return if codec::checksum(body) == checksum { Ok(body) } else { Err(FrameError::Damaged) };
+            }
+            self.fill(HEADER_BYTES + len - unread.len()).await?;
+        }
+    }
+
+    /// Waits until the next frame has begun, and says how long it claims to be.
+    pub async fn next_len(&mut self) -> Result<usize, FrameError> {
+        loop {
+            match header(&self.buffer[self.consumed..]) {
+                Some((len, _)) => return Ok(len),
+                None => self.fill(HEADER_BYTES).await?,
+            }
+        }
+    }
+
+    /// Gives back the memory of a large frame that has been handed out.
+    pub fn shrink(&mut self) {
+        self.buffer = self.buffer.split_off(self.consumed);
+        self.consumed = 0;
+    }
+
+    async fn fill(&mut self, missing: usize) -> Result<(), FrameError> {
+        self.buffer.drain(..self.consumed);
+        self.consumed = 0;
+        release_if_idle(&mut self.buffer);
+        if self.buffer.capacity() - self.buffer.len() < missing.min(READ_BYTES) {
+            self.buffer.reserve_exact(missing.min(7 * self.buffer.len()) + READ_BYTES);
+        }
+        match self.source.read_buf(&mut self.buffer).await {
+            Ok(0) => Err(FrameError::Closed),
+            Ok(_) => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(FrameError::Closed),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn header(bytes: &[u8]) -> Option<(usize, u32)> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    Some((u32::from_le_bytes(*len) as usize, u32::from_le_bytes(*rest.first_chunk()?)))
+}
+
+fn release_if_idle(buffer: &mut Vec<u8>) {
+    if buffer.is_empty() && buffer.capacity() > IDLE_BYTES {
+        *buffer = Vec::new();
+    }
+}
+
+/// Gathers frames, so that many leave in one write. After a write that failed or was cancelled, the
+/// connection must be dropped.
+pub struct FrameWriter<W> {
+    sink: W,
+    buffer: Vec<u8>,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    pub fn new(sink: W) -> Self {
+        FrameWriter { sink, buffer: Vec::new() }
+    }
+
+    pub(crate) fn into_sink(self) -> W {
+        self.sink
+    }
+
+    /// Adds a frame to the next [`flush`](Self::flush).
+    pub fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), FrameError> {
+        append_frame(value, &mut self.buffer)
+    }
+
+    /// How many bytes wait for a flush.
+    pub fn pending(&self) -> usize {
+        self.buffer.len()
+    }
+
+    pub async fn flush(&mut self) -> Result<(), FrameError> {
+        self.send_framed(&[]).await
+    }
+
+    pub async fn send<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), FrameError> {
+        self.push(value)?;
+        self.flush().await
+    }
+
+    /// Sends a frame as [`receive_bytes`](FrameReader::receive_bytes) returned it.
+    pub async fn send_encoded(&mut self, body: &[u8]) -> Result<(), FrameError> {
+        let mut header = [0; HEADER_BYTES];
+        write_header(&mut header, body);
+        self.buffer.extend_from_slice(&header);
+        self.send_framed(body).await
+    }
+
+    /// Flushes, and then sends frames that were made by [`append_frame`].
+    pub async fn send_framed(&mut self, frames: &[u8]) -> Result<(), FrameError> {
+        self.sink.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        release_if_idle(&mut self.buffer);
+        self.sink.write_all(frames).await?;
+        Ok(self.sink.flush().await?)
+    }
+}

@@ -1,0 +1,180 @@
+//! Who is let in, and for how long. All the ports of a store share one [`Gate`].
+//!
+//! A connection that has proved a credential, by a certificate or by a password, gets a [`Pass`]. Its
+//! port serves it [while that is valid](Pass::while_valid), so a revocation ends it at once. What a
+//! store spends on connections is counted by credential, so one that is abused crowds out no other.
+
+use crate::Access;
+use crate::descriptors::share_of_files;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tablestack_wire::Refusal;
+use tablestack_wire::limits::{
+    MAX_ARGUMENT_BYTES, MAX_FRAME_BYTES, MAX_OBSERVER_TUNNELS, MAX_REQUEST_BYTES, MAX_SUBMITTER_TUNNELS,
+    MAX_TUNNELS,
+};
+use tablestack_wire::roles::{Credential, Role};
+use tokio::sync::{Semaphore, oneshot};
+
+/// Admits and revokes credentials. It is cheap to clone.
+#[derive(Clone)]
+pub struct Gate(Arc<Shared>);
+
+struct Shared {
+    /// Passwords are derived from this, so a store keeps no list of them.
+    secret: [u8; 32],
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    revoked: BTreeSet<Credential>,
+    holders: BTreeMap<Credential, Holder>,
+    passes_given: u64,
+}
+
+struct Holder {
+    /// Dropping one of these senders ends its connection.
+    passes: BTreeMap<u64, oneshot::Sender<()>>,
+    budget: Budget,
+}
+
+/// What one credential may have at one store.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    pub connections: usize,
+    /// Those of its connections that are passed on to another store.
+    pub tunnels: usize,
+    pub frame_bytes: usize,
+    /// The bytes of large frames that may be arriving at once, on all the credential's connections together.
+    pub arriving_bytes: usize,
+    /// The bytes of large answers that may be unread, on all its connections together. Thousands of honest workers can
+    /// be far behind at once, so theirs are bounded only for each connection.
+    pub unread_bytes: Option<usize>,
+}
+
+/// What is left of a credential's [`Allowance`] of bytes. Clones share it.
+#[derive(Clone)]
+pub struct Budget {
+    pub arriving: Arc<Semaphore>,
+    pub unread: Option<Arc<Semaphore>>,
+}
+
+/// One connection's permission to be served.
+pub struct Pass {
+    pub credential: Credential,
+    pub budget: Budget,
+    number: u64,
+    revoked: oneshot::Receiver<()>,
+    gate: Gate,
+}
+
+impl Allowance {
+    pub fn of(role: Role) -> Allowance {
+        let (connections, frame_bytes) = match role {
+            Role::Observer => (256, MAX_ARGUMENT_BYTES),
+            Role::Submitter => (share_of_files(4, 4096), MAX_REQUEST_BYTES),
+            // A whole cluster's workers may share one credential.
+            Role::Worker | Role::Admin => (share_of_files(6, 65_536), MAX_REQUEST_BYTES),
+            Role::Store => (usize::MAX, MAX_FRAME_BYTES),
+        };
+        let unread_bytes = match role {
+            Role::Observer => Some(128 << 20),
+            Role::Submitter => Some(1 << 30),
+            Role::Worker | Role::Admin | Role::Store => None,
+        };
+        let tunnels = match role {
+            Role::Observer => MAX_OBSERVER_TUNNELS,
+            Role::Submitter => MAX_SUBMITTER_TUNNELS,
+            Role::Worker | Role::Admin | Role::Store => MAX_TUNNELS,
+        };
+        let tunnels = tunnels.min(Allowance::all_tunnels() / 4 * 3);
+        Allowance { connections, tunnels, frame_bytes, arriving_bytes: 4 * frame_bytes, unread_bytes }
+    }
+
+    /// What all credentials may have together. Each tunnel takes two files.
+    pub fn all_tunnels() -> usize {
+        share_of_files(1, MAX_TUNNELS)
+    }
+}
+
+impl Gate {
+    /// Stores with the same credential accept the same passwords.
+    pub fn new(store: &Access) -> Gate {
+        let secret = blake3::derive_key("tablestack passwords", store.key.as_bytes());
+        Gate(Arc::new(Shared { secret, state: Mutex::default() }))
+    }
+
+    /// Lets in a credential that has been proved.
+    pub fn admit(&self, credential: Credential) -> Result<Pass, Refusal> {
+        let (allowance, mut state) = (Allowance::of(credential.role), self.state());
+        if state.revoked.contains(&credential) {
+            return Err(Refusal::Revoked(credential));
+        }
+        state.passes_given += 1;
+        let number = state.passes_given;
+        let holder = state.holders.entry(credential).or_insert_with(|| Holder {
+            passes: BTreeMap::new(),
+            budget: Budget {
+                arriving: Semaphore::new(allowance.arriving_bytes).into(),
+                unread: allowance.unread_bytes.map(|bytes| Semaphore::new(bytes).into()),
+            },
+        });
+        if holder.passes.len() >= allowance.connections {
+            let limit = allowance.connections;
+            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
+        }
+        let (valid, revoked) = oneshot::channel();
+        holder.passes.insert(number, valid);
+        Ok(Pass { credential, budget: holder.budget.clone(), number, revoked, gate: self.clone() })
+    }
+
+    /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.
+    pub fn admit_password(&self, password: &str) -> Option<Pass> {
+        let credential = password.rsplit_once('-')?.0.parse().ok()?;
+        // Hashes are compared in constant time.
+        let is_right =
+            blake3::hash(password.as_bytes()) == blake3::hash(self.password(credential).as_bytes());
+        is_right.then(|| self.admit(credential).ok())?
+    }
+
+    /// What stands for a credential where no certificate can be shown: its id, and a signature of that.
+    pub fn password(&self, credential: Credential) -> String {
+        let id = credential.to_string();
+        format!("{id}-{}", &blake3::keyed_hash(&self.0.secret, id.as_bytes()).to_hex()[..32])
+    }
+
+    /// Ends these credentials' connections, and lets them in no more.
+    pub fn revoke(&self, credentials: &BTreeSet<Credential>) {
+        let mut state = self.state();
+        state.revoked.extend(credentials);
+        state.holders.retain(|credential, _| !credentials.contains(credential));
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Pass {
+    pub fn role(&self) -> Role {
+        self.credential.role
+    }
+
+    /// Does `work`, and drops it if the credential is revoked first.
+    pub async fn while_valid<T>(mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = &mut self.revoked => None,
+            outcome = work => Some(outcome),
+        }
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        if let Some(holder) = self.gate.state().holders.get_mut(&self.credential) {
+            holder.passes.remove(&self.number);
+        }
+    }
+}

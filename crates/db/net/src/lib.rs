@@ -1,0 +1,33 @@
+//! How processes reach each other: credentials, mutual TLS, and checksummed frames.
+//!
+//! A cluster has one [`Authority`], which issues [`Access`] files, each with a [`Role`]. A [`Connector`]
+//! and an [`Acceptor`] made from such files turn a socket into a [`Connection`], on which both ends
+//! have proved that they belong to the cluster and speak the same format. At each of a store's ports,
+//! strangers wait in a [`Lobby`], and the [`Gate`] decides who stays.
+//!
+//! The modules, from the bottom up:
+//!
+//! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `frames` cuts a stream into values.
+//! - `certificate` reads a credential, `access` is the file that holds one, and `authority` issues those.
+//! - `lobby` and `gate` bound the connections, and `tls` makes them.
+
+mod access;
+mod authority;
+mod certificate;
+mod descriptors;
+mod frames;
+mod gate;
+mod lobby;
+pub mod private;
+mod tls;
+
+pub use access::{Access, AccessError};
+pub use authority::Authority;
+pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
+pub use gate::{Allowance, Budget, Gate, Pass};
+pub use lobby::{Lobby, Seat};
+pub use tablestack_wire::roles::{Credential, Right, Role};
+pub use tls::{
+    Acceptor, ConnectError, Connection, Connector, Reader, Service, Writer, keep_close_watch, keep_watch,
+    password_acceptor,
+};

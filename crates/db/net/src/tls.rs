@@ -1,0 +1,364 @@
+//! Connections: TCP, then TLS 1.3 in which both ends show a certificate from the cluster's authority.
+//!
+//! The handshake's application protocol names the format version and the [`Service`], so a process of
+//! another version is turned away before it has sent a frame. The store's first frame then says whether
+//! that credential may have that service, and if not, why.
+
+use crate::certificate::{credential_in, server_name};
+use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
+use rustls::crypto::ring::{cipher_suite, kx_group};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_wire::{FORMAT_VERSION, NodeId, Refusal};
+use tokio::io::{BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is probed after this much silence, so that one to a vanished machine ends.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+/// A connection ends when its bytes go unacknowledged for this long. Otherwise TCP's growing pauses
+/// between tries would keep it silent long after a cut had healed.
+const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
+/// TLS reads 4 KiB at a time. A buffer beneath it saves most of those system calls.
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
+/// Thousands of clients may shake hands at once. A server chooses the strongest key exchange that is offered, so ours
+/// offer only this one.
+static CHEAPEST_EXCHANGE: &[&dyn SupportedKxGroup] = &[kx_group::X25519];
+static ALL_EXCHANGES: &[&dyn SupportedKxGroup] =
+    &[kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+
+type Stream = TlsStream<BufReader<TcpStream>>;
+pub type Reader = FrameReader<ReadHalf<Stream>>;
+pub type Writer = FrameWriter<WriteHalf<Stream>>;
+
+/// What a connection to a store is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// A client's requests.
+    Requests,
+    /// Raft's messages and checkpoints, between stores.
+    Replication,
+    /// The parts of SQL queries, between stores.
+    Queries,
+    /// How to get in at the store's SQL port.
+    SqlLogin,
+    /// A way to another store. After a frame that names it, and the answer, the socket leads there.
+    Tunnel,
+}
+
+impl Service {
+    const ALL: [Service; 5] =
+        [Service::Requests, Service::Replication, Service::Queries, Service::SqlLogin, Service::Tunnel];
+
+    fn permit(self, role: Role) -> Result<(), Refusal> {
+        match self {
+            Service::Requests | Service::Tunnel => role.require(Right::Read, "send requests"),
+            Service::Replication | Service::Queries => role.require(Right::Replicate, "act as a store"),
+            Service::SqlLogin => role.require(Right::Watch, "look at tables"),
+        }
+    }
+
+    fn protocol(self) -> Vec<u8> {
+        let suffix = match self {
+            Service::Requests => "",
+            Service::Replication => "/replication",
+            Service::Queries => "/queries",
+            Service::SqlLogin => "/sql-login",
+            Service::Tunnel => "/tunnel",
+        };
+        format!("tablestack/{FORMAT_VERSION}{suffix}").into_bytes()
+    }
+}
+
+/// The connection closes when both its reader and its writer have been dropped.
+pub struct Connection {
+    /// What the other end has proved to be.
+    pub peer: Credential,
+    pub service: Service,
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl Connection {
+    /// Leaves TLS without a word, and drops whatever is buffered. So nothing may be on its way.
+    pub fn into_socket(self) -> TcpStream {
+        match self.reader.into_source().unsplit(self.writer.into_sink()) {
+            TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
+            TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error("{0}")]
+    Unreachable(io::Error),
+    #[error("no answer within {} s", HANDSHAKE_TIMEOUT.as_secs())]
+    TimedOut,
+    #[error("the credentials are not this cluster's; use the access file that was written for it")]
+    WrongCluster,
+    #[error("the other end does not speak format {FORMAT_VERSION}; run the same release everywhere")]
+    WrongVersion,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl ConnectError {
+    /// Whether the same process would give the same answer again.
+    pub fn is_permanent(&self) -> bool {
+        match self {
+            ConnectError::WrongCluster | ConnectError::WrongVersion => true,
+            ConnectError::Refused(refusal) => !matches!(refusal, Refusal::Full(_)),
+            ConnectError::Unreachable(_) | ConnectError::TimedOut => false,
+        }
+    }
+}
+
+/// An error that trying again cannot mend has the kind [`PermissionDenied`](io::ErrorKind::PermissionDenied).
+impl From<ConnectError> for io::Error {
+    fn from(error: ConnectError) -> io::Error {
+        match error {
+            error if !error.is_permanent() => io::Error::other(error),
+            ConnectError::Refused(refusal) => io::Error::new(io::ErrorKind::PermissionDenied, refusal),
+            error => io::Error::new(io::ErrorKind::PermissionDenied, error),
+        }
+    }
+}
+
+impl From<FrameError> for ConnectError {
+    fn from(error: FrameError) -> ConnectError {
+        match error {
+            FrameError::Io(error) => error.into(),
+            error => ConnectError::Unreachable(io::Error::other(error)),
+        }
+    }
+}
+
+impl From<io::Error> for ConnectError {
+    fn from(error: io::Error) -> ConnectError {
+        use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(InvalidCertificate(_)) => ConnectError::WrongCluster,
+            Some(NoApplicationProtocol | AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                ConnectError::WrongVersion
+            }
+            _ => ConnectError::Unreachable(error),
+        }
+    }
+}
+
+/// Opens connections to stores. It is cheap to clone.
+#[derive(Clone)]
+pub struct Connector {
+    tls: TlsConnector,
+    cluster: Arc<str>,
+}
+
+impl Connector {
+    pub fn new(access: &Access) -> Result<Connector, AccessError> {
+        let Keys { roots, chain, key } = Keys::parse(access)?;
+        let builder = ClientConfig::builder_with_provider(provider(CHEAPEST_EXCHANGE))
+            .with_safe_default_protocol_versions();
+        let builder = builder.map_err(damaged)?.with_root_certificates(roots);
+        let config = builder.with_client_auth_cert(chain, key).map_err(damaged)?;
+        Ok(Connector { tls: Arc::new(config).into(), cluster: access.cluster.as_str().into() })
+    }
+
+    /// The name of the cluster that its credentials are for.
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
+    /// Connects to the store at `host:port`, to send it requests.
+    pub async fn connect(&self, address: &str) -> Result<Connection, ConnectError> {
+        self.connect_to(address, Service::Requests).await
+    }
+
+    pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, ConnectError> {
+        promptly(async { self.shake_hands(TcpStream::connect(address).await?, service).await }).await
+    }
+
+    /// Connects to the store `to`, to send it requests, by a tunnel through the store at `via`.
+    pub async fn connect_through(&self, via: &str, to: NodeId) -> Result<Connection, ConnectError> {
+        promptly(async {
+            let mut tunnel = self.connect_to(via, Service::Tunnel).await?;
+            tunnel.writer.send(&to).await?;
+            tunnel.reader.receive::<Result<(), Refusal>>().await??;
+            self.shake_hands(tunnel.into_socket(), Service::Requests).await
+        })
+        .await
+    }
+
+    async fn shake_hands(&self, socket: TcpStream, service: Service) -> Result<Connection, ConnectError> {
+        let connector = self.tls.with_alpn(vec![service.protocol()]);
+        let stream = connector.connect(server_name(Role::Store), prepare(socket)?).await?;
+        let mut connection = establish(stream.into())?;
+        connection.reader.receive::<Result<(), Refusal>>().await??;
+        Ok(connection)
+    }
+
+    /// Begins TLS with a store on a socket that speaks another protocol than ours.
+    pub async fn secure(&self, socket: TcpStream) -> io::Result<tokio_rustls::client::TlsStream<TcpStream>> {
+        self.tls.connect(server_name(Role::Store), socket).await
+    }
+}
+
+/// A store's side of the handshake. It is cheap to clone.
+#[derive(Clone)]
+pub struct Acceptor {
+    tls: TlsAcceptor,
+    gate: Gate,
+}
+
+impl Acceptor {
+    pub fn new(access: &Access, gate: Gate) -> Result<Acceptor, AccessError> {
+        let Keys { roots, chain, key } = Keys::parse(access)?;
+        if access.credential()?.role != Role::Store {
+            return Err(damaged("they are not a store's"));
+        }
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider(ALL_EXCHANGES))
+            .build()
+            .map_err(damaged)?;
+        let builder = ServerConfig::builder_with_provider(provider(ALL_EXCHANGES))
+            .with_safe_default_protocol_versions();
+        let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
+        let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
+        config.alpn_protocols = Service::ALL.map(Service::protocol).into();
+        config.send_tls13_tickets = 0;
+        Ok(Acceptor { tls: Arc::new(config).into(), gate })
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> Result<(Connection, Pass), ConnectError> {
+        promptly(async {
+            let mut connection = establish(self.tls.accept(prepare(socket)?).await?.into())?;
+            let Connection { peer, service, .. } = connection;
+            let pass = service.permit(peer.role).and_then(|()| self.gate.admit(peer));
+            connection.writer.send(&pass.as_ref().map(drop)).await?;
+            Ok((connection, pass?))
+        })
+        .await
+    }
+}
+
+async fn promptly<T>(handshake: impl Future<Output = Result<T, ConnectError>>) -> Result<T, ConnectError> {
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::TimedOut)?
+}
+
+fn establish(stream: Stream) -> Result<Connection, ConnectError> {
+    let (_, session) = stream.get_ref();
+    let service =
+        Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(&service.protocol()));
+    let service = service.ok_or(ConnectError::WrongVersion)?;
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    let peer = certificate.and_then(credential_in).ok_or(ConnectError::WrongCluster)?;
+    let (reader, writer) = tokio::io::split(stream);
+    Ok(Connection { peer, service, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
+}
+
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    keep_close_watch(&socket)?;
+    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
+
+#[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but builds with only a C compiler")]
+fn provider(exchanges: &[&'static dyn SupportedKxGroup]) -> Arc<CryptoProvider> {
+    let mut provider =
+        CryptoProvider { kx_groups: exchanges.into(), ..rustls::crypto::ring::default_provider() };
+    // The cheapest cipher comes first. Its key is as strong as the exchange.
+    provider.cipher_suites.sort_by_key(|&suite| suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider.into()
+}
+
+/// TLS for a port of a store's at which clients show a password, and no certificate.
+pub fn password_acceptor(access: &Access) -> Result<TlsAcceptor, AccessError> {
+    let Keys { chain, key, .. } = Keys::parse(access)?;
+    let builder =
+        ServerConfig::builder_with_provider(provider(ALL_EXCHANGES)).with_safe_default_protocol_versions();
+    let config = builder.map_err(damaged)?.with_no_client_auth().with_single_cert(chain, key);
+    Ok(Arc::new(config.map_err(damaged)?).into())
+}
+
+/// Sends small writes at once, and has the connection end if the other machine vanishes.
+pub fn keep_watch(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 5);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}
+
+/// Likewise, and also if its bytes go unacknowledged.
+pub fn keep_close_watch(socket: &TcpStream) -> io::Result<()> {
+    keep_watch(socket)?;
+    SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED))
+}
+
+struct Keys {
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Keys {
+    fn parse(access: &Access) -> Result<Keys, AccessError> {
+        let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).map_err(damaged);
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(&access.authority)?).map_err(damaged)?;
+        let key = PrivateKeyDer::from_pem_slice(access.key.as_bytes());
+        Ok(Keys {
+            roots: roots.into(),
+            chain: vec![certificate(&access.certificate)?],
+            key: key.map_err(|_| damaged("the key cannot be read"))?,
+        })
+    }
+}
+
+fn damaged(why: impl ToString) -> AccessError {
+    AccessError::Damaged(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+    use tokio::net::TcpListener;
+
+    fn in_next_format(service: Service) -> Vec<u8> {
+        let ours = String::from_utf8(service.protocol()).unwrap();
+        ours.replace(&FORMAT_VERSION.to_string(), &(FORMAT_VERSION + 1).to_string()).into_bytes()
+    }
+
+    #[tokio::test]
+    async fn another_format_is_refused_whichever_end_speaks_it() {
+        let access = Authority::generate().unwrap().issue(Role::Store, vec!["127.0.0.1:1".into()]).unwrap();
+        let connector = Connector::new(&access).unwrap();
+        let ours = Acceptor::new(&access, Gate::new(&access)).unwrap();
+        let mut config = ServerConfig::clone(ours.tls.config());
+        config.alpn_protocols = Service::ALL.map(in_next_format).into();
+        let theirs = TlsAcceptor::from(Arc::new(config));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let next_socket = async || listener.accept().await.unwrap().0;
+
+        for service in Service::ALL {
+            let their_side = async { theirs.accept(next_socket().await).await };
+            let (dialed, _) = tokio::join!(connector.connect_to(&address, service), their_side);
+            assert!(matches!(dialed, Err(ConnectError::WrongVersion)));
+
+            for offer in [vec![in_next_format(service)], Vec::new()] {
+                let socket = TcpStream::connect(&address).await.unwrap();
+                let their_side = connector.tls.with_alpn(offer).connect(server_name(Role::Store), socket);
+                let (accepted, _) = tokio::join!(ours.accept(next_socket().await), their_side);
+                assert!(matches!(accepted, Err(ConnectError::WrongVersion)));
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! When a leader sends [deltas](crate::delta): while it is busy, and they are cheaper than the calls.
+
+use super::calls::Queued;
+use super::followers::Followers;
+use crate::context::Context;
+use crate::entry::Body;
+use crate::{Checkpoint, DeltaJob, Effect};
+use std::mem;
+use std::time::Duration;
+use tablestack_tables::Sample;
+
+/// Calls that are scattered over large tables change many pages. A delta is given up when it is this
+/// many times their size, which is about where it would cost as much as running them twice.
+const MAX_GROWTH: u64 = 4;
+const MAX_DELTA_BYTES: u64 = 64 << 20;
+const PART_BYTES: usize = 32 << 10;
+/// The size that a delta may always have, however few the calls were.
+const FREE_BYTES: u64 = 16 << 10;
+/// For how many intervals there are no deltas, after a reason to stop.
+const REST_INTERVALS: u32 = 4;
+/// Ordinary calls weigh less than this for each of their bytes.
+const DENSE_BYTE_WEIGHT: usize = 32;
+/// Followers may leave unrun only so much weight beyond the ordinary: their room divided by this.
+const DEFERRED_DIVISOR: u64 = 16;
+
+pub(crate) struct Deltas {
+    /// The snapshot from which the next delta leads, and how much the replica had logged by then.
+    base: Option<(Checkpoint, u64)>,
+    covered_after: Option<u64>,
+    /// The size of the calls that have been run in this interval.
+    calls_bytes: u64,
+    /// How much more than ordinary calls those of this interval weigh.
+    excess_weight: u64,
+    interval_ends: Duration,
+    /// Whether the leader has had a reason to stop sending deltas in this interval.
+    stopped: bool,
+    /// Whether the host is still making the last delta.
+    making: bool,
+}
+
+impl Deltas {
+    pub fn new(cx: &Context) -> Deltas {
+        let interval_ends = cx.now + cx.config.delta_interval;
+        Deltas {
+            base: None,
+            covered_after: None,
+            calls_bytes: 0,
+            excess_weight: 0,
+            interval_ends,
+            stopped: false,
+            making: false,
+        }
+    }
+
+    /// Followers need not run the entries after this one.
+    pub fn covered_after(&self) -> Option<u64> {
+        self.covered_after
+    }
+
+    pub fn count(&mut self, body: &Body) {
+        if body.busy {
+            self.calls_bytes += body.calls.iter().map(|call| call.invocation.len() as u64).sum::<u64>();
+        }
+    }
+
+    /// Stops deltas if the calls that followers have not run are too heavy for their `room`. A follower that waits for
+    /// a delta does not know yet what its entries will cost in memory, and so would report too late that it is full.
+    /// That matters when few bytes of calls make many rows.
+    pub(super) fn weigh(&mut self, cx: &Context, batch: &[Queued], room: Option<u64>) {
+        let excess = |call: &Queued| call.weight.saturating_sub(DENSE_BYTE_WEIGHT * call.bytes()) as u64;
+        self.excess_weight += batch.iter().map(excess).sum::<u64>();
+        if room.is_some_and(|room| self.excess_weight > room / DEFERRED_DIVISOR) {
+            self.stop(cx);
+        }
+    }
+
+    /// The tables are being frozen for a query. The pages that are in use get copied after each freeze,
+    /// so a delta that is nearly due takes its snapshot now too.
+    pub fn join_freeze(&mut self, cx: &Context) {
+        if self.base.is_some() && self.interval_ends < cx.now + cx.config.delta_interval / 4 {
+            self.interval_ends = cx.now;
+        }
+    }
+
+    /// Whether it is time to [`offer`](Self::offer) a snapshot.
+    pub fn wants_snapshot(&mut self, cx: &Context) -> bool {
+        let is_busy = self.calls_bytes > cx.config.delta_from_bytes;
+        let has_become_busy = is_busy && self.base.is_none() && !self.stopped;
+        if cx.now < self.interval_ends && !has_become_busy {
+            return false;
+        }
+        (self.interval_ends, self.stopped) = (cx.now + cx.config.delta_interval, false);
+        self.excess_weight = 0;
+        if !is_busy {
+            self.forget();
+            return false;
+        }
+        if self.making {
+            // Followers must not fall further behind. The next delta will fit their tables however far they have run
+            // the log.
+            self.covered_after = None;
+        }
+        !self.making
+    }
+
+    /// Has the host send a delta from the previous snapshot to `later`. Followers that lack it at the next snapshot are
+    /// told to run the entries instead.
+    pub fn offer(
+        &mut self,
+        cx: &mut Context,
+        followers: &Followers,
+        later: Checkpoint,
+        logged: u64,
+        sample: Option<Sample>,
+    ) {
+        let max_bytes = (FREE_BYTES + MAX_GROWTH * mem::take(&mut self.calls_bytes)).min(MAX_DELTA_BYTES);
+        let base = self.base.replace((later.clone(), logged));
+        self.covered_after = Some(base.as_ref().map_or(&later, |(earlier, _)| earlier).mark.index);
+        let Some((earlier, logged_before)) = base else { return };
+        let to = followers.holding(cx, earlier.mark.index);
+        if to.is_empty() {
+            return self.stop(cx);
+        }
+        let (heading, logged) = (cx.heading(later.mark.partition), logged - logged_before);
+        let part_bytes = PART_BYTES.min(cx.config.append_bytes);
+        let job = DeltaJob {
+            to,
+            earlier,
+            later,
+            logged,
+            max_bytes: max_bytes as usize,
+            part_bytes,
+            heading,
+            sample,
+        };
+        cx.effects.push(Effect::SendDelta(Box::new(job)));
+        self.making = true;
+    }
+
+    pub fn sent(&mut self, cx: &Context, made: bool) {
+        self.making = false;
+        if !made {
+            self.stop(cx);
+        }
+    }
+
+    /// Has the followers run every entry, for a while.
+    pub fn stop(&mut self, cx: &Context) {
+        self.forget();
+        (self.interval_ends, self.stopped) = (cx.now + cx.config.delta_interval * REST_INTERVALS, true);
+    }
+
+    fn forget(&mut self) {
+        (self.base, self.covered_after, self.calls_bytes) = (None, None, 0);
+        self.excess_weight = 0;
+    }
+}

@@ -1,0 +1,140 @@
+//! Recovery: no replica trusts its disk when it starts.
+//!
+//! A store cannot tell that its disk is an old copy, on which votes and acknowledgements are missing. So a replica that
+//! starts is *recovering*: it takes entries, but it does not vote, and counts toward no commit and no read. It recovers
+//! in one of two ways.
+//!
+//! 1. It applies an entry that names this incarnation of it. The others committed that entry without it, and after its
+//!    start, so it now has all that it can ever have promised.
+//! 2. *All* the other replicas answer its recovery request. Whatever it promised, it promised to one of them. It adopts
+//!    their highest term, and votes or stands only for a log as new as the best of theirs.
+//!
+//! The idea is that of Liskov and Cowling, "Viewstamped Replication Revisited" (2012), section 4.3. There a majority
+//! must respond, the primary among them, and recovering replicas do not respond. Here they do, so that a partition can
+//! come back after all its replicas have restarted.
+//!
+//! Only responses from the replica's own configuration of voters count. A store that knows a later one sends its map
+//! instead, also if it has no replica any more, and recovery starts over among the new voters. Recovering replicas may
+//! all have forgotten a later configuration, so a recovery that needs their word waits for the
+//! [greeting](crate::greeting).
+//!
+//! Requests go in rounds, until two rounds in a row are answered by the same incarnations. With one round, an entry
+//! could slip through: on its way to a follower when that one answers, and lost from the leader's disk by the time that
+//! the leader does.
+//!
+//! A log that is missing or damaged, unlike an old one, is a loss that the replica can see. It is then *incomplete*,
+//! and its disk says so until it has caught up. If a majority are incomplete, a saved write may have been on those
+//! alone. The responses then prove nothing, and nobody recovers until an operator accepts the loss.
+//!
+//! A cluster's first start is no exception: see [bootstrap](crate::bootstrap).
+
+use crate::context::Context;
+use crate::log::Position;
+use crate::peer::{Evidence, RecoveryResponse};
+use std::collections::BTreeMap;
+use tablestack_wire::NodeId;
+use tablestack_wire::cluster::{ClusterMap, Partition};
+
+#[derive(Default)]
+pub(crate) struct Recovery {
+    recovering: bool,
+    /// The end of the newest log in the last responses, until this replica's log is as new.
+    best: Option<Position>,
+    round: u64,
+    /// Who has responded in this round, in which incarnation, and with what.
+    answers: BTreeMap<NodeId, (u64, Evidence)>,
+    /// The incarnations that responded in the round before.
+    incarnations: Vec<u64>,
+    has_found_loss: bool,
+    /// Whether it recovered by responses in which the replicas that were not themselves recovering were no majority.
+    pub needed_recovering: bool,
+}
+
+/// What follows from weighing the responses.
+pub(crate) enum Progress {
+    Idle,
+    NextRound,
+    Cleared,
+    /// Too many logs are incomplete. This is returned only once.
+    FoundLoss,
+}
+
+impl Recovery {
+    pub fn recovering() -> Recovery {
+        Recovery { recovering: true, ..Recovery::default() }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovering
+    }
+
+    /// Whether the replica is recovering, or may still lack entries that it once acknowledged.
+    pub fn is_under_way(&self) -> bool {
+        self.recovering || self.best.is_some()
+    }
+
+    /// Whether this replica may vote for a candidate, perhaps itself, whose log ends at `last`.
+    pub fn may_elect(&self, last: Position) -> bool {
+        !self.recovering && self.best.is_none_or(|best| last >= best)
+    }
+
+    /// The voters have changed, so the responses so far are not the ones that are needed.
+    pub fn start_over(&mut self) {
+        self.answers.clear();
+        self.incarnations.clear();
+        self.round += 1;
+    }
+
+    /// The round to ask `peer` about, unless it has answered.
+    pub fn question_for(&self, peer: NodeId) -> Option<u64> {
+        (!self.answers.contains_key(&peer)).then_some(self.round)
+    }
+
+    pub fn hear(&mut self, from: NodeId, incarnation: u64, response: RecoveryResponse) {
+        if response.round == self.round {
+            self.answers.insert(from, (incarnation, response.log));
+        }
+    }
+
+    /// Ends the round, if all the other voters have answered.
+    pub fn weigh(&mut self, cx: &Context, members: &Partition, own: Evidence) -> Progress {
+        // Had these voters been replaced, one in any majority of them would have heard of it.
+        let trusted = self.answers.values().filter(|(_, log)| !log.recovering).count();
+        let needs_recovering = trusted <= members.replicas.len() / 2;
+        if self.answers.len() + 1 < members.replicas.len() || needs_recovering && !cx.has_greeted {
+            return Progress::Idle;
+        }
+        let answers = std::mem::take(&mut self.answers);
+        let incarnations: Vec<u64> = answers.values().map(|&(incarnation, _)| incarnation).collect();
+        self.round += 1;
+        if incarnations != self.incarnations {
+            self.incarnations = incarnations;
+            return Progress::NextRound;
+        }
+        let others = answers.iter().map(|(&node, &(_, log))| (node, log));
+        let logs: Vec<_> = others.clone().chain([(cx.node, own)]).collect();
+        if members.could_have_saved_on(count_lost(&cx.map, &logs)) && !members.accepts_loss {
+            let may_be_new = own.bootstrap.is_some() && cx.map.bootstrap_folders.is_empty();
+            let is_news = !may_be_new && !std::mem::replace(&mut self.has_found_loss, true);
+            return if is_news { Progress::FoundLoss } else { Progress::Idle };
+        }
+        self.needed_recovering |= needs_recovering;
+        self.best = others.map(|(_, log)| log.last).max();
+        if std::mem::take(&mut self.recovering) { Progress::Cleared } else { Progress::Idle }
+    }
+
+    /// This replica's own log is durable up to `last`.
+    pub fn reached(&mut self, last: Position) {
+        self.best.take_if(|best| last >= *best);
+    }
+}
+
+/// How many of a partition's logs may lack what they once had. The logs that it was bootstrapped with lack nothing,
+/// until some log has an entry.
+fn count_lost(map: &ClusterMap, logs: &[(NodeId, Evidence)]) -> usize {
+    let has_begun = logs.iter().any(|(_, log)| log.last != Position::default());
+    let is_bootstrap = |node, log: &Evidence| {
+        !has_begun && map.bootstrap_folders.get(node).is_some_and(|&folder| log.bootstrap == Some(folder))
+    };
+    logs.iter().filter(|(node, log)| log.incomplete && !is_bootstrap(node, log)).count()
+}

@@ -1,0 +1,400 @@
+//! The replicas that one thread runs.
+
+mod tenancy;
+
+use crate::bootstrap::Census;
+use crate::context::{Asker, Context};
+use crate::gossip::Gossip;
+use crate::greeting::Greeting;
+use crate::leader::{ClientCall, Leader};
+use crate::peer::Says;
+use crate::repeats::Repeats;
+use crate::replica::Replica;
+use crate::ticker::Ticker;
+use crate::{
+    Checkpoint, Config, ConnectionId, Cpu, Effect, Entry, Heading, LogRead, PeerMessage, Shortage, Weighed,
+};
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_engine::{Application, Database, Room};
+use tablestack_wire::cluster::{ClusterMap, ReplicaStatus};
+use tablestack_wire::frames::Ask;
+use tablestack_wire::histogram::Histogram;
+use tablestack_wire::{Epoch, Misuse, NodeId, PartitionId, Refusal, Stamp, Time};
+
+/// A snapshot whose release has been forgotten expires all the same.
+const RELEASES_REMEMBERED: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Vacancy {
+    /// The host is deleting what the last replica left.
+    Discarding,
+    Empty,
+}
+
+/// Every `now` is a reading of one monotonic clock, from any origin.
+pub struct ReplicaThread {
+    cx: Context,
+    replicas: BTreeMap<PartitionId, Replica>,
+    /// This thread's partitions of which the store has no replica.
+    vacancies: BTreeMap<PartitionId, Vacancy>,
+    gossip: Gossip,
+    greeting: Option<Greeting>,
+    census: Census,
+    repeats: Repeats,
+    next_beat: Duration,
+    /// All the replica thread's leaders log their ticks together, so that they share a write.
+    ticker: Ticker,
+    /// The partition that last used up what a poll may apply. It comes last in the next polls.
+    applied_last: PartitionId,
+    /// Whether the last poll applied all that it might.
+    was_long: bool,
+}
+
+impl ReplicaThread {
+    /// `incarnation` must be drawn at random at every start of the store. A store that has kept a later map
+    /// than the `bootstrap` one must have it [adopted](ReplicaThread::adopt) before any partition starts.
+    pub fn new(
+        application: &'static Application,
+        config: Config,
+        node: NodeId,
+        incarnation: u64,
+        bootstrap: ClusterMap,
+    ) -> ReplicaThread {
+        ReplicaThread {
+            cx: Context::new(application, config, node, incarnation, Arc::new(bootstrap)),
+            replicas: BTreeMap::new(),
+            vacancies: BTreeMap::new(),
+            gossip: Gossip::default(),
+            greeting: None,
+            census: Census::default(),
+            repeats: Repeats::default(),
+            next_beat: Duration::ZERO,
+            ticker: Ticker::default(),
+            applied_last: PartitionId::MAP,
+            was_long: false,
+        }
+    }
+
+    /// The host calls this once with the wall clock, after it has had its latest map adopted.
+    pub fn start_clock(&mut self, now: Duration, wall: Time) {
+        self.cx.now = now;
+        self.cx.clock.start(&self.cx.map, self.cx.node, wall, now);
+    }
+
+    /// The stamp for a response that the host makes itself.
+    pub fn stamp(&self, now: Duration) -> Stamp {
+        self.cx.clock.stamp(now)
+    }
+
+    /// Takes a call or a read. `Fetch` and `Status` are for the host to answer.
+    pub fn request(&mut self, now: Duration, from: ConnectionId, weighed: Weighed) {
+        let Weighed { request, cost, reservation } = weighed;
+        self.cx.now = now;
+        let asker = Asker { connection: from, id: request.id };
+        let taken = match request.ask {
+            // Subscribers' calls are not checked for repeats. They are by far the most calls, and a subscriber may
+            // conclude nothing from one being refused.
+            Ask::Call { proof, .. } if proof.is_empty() && !self.repeats.is_new(from, request.id) => return,
+            Ask::Call { partition, can_wait, invocation, blob, .. } => cost.and_then(|cost| {
+                let call = ClientCall { asker, cost, reservation, can_wait, invocation, blob };
+                self.take_call(partition, request.stamp, call)
+            }),
+            Ask::Read { partition, read, wait_ms } => cost
+                .and_then(|_| self.leader_for(partition, from))
+                .and_then(|(cx, leader)| leader.reads.take(cx, asker, &read, wait_ms, reservation)),
+            Ask::Impose(map) => self.cx.map.check_successor(&map).map(|()| {
+                self.gossip.offer(&mut self.cx, &Arc::new(*map));
+                self.cx.answer(asker, Ok(Default::default()));
+            }),
+            Ask::Confirm { partition } => self.leader(partition).map(|(cx, leader)| {
+                leader.confirmed.insert(from);
+                cx.answer(asker, Ok(Default::default()));
+            }),
+            Ask::Fetch { .. } | Ask::Status { .. } => Err(Misuse::NotForLeader.into()),
+        };
+        if let Err(refusal) = taken {
+            self.cx.answer(asker, Err(refusal));
+        }
+    }
+
+    fn take_call(&mut self, partition: PartitionId, after: Stamp, call: ClientCall) -> Result<(), Refusal> {
+        let database = self.database(partition).map(|(_, database)| database);
+        let is_early =
+            call.cost.prerequisite.zip(database).is_some_and(|(mark, database)| !database.has_reached(mark));
+        let (cx, leader) = self.leader_for(partition, call.asker.connection)?;
+        cx.clock.require_reached(after, cx.now).inspect_err(|_| cx.ask_for_clocks(partition))?;
+        // If the caller is honest, the partition message that it waits for is on the way.
+        if is_early { Err(Refusal::Busy) } else { leader.take_call(cx, call) }
+    }
+
+    pub fn connection_closed(&mut self, connection: ConnectionId) {
+        self.repeats.forget(connection);
+        for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+            leader.connection_closed(connection);
+        }
+    }
+
+    /// Takes a message from an authenticated store.
+    pub fn receive(&mut self, now: Duration, message: PeerMessage) {
+        let Heading { from, partition, clock, map_version, .. } = message.heading;
+        let cx = &mut self.cx;
+        cx.now = now;
+        cx.clock.on_reading(&cx.map, cx.node, from, clock, now);
+        self.gossip.compare(cx, &message.heading);
+        self.greeting.iter_mut().for_each(|greeting| greeting.hear(cx, from, map_version));
+        match &message.says {
+            _ if cx.map.is_removed(from) => {}
+            Says::Map(map) => self.gossip.offer(cx, map),
+            Says::RollCall(news) => {
+                self.gossip.roll_called_at = now;
+                news.iter().for_each(|map| self.gossip.offer(cx, map));
+            }
+            &Says::New { to_incarnation, of, folder } if to_incarnation == cx.incarnation(partition) => {
+                self.census.hear(from, of, folder);
+            }
+            &Says::Ping(sent_at) => cx.send(from, partition, Says::Echo(sent_at)),
+            &Says::Echo(sent_at) => {
+                cx.pace.on_echo(now, from, sent_at);
+                if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+                    leader.senders.peer_found(from);
+                }
+            }
+            &Says::ClockRequest { asker } => cx.send(from, asker, Says::ClockResponse),
+            Says::ClockResponse => {}
+            Says::PassOn { to, news } if cx.map.stores.contains_key(to) => {
+                cx.send(*to, partition, Says::Stream { origin: Some(from), news: news.clone() });
+            }
+            Says::Stream { origin: Some(origin), .. } if cx.map.is_removed(*origin) => {}
+            _ => {
+                if let Some(replica) = self.replicas.get_mut(&partition) {
+                    replica.receive(cx, message);
+                }
+            }
+        }
+    }
+
+    /// The connection with a store has closed, so it may have died. This only hastens elections.
+    pub fn peer_lost(&mut self, peer: NodeId) {
+        self.replicas.values_mut().for_each(|replica| replica.peer_lost(&self.cx, peer));
+    }
+
+    /// All writes up to this number are durable.
+    pub fn written(&mut self, number: u64) {
+        self.cx.written = self.cx.written.max(number);
+    }
+
+    /// Answers [`Effect::ReadLog`], with no entries if they have been deleted since.
+    pub fn log_read(&mut self, read: LogRead, entries: Vec<Entry>) {
+        if let Some(replica) = self.replicas.get_mut(&read.partition) {
+            replica.log_read(&read, entries);
+        }
+    }
+
+    /// Answers [`Effect::Checkpoint`].
+    pub fn checkpoint_written(&mut self, partition: PartitionId) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.checkpoint_written(&mut self.cx);
+        }
+    }
+
+    /// The host would like to delete this partition's oldest entries, which hold up its whole log.
+    pub fn hasten_checkpoint(&mut self, partition: PartitionId) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.hasten_checkpoint();
+        }
+    }
+
+    /// Answers [`Effect::SendCheckpoint`], whether or not it arrived.
+    pub fn checkpoint_sent(&mut self, partition: PartitionId, to: NodeId) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.checkpoint_sent(&self.cx, to);
+        }
+    }
+
+    /// Answers [`Effect::SendDelta`], with whether a delta was made.
+    pub fn delta_sent(&mut self, partition: PartitionId, made: bool) {
+        if let Ok((cx, leader)) = self.leader(partition) {
+            leader.deltas.sent(cx, made);
+        }
+    }
+
+    /// Takes another store's checkpoint, whose extents are on the blob log here, synced or not. If the
+    /// replica still wants it, it comes back in an [`Effect::Checkpoint`].
+    pub fn checkpoint_received(&mut self, checkpoint: Checkpoint) {
+        if let Some(replica) = self.replicas.get_mut(&checkpoint.mark.partition) {
+            replica.checkpoint_received(checkpoint);
+        }
+    }
+
+    /// While this store is short of memory or disk, its partitions refuse `Growth` calls, whoever leads.
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+        self.cx.shortage = shortage;
+    }
+
+    /// Says how much one large transaction may stage on this store.
+    pub fn set_room(&mut self, room: Room) {
+        self.cx.room = Some(room);
+    }
+
+    /// A store that is starved gives its leaderships to stores that have enough CPU.
+    pub fn set_cpu(&mut self, cpu: Cpu) {
+        self.cx.pace.cpu = cpu;
+    }
+
+    /// The host cannot read some of this partition's entries, so a checkpoint must take their place.
+    pub fn log_damaged(&mut self, partition: PartitionId) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.log_damaged();
+        }
+    }
+
+    /// Asks for a partition's frozen snapshot of an epoch that has been opened, and keeps it alive. The
+    /// answer is an [`Effect::Snapshot`] with this `token`.
+    pub fn want_snapshot(&mut self, now: Duration, partition: PartitionId, epoch: Epoch, token: u64) {
+        self.cx.now = now;
+        self.cx.hear(Stamp { epoch, ..Stamp::default() });
+        if let Err(refusal) =
+            self.leader(partition).and_then(|(cx, leader)| leader.snapshots.want(cx, epoch, token))
+        {
+            self.cx.effects.push(Effect::Snapshot { token, snapshot: Err(refusal) });
+        }
+    }
+
+    /// Says that nobody will ask for a snapshot of this epoch again, so that writes need not copy pages for
+    /// it. A partition that has yet to hear of the epoch then freezes nothing.
+    pub fn release_snapshots(&mut self, epoch: Epoch) {
+        self.cx.released.insert(epoch);
+        if self.cx.released.len() > RELEASES_REMEMBERED {
+            self.cx.released.pop_first();
+        }
+    }
+
+    /// Acts on the inputs since the last poll, and on the time.
+    pub fn poll(&mut self, now: Duration, effects: &mut Vec<Effect>) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        cx.ticks = self.ticker.advance(now);
+        cx.beat = now >= self.next_beat;
+        if cx.beat {
+            cx.pace.watch_beat(now, self.next_beat);
+            // Beats that were lost in a pause are never made up. Each tick comes with a beat.
+            self.next_beat = self.ticker.next.min(now + cx.config.beat);
+            cx.pace.review(now);
+            cx.cadence.review(&cx.config);
+        }
+        if cx.beat && (!cx.has_greeted || cx.lacks_answers) {
+            self.greet();
+        }
+        self.poll_replicas();
+        let cx = &mut self.cx;
+        cx.pace.watch_disk(now, cx.last_write, cx.written, cx.config.beat);
+        self.keep_in_touch();
+        effects.append(&mut self.cx.effects);
+    }
+
+    /// Nothing leaves the thread until a poll ends. So the partitions take turns to apply a few milliseconds' worth of
+    /// entries, and the poll after a long one applies none: it only answers what has come in meanwhile.
+    fn poll_replicas(&mut self) {
+        let (cx, last) = (&mut self.cx, self.applied_last);
+        cx.may_apply = if mem::take(&mut self.was_long) { 0 } else { cx.config.apply_bytes };
+        for range in [(Bound::Excluded(last), Bound::Unbounded), (Bound::Unbounded, Bound::Included(last))] {
+            for (&partition, replica) in self.replicas.range_mut(range) {
+                let could_apply = cx.may_apply > 0;
+                replica.poll(cx);
+                if could_apply && cx.may_apply == 0 {
+                    self.applied_last = partition;
+                    self.was_long = true;
+                }
+            }
+        }
+    }
+
+    fn greet(&mut self) {
+        let cx = &mut self.cx;
+        let Some(&partition) = self.replicas.keys().next() else { return };
+        let may_end = !self.gossip.awaits_disk(cx);
+        self.greeting.get_or_insert_with(|| Greeting::new(cx, partition)).poll(cx, may_end);
+    }
+
+    fn keep_in_touch(&mut self) {
+        let cx = &mut self.cx;
+        let map_replica = self.replicas.get(&PartitionId::MAP);
+        if let Some(replica) = map_replica {
+            self.gossip.offer(cx, replica.database.shared_map());
+            if cx.beat {
+                self.census.poll(cx);
+            }
+        }
+        if cx.beat && (map_replica.is_some() || self.vacancies.contains_key(&PartitionId::MAP)) {
+            self.gossip.send_heartbeat(cx);
+        }
+    }
+
+    /// When to poll if no input comes first. It may have passed already.
+    pub fn next_poll(&self) -> Duration {
+        let has_work = self.replicas.values().any(|replica| replica.can_apply() || replica.is_packing());
+        if has_work {
+            return self.cx.now;
+        }
+        self.cx.cadence.gathers_until(self.cx.now).map_or(self.next_beat, |until| until.min(self.next_beat))
+    }
+
+    /// Whether calls and batches of partition messages would only gather until the [next poll](Self::next_poll). The
+    /// host then need not poll for them.
+    pub fn is_gathering(&self) -> bool {
+        self.cx.cadence.gathers_until(self.cx.now).is_some()
+    }
+
+    /// The cluster's time, as of the last input or poll.
+    pub fn time(&self) -> Time {
+        self.cx.stamp().time
+    }
+
+    pub fn commit_times(&self) -> &Histogram {
+        &self.cx.commit_times
+    }
+
+    /// How often a delta or the audit has shown that a replica's tables are wrong. Only a bug does that.
+    pub fn divergences(&self) -> u64 {
+        self.cx.divergences
+    }
+
+    pub fn status(&self) -> Vec<ReplicaStatus> {
+        self.replicas.values().map(Replica::status).collect()
+    }
+
+    /// A replica's tables as they are now, which may be stale, and the last entry applied to them.
+    pub fn database(&self, partition: PartitionId) -> Option<(u64, &Database)> {
+        self.replicas.get(&partition).map(|replica| (replica.applied(), &replica.database))
+    }
+
+    /// The leader, if it may serve this connection.
+    fn leader_for(
+        &mut self,
+        partition: PartitionId,
+        connection: ConnectionId,
+    ) -> Result<(&mut Context, &mut Leader), Refusal> {
+        let is_unconfirmed =
+            self.cx.lacks_answers && self.replicas.get(&partition).is_some_and(Replica::needed_recovering);
+        let (cx, leader) = self.leader(partition)?;
+        match is_unconfirmed || leader.followers.has_unconfirmed() {
+            true if !leader.confirmed.contains(&connection) => Err(Refusal::Unconfirmed),
+            _ => Ok((cx, leader)),
+        }
+    }
+
+    fn leader(&mut self, partition: PartitionId) -> Result<(&mut Context, &mut Leader), Refusal> {
+        let Some(replica) = self.replicas.get_mut(&partition) else {
+            return Err(match self.cx.likely_leader(partition) {
+                None => Misuse::NoSuchPartition(partition).into(),
+                leader => Refusal::NotLeader { leader },
+            });
+        };
+        let refusal = replica.not_leader();
+        Ok((&mut self.cx, replica.leader.as_mut().ok_or(refusal)?))
+    }
+}

@@ -1,0 +1,204 @@
+//! One session: sending statements, and reading their answers.
+
+use bytes::{Buf, BytesMut};
+use pgwire::api::Type;
+use pgwire::error::PgWireError;
+use pgwire::messages::data::{DataRow, FieldDescription};
+use pgwire::messages::simplequery::Query;
+use pgwire::messages::{DecodeContext, Message, PgWireBackendMessage as Told, ProtocolVersion};
+use std::io;
+use tablestack_wire::Refusal;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// The SQLSTATE of a statement that needs a partition which is down.
+pub const UNAVAILABLE: &str = "57P03";
+/// The SQLSTATE of a statement that the role may not run.
+pub const FORBIDDEN: &str = "42501";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The statement failed. The connection can still be used, if it [is open](Client::is_open).
+    #[error("{message}")]
+    Statement { state: String, message: String },
+    #[error("no store answers SQL ({0}); is the cluster up?")]
+    Unreachable(String),
+    #[error(transparent)]
+    Barred(Refusal),
+    #[error("the connection to the store failed: {0}")]
+    Broken(#[from] io::Error),
+}
+
+impl Error {
+    /// Whether the cluster's health is to blame, rather than the statement.
+    pub fn is_unavailable(&self) -> bool {
+        match self {
+            Error::Statement { state, .. } => state == UNAVAILABLE || state == "40001",
+            Error::Barred(_) => false,
+            _ => true,
+        }
+    }
+
+    /// Whether the statement would be refused by any cluster.
+    pub fn is_invalid(&self) -> bool {
+        matches!(self, Error::Statement { state, .. } if state.starts_with("42") && state != FORBIDDEN)
+    }
+}
+
+impl From<PgWireError> for Error {
+    fn from(error: PgWireError) -> Error {
+        io::Error::other(error).into()
+    }
+}
+
+/// One piece of the answer to a query.
+#[derive(Debug)]
+pub enum Piece {
+    Columns(Vec<Column>),
+    Row(Vec<Option<String>>),
+    /// The end of one statement, with its tag, such as `SELECT 3`.
+    Complete(String),
+}
+
+#[derive(Debug)]
+pub struct Column {
+    pub name: String,
+    pub kind: ColumnKind,
+    /// As PostgreSQL calls it, such as `int8`.
+    pub type_name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnKind {
+    Number,
+    Boolean,
+    Other,
+}
+
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+/// To drop it is to cancel its query.
+pub struct Client {
+    pub(crate) socket: Box<dyn Duplex>,
+    buffer: BytesMut,
+    /// The error of the current query, which is reported once the store is ready for the next.
+    failure: Option<Error>,
+    is_open: bool,
+    max_message_bytes: usize,
+}
+
+impl Client {
+    /// A session that needs no login.
+    pub fn over(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Client {
+        let (socket, buffer) = (Box::new(socket), BytesMut::new());
+        Client { socket, buffer, failure: None, is_open: true, max_message_bytes: usize::MAX }
+    }
+
+    /// A row that is larger than about this is not kept in memory, and ends the session.
+    pub fn limit_messages(&mut self, bytes: usize) {
+        self.max_message_bytes = bytes;
+    }
+
+    /// Sends one or more statements. Their answer must be read to its end with [`next`](Client::next).
+    pub async fn send(&mut self, statements: &str) -> Result<(), Error> {
+        write(&mut self.socket, Query::new(statements.replace('\0', " "))).await
+    }
+
+    /// The next piece of the answer. After `None` or an error there is no more.
+    pub async fn next(&mut self) -> Result<Option<Piece>, Error> {
+        loop {
+            return Ok(Some(match self.receive().await? {
+                Told::RowDescription(columns) => {
+                    Piece::Columns(columns.fields.into_iter().map(column).collect())
+                }
+                Told::DataRow(row) => {
+                    Piece::Row(cells(row).ok_or_else(|| io::Error::other("a row is malformed"))?)
+                }
+                Told::CommandComplete(complete) => Piece::Complete(complete.tag),
+                Told::ReadyForQuery(_) => return self.failure.take().map_or(Ok(None), Err),
+                Told::ErrorResponse(error) if error.fields.contains(&(b'S', "FATAL".into())) => {
+                    self.is_open = false;
+                    return Err(failure(&error.fields));
+                }
+                Told::ErrorResponse(error) => {
+                    self.failure = Some(failure(&error.fields));
+                    continue;
+                }
+                _ => continue,
+            }));
+        }
+    }
+
+    /// Whether the store has not yet ended the session.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    /// All the rows of all the statements.
+    pub async fn rows(&mut self, statements: &str) -> Result<Vec<Vec<Option<String>>>, Error> {
+        self.send(statements).await?;
+        let mut rows = Vec::new();
+        while let Some(piece) = self.next().await? {
+            if let Piece::Row(row) = piece {
+                rows.push(row);
+            }
+        }
+        Ok(rows)
+    }
+
+    pub(crate) async fn receive(&mut self) -> Result<Told, Error> {
+        loop {
+            if let Some(message) =
+                Told::decode(&mut self.buffer, &DecodeContext::new(ProtocolVersion::PROTOCOL3_0))?
+            {
+                return Ok(message);
+            }
+            if self.buffer.len() > self.max_message_bytes {
+                return Err(io::Error::other("a row is too large").into());
+            }
+            self.buffer.reserve(16 << 10);
+            if self.socket.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+        }
+    }
+}
+
+pub(crate) async fn write(
+    socket: &mut (impl AsyncWrite + Unpin),
+    message: impl Message,
+) -> Result<(), Error> {
+    let mut bytes = BytesMut::new();
+    message.encode(&mut bytes)?;
+    socket.write_all(&bytes).await?;
+    Ok(socket.flush().await?)
+}
+
+pub(crate) fn failure(fields: &[(u8, String)]) -> Error {
+    let field = |wanted| {
+        fields.iter().find(|(code, _)| *code == wanted).map(|(_, text)| text.clone()).unwrap_or_default()
+    };
+    Error::Statement { state: field(b'C'), message: field(b'M') }
+}
+
+fn column(field: FieldDescription) -> Column {
+    let kind = match Type::from_oid(field.type_id) {
+        Some(Type::INT2 | Type::INT4 | Type::INT8 | Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC) => {
+            ColumnKind::Number
+        }
+        Some(Type::BOOL) => ColumnKind::Boolean,
+        _ => ColumnKind::Other,
+    };
+    let type_name = Type::from_oid(field.type_id).unwrap_or(Type::TEXT).name().into();
+    Column { name: field.name, kind, type_name }
+}
+
+fn cells(DataRow { mut data, field_count, .. }: DataRow) -> Option<Vec<Option<String>>> {
+    let mut cell = || match usize::try_from(data.try_get_i32().ok()?) {
+        Ok(len) => {
+            (len <= data.len()).then(|| Some(String::from_utf8_lossy(&data.split_to(len)).into_owned()))
+        }
+        Err(_) => Some(None),
+    };
+    (0..field_count).map(|_| cell()).collect()
+}

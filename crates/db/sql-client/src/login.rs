@@ -1,0 +1,200 @@
+//! Finding a store's SQL port, and getting in.
+//!
+//! An access file holds no password. Its certificate gets one from any store, on the store's own port.
+//! Only a store that has the [current map](tablestack_driver::discovery) is asked, so never a retired one.
+
+use crate::client::{Client, Error, failure, write};
+use futures::future::{join_all, select_ok};
+use pgwire::messages::PgWireBackendMessage as Told;
+use pgwire::messages::startup::{
+    Authentication, PasswordMessageFamily, SASLInitialResponse, SASLResponse, SslRequest, Startup,
+};
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use serde::{Deserialize, Serialize};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_driver::{Driver, Error as DriverError, Options};
+use tablestack_net::{Access, ConnectError, Connector, Service};
+use tablestack_wire::Name;
+use tablestack_wire::cluster::Store;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+/// The stores accept any.
+const DATABASE: &str = "tablestack";
+/// How long one store is given to let a client in.
+const ANSWERS_WITHIN: Duration = Duration::from_secs(2);
+
+/// What a store tells a client that has shown its certificate.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Login {
+    pub port: u16,
+    pub http_port: u16,
+    pub password: String,
+}
+
+/// How libpq gets in.
+pub struct Directions {
+    /// Of every store that answers.
+    addresses: String,
+    /// Those stores' HTTP ports, as `host:port`.
+    pub http: Vec<String>,
+    pub password: String,
+}
+
+impl Directions {
+    pub fn url(&self, with_password: bool) -> String {
+        let password = if with_password { format!(":{}", self.password) } else { String::new() };
+        let (user, addresses) = (user_of(&self.password), &self.addresses);
+        format!(
+            "postgresql://{user}{password}@{addresses}/{DATABASE}?sslmode=require&channel_binding=require"
+        )
+    }
+}
+
+/// A password begins with its credential's id.
+fn user_of(password: &str) -> &str {
+    password.rsplit_once('-').map_or("", |(user, _)| user)
+}
+
+pub async fn directions(access: &Access, patience: Duration) -> Result<Directions, Error> {
+    let stores = Stores::find(access, patience).await?;
+    let logins = patiently(patience, || async {
+        let outcomes = join_all(stores.addresses.iter().map(|store| stores.ask_for_login(store))).await;
+        let (logins, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+        if logins.is_empty() {
+            failures.into_iter().collect()
+        } else {
+            logins.into_iter().collect::<Result<Vec<_>, _>>()
+        }
+    });
+    let logins = logins.await?;
+    let password = logins.first().map_or("", |(_, login)| &login.password);
+    let at = |port: fn(&Login) -> u16| {
+        let agreeing = logins.iter().filter(|(_, login)| login.password == password);
+        agreeing.map(|(host, login)| format!("{host}:{}", port(login))).collect::<Vec<_>>()
+    };
+    Ok(Directions {
+        addresses: at(|it| it.port).join(","),
+        http: at(|it| it.http_port),
+        password: password.into(),
+    })
+}
+
+impl Client {
+    /// Logs in at whichever store answers first.
+    pub async fn connect(access: &Access, patience: Duration) -> Result<Client, Error> {
+        let stores = Stores::find(access, patience).await?;
+        patiently(patience, || async {
+            let asked = stores.addresses.iter().map(|store| Box::pin(stores.ask_for_login(store)));
+            let ((host, Login { port, password, .. }), _) = select_ok(asked).await?;
+            promptly(Client::log_in(&stores.connector, &format!("{host}:{port}"), &password)).await
+        })
+        .await
+    }
+
+    async fn log_in(connector: &Connector, address: &str, password: &str) -> Result<Client, Error> {
+        let mut socket = TcpStream::connect(address).await?;
+        tablestack_net::keep_watch(&socket)?;
+        write(&mut socket, SslRequest::new()).await?;
+        socket.read_u8().await?;
+        let mut client = Client::over(connector.secure(socket).await?);
+        let mut startup = Startup::new();
+        startup.parameters.insert("user".into(), user_of(password).into());
+        write(&mut client.socket, startup).await?;
+
+        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+        loop {
+            let reply = match client.receive().await? {
+                Told::Authentication(Authentication::SASL(_)) => {
+                    let first =
+                        SASLInitialResponse::new(SCRAM_SHA_256.into(), Some(scram.message().to_vec().into()));
+                    PasswordMessageFamily::SASLInitialResponse(first)
+                }
+                Told::Authentication(Authentication::SASLContinue(challenge)) => {
+                    scram.update(&challenge)?;
+                    PasswordMessageFamily::SASLResponse(SASLResponse::new(scram.message().to_vec().into()))
+                }
+                Told::ErrorResponse(error) => return Err(failure(&error.fields)),
+                Told::ReadyForQuery(_) => return Ok(client),
+                _ => continue,
+            };
+            write(&mut client.socket, reply).await?;
+        }
+    }
+}
+
+/// The stores at which a client may log in.
+struct Stores {
+    connector: Connector,
+    driver: Driver,
+    addresses: Vec<Name>,
+}
+
+impl Stores {
+    /// Those of the access file that have not been removed, or else all members.
+    async fn find(access: &Access, timeout: Duration) -> Result<Stores, Error> {
+        let connector = Connector::new(access).map_err(|error| Error::Unreachable(error.to_string()))?;
+        let mut addresses: Vec<_> = access.stores.iter().map(Name::from).collect();
+        let options = Options { timeout, seed: RandomState::new().hash_one(()) };
+        let connected = Driver::connect(Arc::new(connector.clone()), &addresses, options);
+        let driver = connected.await.map_err(|error| match error {
+            DriverError::Refused(refusal) => Error::Barred(refusal),
+            DriverError::Unreachable { cause, .. } | DriverError::Rejected(cause) => {
+                Error::Unreachable(cause)
+            }
+            error => Error::Unreachable(error.to_string()),
+        })?;
+        let map = driver.map();
+        let is_retired = |address: &Name| {
+            map.store_at(address).is_none() && map.stores.values().any(|store| store.address == *address)
+        };
+        addresses.retain(|address| !is_retired(address));
+        if addresses.is_empty() {
+            addresses.extend(map.members().map(|(_, store)| store.address.clone()));
+        }
+        Ok(Stores { connector, driver, addresses })
+    }
+
+    /// Returns the store's host too.
+    async fn ask_for_login(&self, store: &str) -> Result<(String, Login), Error> {
+        promptly(async {
+            let connection = self.connector.connect_to(store, Service::SqlLogin).await;
+            let mut connection = connection.map_err(|error| match error {
+                error if !error.is_permanent() => io::Error::other(error).into(),
+                ConnectError::Refused(refusal) => Error::Barred(refusal),
+                error => Error::Unreachable(error.to_string()),
+            })?;
+            let login = connection.reader.receive().await.map_err(io::Error::other)?;
+            let status = self.driver.status(store).await.map_err(io::Error::other)?;
+            if self.driver.map().is_far_ahead_of(status.map_version) {
+                return Err(io::Error::other(format!("{store} has an old map")).into());
+            }
+            Ok((Store::host_of(store).into(), login))
+        })
+        .await
+    }
+}
+
+async fn promptly<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(ANSWERS_WITHIN, work).await.map_err(io::Error::from)?
+}
+
+async fn patiently<T, F>(patience: Duration, attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let started = Instant::now();
+    loop {
+        match attempt().await {
+            Err(Error::Broken(cause)) if started.elapsed() >= patience => {
+                return Err(Error::Unreachable(cause.to_string()));
+            }
+            Err(Error::Broken(_)) => sleep(Duration::from_millis(100)).await,
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Clauses that DataFusion would accept, and give another meaning than PostgreSQL's.
+
+use super::build::{refuse, string};
+use super::order::folded;
+use crate::error::Result;
+use datafusion::sql::sqlparser::ast::*;
+use std::ops::ControlFlow;
+
+/// A constant that each `GROUP BY` has while names are resolved, and that no query selects.
+pub const EXTRA_KEY: &str = "\0extra key";
+
+pub fn check_select(select: &Select) -> Result<()> {
+    let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
+    select.from.iter().try_for_each(|table| check_joins(table, has_star))?;
+    select.named_window.iter().try_for_each(|NamedWindowDefinition(_, window)| match window {
+        NamedWindowExpr::WindowSpec(window) => check_window(window),
+        NamedWindowExpr::NamedWindow(_) => Ok(()),
+    })
+}
+
+/// To a `GROUP BY` of a subquery's unique key, DataFusion would add all that subquery's columns, also where nulls
+/// have made the key ambiguous. With [`EXTRA_KEY`], no subquery shows the whole of its key.
+pub fn guard_keys(group_by: &mut GroupByExpr) -> Result<()> {
+    let GroupByExpr::Expressions(keys, _) = group_by else { return Ok(()) };
+    let is_sets = |key: &&Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
+    match keys.iter().filter(is_sets).count() {
+        sets if sets == keys.len() => {}
+        0 => keys.push(string(EXTRA_KEY)),
+        _ => {
+            return Err(refuse(
+                "plain key beside ROLLUP, CUBE or GROUPING SETS",
+                "list each set in GROUPING SETS",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// DataFusion would leave out what the other window says.
+pub fn check_window(window: &WindowSpec) -> Result<()> {
+    let refusal = |other| {
+        refuse(
+            format_args!("window that builds on {other}"),
+            "write it out, or OVER name without parentheses",
+        )
+    };
+    window.window_name.as_ref().map(refusal).map_or(Ok(()), Err)
+}
+
+fn check_joins(table: &TableWithJoins, has_star: bool) -> Result<()> {
+    table.joins.iter().try_for_each(|join| check_join(&join.join_operator, has_star))?;
+    let mut sides = table.joins.iter().map(|join| &join.relation).chain([&table.relation]);
+    sides.try_for_each(|side| match side {
+        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins, has_star),
+        _ => Ok(()),
+    })
+}
+
+fn check_join(join: &JoinOperator, has_star: bool) -> Result<()> {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    match join {
+        // DataFusion would pair all rows.
+        Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on)
+            if *on == JoinConstraint::None =>
+        {
+            Err(refuse("JOIN without a condition", "add ON or USING, or write CROSS JOIN"))
+        }
+        // It would show the column of whichever table comes first in the alphabet, though that may be null.
+        Left(JoinConstraint::Using(_) | JoinConstraint::Natural)
+        | LeftOuter(JoinConstraint::Using(_) | JoinConstraint::Natural)
+            if has_star =>
+        {
+            Err(refuse("SELECT * from a LEFT JOIN with USING", "name the columns, or write ON"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// DataFusion runs a `WITH` query anew for each use, so each would draw other numbers.
+pub fn check_with(query: &Query) -> Result<()> {
+    let tables = query.with.iter().flat_map(|with| &with.cte_tables);
+    // Those after one that draws may read it.
+    let mut drawn = tables.skip_while(|table| !calls_random(&table.query));
+    match drawn.find(|table| count_uses(query, &table.alias.name) > 1) {
+        Some(table) => {
+            Err(refuse(format_args!("second use of {} after random()", table.alias.name), "read it once"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn calls_random(query: &Query) -> bool {
+    let found = visit_expressions(query, |expression| match expression {
+        Expr::Function(call) if is_named(&call.name, "random") => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
+fn count_uses(query: &Query, table: &Ident) -> usize {
+    let (table, mut uses) = (folded(table), 0);
+    let _ = visit_relations(query, |name| {
+        uses += usize::from(is_named(name, &table));
+        ControlFlow::<()>::Continue(())
+    });
+    uses
+}
+
+fn is_named(name: &ObjectName, wanted: &str) -> bool {
+    name.0.last().and_then(ObjectNamePart::as_ident).is_some_and(|name| folded(name) == wanted)
+}

@@ -1,0 +1,110 @@
+//! What a name in `ORDER BY` means.
+//!
+//! To PostgreSQL, a name that stands alone is first looked for among the result's columns, and one inside an
+//! expression only among the tables'. DataFusion prefers the result's in both, and does not name a cast after its column.
+
+use super::build::{refuse, signed_number};
+use crate::dialect::headings::heading;
+use crate::error::Result;
+use datafusion::sql::sqlparser::ast::*;
+use std::ops::ControlFlow;
+
+pub fn mend(query: &mut Query) -> Result<()> {
+    let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by else {
+        return Ok(());
+    };
+    for OrderByExpr { expr: key, .. } in keys {
+        check_key(key)?;
+        let SetExpr::Select(select) = &*query.body else { continue };
+        match bare_name(key) {
+            Some(name) => cast_named(&name, select).into_iter().for_each(|cast| *key = cast.clone()),
+            None => qualify_hidden(key, select)?,
+        }
+    }
+    Ok(())
+}
+
+/// `ORDER BY 'id'` would order nothing, and `GROUP BY 'id'` group nothing.
+pub fn check_key(key: &Expr) -> Result<()> {
+    match (key, signed_number(key)) {
+        (_, Some(number)) if number.parse::<u16>().is_ok() => Ok(()),
+        (Expr::Nested(inner), None) => check_key(inner),
+        (Expr::Value(constant), _) if matches!(constant.value, Value::Placeholder(_)) => Ok(()),
+        (Expr::Value(_), _) | (_, Some(_)) => Err(refuse(
+            format_args!("column {key}"),
+            "ORDER BY and GROUP BY take an expression, or a position",
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// The column of the result that is a cast of the column of this name, and has no other name.
+fn cast_named<'a>(name: &str, select: &'a Select) -> Option<&'a Expr> {
+    let unnamed = select.projection.iter().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) => Some(expr),
+        SelectItem::ExprWithAlias { expr, alias } => (heading(&alias.value) != alias.value).then_some(expr),
+        _ => None,
+    });
+    let mut casts = unnamed.filter(|expr| matches!(expr, Expr::Cast { .. }));
+    casts.find(|cast| column_under(cast).is_some_and(|column| column == name))
+}
+
+/// Puts its table before each name in `key` that a column of the result would hide.
+fn qualify_hidden(key: &mut Expr, select: &Select) -> Result<()> {
+    let hides = |name: &String| {
+        select
+            .projection
+            .iter()
+            .any(|item| matches!(item, SelectItem::ExprWithAlias { alias, .. } if folded(alias) == *name))
+    };
+    let has_subquery = visit_expressions(key, |part| match part {
+        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    let table = only_table(select).filter(|_| has_subquery.is_continue());
+    let outcome = visit_expressions_mut(key, |part| {
+        if let Expr::Identifier(name) = part
+            && hides(&folded(name))
+        {
+            let Some(table) = table else { return ControlFlow::Break(name.clone()) };
+            *part = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+        }
+        ControlFlow::Continue(())
+    });
+    let unclear =
+        |name| refuse(format_args!("telling which {name} ORDER BY means"), "put its table before it");
+    outcome.break_value().map_or(Ok(()), |name| Err(unclear(name)))
+}
+
+fn only_table(select: &Select) -> Option<&Ident> {
+    let [TableWithJoins { relation, joins }] = &select.from[..] else { return None };
+    match relation {
+        _ if !joins.is_empty() => None,
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            Some(&alias.name)
+        }
+        TableFactor::Table { name, .. } => name.0.last()?.as_ident(),
+        _ => None,
+    }
+}
+
+fn bare_name(key: &Expr) -> Option<String> {
+    match key {
+        Expr::Identifier(name) => Some(folded(name)),
+        Expr::Nested(inner) => bare_name(inner),
+        _ => None,
+    }
+}
+
+fn column_under(cast: &Expr) -> Option<String> {
+    match cast {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => column_under(expr),
+        Expr::CompoundIdentifier(parts) => parts.last().map(folded),
+        Expr::Function(call) => call.name.0.last()?.as_ident().map(folded),
+        other => bare_name(other),
+    }
+}
+
+pub fn folded(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+}

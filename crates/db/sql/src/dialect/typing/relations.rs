@@ -1,0 +1,206 @@
+//! The operators of a plan: which of their expressions must have one type, and which are compared.
+
+use super::scope::Scope;
+use super::{correlation, membership};
+use crate::dialect::aggregates;
+use crate::dialect::syntax::EXTRA_KEY;
+use crate::dialect::types::Type;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, plan_err};
+use datafusion::functions::core::coalesce;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::*;
+use std::sync::Arc;
+
+const MORE_THAN_ALL_ROWS: i64 = 1 << 48;
+
+pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|operator| resolve_operator(operator).map(Transformed::yes)).data()
+}
+
+/// For an operator whose inputs have been resolved.
+fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
+    if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = operator {
+        let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
+        operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
+    }
+    correlation::check(&operator)?;
+    let columns = merge_schema(&operator.inputs());
+    let scope = Scope(&columns);
+    let mut operator = resolve_expressions(operator, scope)?;
+    match &mut operator {
+        LogicalPlan::Filter(filter) => scope.coerce_all([&mut filter.predicate], Type::Bool)?,
+        LogicalPlan::Sort(sort) => scope.make_comparable(sort.expr.iter_mut().map(|sort| &mut sort.expr))?,
+        LogicalPlan::Limit(limit) => resolve_limit(limit, scope)?,
+        LogicalPlan::Join(join) => resolve_join(join, scope)?,
+        LogicalPlan::Values(values) => resolve_values(values, scope)?,
+        LogicalPlan::Union(union) => resolve_union(union)?,
+        LogicalPlan::RecursiveQuery(query) => resolve_recursion(query)?,
+        LogicalPlan::Distinct(Distinct::On(distinct)) => {
+            let order = distinct.sort_expr.iter_mut().flatten().map(|sort| &mut sort.expr);
+            scope.make_comparable(order.chain(&mut distinct.on_expr))?;
+        }
+        LogicalPlan::Distinct(Distinct::All(rows))
+            if types_of(rows.schema())?.iter().any(|it| it.has_synonyms()) =>
+        {
+            let all = rows.schema().columns().into_iter().map(Expr::from).collect();
+            return group_synonyms(Aggregate::try_new(rows.clone(), all, Vec::new())?);
+        }
+        _ => {}
+    }
+    match operator.recompute_schema()? {
+        LogicalPlan::Aggregate(aggregate) => {
+            let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
+            let grouped = group_synonyms(aggregate)?;
+            if has_total && grouped.all_out_ref_exprs().is_empty() { fence(grouped) } else { Ok(grouped) }
+        }
+        other => Ok(other),
+    }
+}
+
+/// No filter is moved below a limit. DataFusion would move one that names no column below a total, which has a
+/// row even so.
+fn fence(total: LogicalPlan) -> Result<LogicalPlan> {
+    LogicalPlanBuilder::from(total).limit_by_expr(None, Some(lit(MORE_THAN_ALL_ROWS)))?.build()
+}
+
+/// Those that the operators above know by name keep their names.
+fn resolve_expressions(operator: LogicalPlan, scope: Scope) -> Result<LogicalPlan> {
+    let names = match operator {
+        LogicalPlan::Sort(_) | LogicalPlan::Values(_) | LogicalPlan::Distinct(_) => None,
+        _ => Some(NamePreserver::new(&operator)),
+    };
+    let mend = if let LogicalPlan::Filter(_) = operator { membership::mend_filter } else { membership::mend };
+    let resolve = |expression: Expr| {
+        let name = names.as_ref().map(|names| names.save(&expression));
+        let resolved = scope.resolve(mend(expression)?)?;
+        Ok(Transformed::yes(name.into_iter().fold(resolved, |resolved, name| name.restore(resolved))))
+    };
+    let each = |expression| match expression {
+        Expr::GroupingSet(_) => expression.map_children(resolve),
+        _ => resolve(expression),
+    };
+    operator.map_expressions(each).data()
+}
+
+fn resolve_limit(Limit { skip, fetch, .. }: &mut Limit, scope: Scope) -> Result<()> {
+    scope.coerce_all(skip.iter_mut().chain(&mut *fetch).map(|it| &mut **it), Type::Int8)?;
+    // DataFusion would drop or replace the sort under an OFFSET that has no LIMIT.
+    if skip.is_some() {
+        let limits = fetch.take().map(|it| *it).into_iter().chain([lit(MORE_THAN_ALL_ROWS)]);
+        *fetch = Some(coalesce().call(limits.collect()).into());
+    }
+    Ok(())
+}
+
+fn resolve_join(join: &mut Join, scope: Scope) -> Result<()> {
+    let (left_scope, right_scope) = (Scope(join.left.schema()), Scope(join.right.schema()));
+    for (left, right) in &mut join.on {
+        // These come from USING, INTERSECT and EXCEPT, whose result has the left one's type here.
+        let types = [left_scope.type_of(left)?, right_scope.type_of(right)?];
+        let common = Type::common(types)?;
+        if types[0] != common && !Type::INTEGERS.contains(&common) {
+            return plan_err!("{} cannot be matched with {} here; cast the first", types[0], types[1]);
+        }
+        for (scope, key) in [(left_scope, left), (right_scope, right)] {
+            scope.coerce_all([&mut *key], common)?;
+            scope.make_comparable([key])?;
+        }
+    }
+    // DataFusion would show the left column, also where only the right one has a value.
+    if join.join_constraint == JoinConstraint::Using
+        && matches!(join.join_type, JoinType::Right | JoinType::Full)
+    {
+        return plan_err!(
+            "there is no RIGHT or FULL JOIN with USING; write ON, and coalesce the two columns"
+        );
+    }
+    scope.coerce_all(&mut join.filter, Type::Bool)
+}
+
+fn resolve_values(Values { schema, values }: &mut Values, scope: Scope) -> Result<()> {
+    let unify =
+        |column| scope.type_of(scope.unify(values.iter_mut().map(|row: &mut Vec<_>| &mut row[column]))?[0]);
+    let types = (0..schema.fields().len()).map(unify).collect::<Result<Vec<_>>>()?;
+    let types = types.into_iter().map(|kind| Type::common([kind])).collect::<Result<Vec<_>, _>>()?;
+    *schema = with_types(schema, &types)?;
+    Ok(())
+}
+
+fn resolve_union(Union { inputs, schema }: &mut Union) -> Result<()> {
+    let each = inputs.iter().map(|input| types_of(input.schema())).collect::<Result<Vec<_>>>()?;
+    let common = |column: usize| Type::common(each.iter().map(|types| types[column]));
+    let types = (0..schema.fields().len()).map(common).collect::<Result<Vec<_>, _>>()?;
+    *schema = with_types(schema, &types)?;
+    inputs.iter_mut().try_for_each(|input| coerce_rows(input, &types))
+}
+
+/// The recursive term was planned with the types that the first term seemed to have.
+fn resolve_recursion(query: &mut RecursiveQuery) -> Result<()> {
+    let types = types_of(query.static_term.schema())?;
+    if types != types_of(&query.schema)? || types.contains(&Type::Unknown) {
+        return plan_err!("cast each column of the first term of {} to its type", query.name);
+    }
+    if query.is_distinct && types.iter().any(|kind| kind.has_synonyms()) {
+        return plan_err!(
+            "a recursive UNION cannot tell numerics, floats or intervals apart; write UNION ALL"
+        );
+    }
+    coerce_rows(&mut query.recursive_term, &types)
+}
+
+/// Groups by comparable values, and shows one of each group's own.
+fn group_synonyms(aggregate: Aggregate) -> Result<LogicalPlan> {
+    let scope = Scope(aggregate.input.schema());
+    let keys = utils::grouping_set_to_exprlist(&aggregate.group_expr)?;
+    let types = keys.iter().map(|key| scope.type_of(key)).collect::<Result<Vec<_>>>()?;
+    if !types.iter().any(|kind| kind.has_synonyms()) {
+        return Ok(LogicalPlan::Aggregate(aggregate));
+    }
+    if matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) {
+        return plan_err!(
+            "ROLLUP, CUBE and GROUPING SETS take no numeric, float or interval; cast it to text"
+        );
+    }
+    let mut shown: Vec<_> = aggregate.schema.columns().into_iter().map(Expr::from).collect();
+    let (mut groups, mut aggregates) = (Vec::new(), aggregate.aggr_expr.clone());
+    for (position, (key, kind)) in keys.into_iter().cloned().zip(types).enumerate() {
+        if !kind.has_synonyms() {
+            groups.push(key);
+            continue;
+        }
+        let ((table, field), name) =
+            (aggregate.schema.qualified_field(position), format!("__shown_{position}"));
+        groups.push(scope.comparable(key.clone())?.alias(format!("__key_{position}")));
+        aggregates.push(aggregates::least(key.unalias()).alias(&name));
+        shown[position] = Expr::from(Column::from_name(name)).alias_qualified(table.cloned(), field.name());
+    }
+    let grouped = LogicalPlan::Aggregate(Aggregate::try_new(aggregate.input.clone(), groups, aggregates)?);
+    Ok(LogicalPlan::Projection(Projection::try_new(shown, grouped.into())?))
+}
+
+fn coerce_rows(rows: &mut Arc<LogicalPlan>, types: &[Type]) -> Result<()> {
+    let schema = rows.schema();
+    if schema.fields().iter().zip(types).any(|(field, kind)| *field.data_type() != kind.arrow()) {
+        let columns = schema.columns().into_iter().zip(types).map(|(column, &kind)| {
+            Ok(Scope(schema)
+                .coerce(column.clone().into(), kind)?
+                .alias_qualified(column.relation, column.name))
+        });
+        *rows = LogicalPlan::Projection(Projection::try_new(columns.collect::<Result<_>>()?, rows.clone())?)
+            .into();
+    }
+    Ok(())
+}
+
+fn types_of(schema: &DFSchema) -> Result<Vec<Type>> {
+    schema.fields().iter().map(|field| Ok(Type::of(field.data_type())?)).collect()
+}
+
+fn with_types(schema: &DFSchema, types: &[Type]) -> Result<DFSchemaRef> {
+    let fields = schema.iter().zip(types).map(|((table, field), kind)| {
+        (table.cloned(), Arc::new(field.as_ref().clone().with_data_type(kind.arrow()).with_nullable(true)))
+    });
+    Ok(DFSchema::new_with_metadata(fields.collect(), schema.metadata().clone())?.into())
+}

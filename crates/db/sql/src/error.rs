@@ -1,0 +1,146 @@
+//! Why a statement fails, and the SQLSTATE by which a program can tell.
+
+use datafusion::error::DataFusionError;
+use pgwire::error::PgWireError;
+use serde::{Deserialize, Serialize};
+use std::any::Any;
+use std::time::Duration;
+use tablestack_sql_client::{FORBIDDEN, UNAVAILABLE};
+use tablestack_wire::PartitionId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
+    Unavailable { partition: PartitionId, cause: String },
+    /// A statement outside a transaction starts again by itself, unless it has sent rows.
+    #[error("the snapshot of partition {partition} was lost ({cause}); run the query or transaction again")]
+    SnapshotLost { partition: PartitionId, cause: String },
+    #[error("a transaction keeps its snapshot for at most {0:?}; end it, and begin another")]
+    SnapshotTooOld(Duration),
+    #[error("the statement was cancelled after {0:?}; narrow it, or raise the store's --sql-timeout")]
+    TimedOut(Duration),
+    #[error("the statement was cancelled at the user's request")]
+    Cancelled,
+    #[error(
+        "the query needs more memory than queries may have; narrow it, or raise the store's --sql-memory"
+    )]
+    OutOfMemory,
+    #[error(
+        "one column's text may have at most 2 GiB in a batch of up to 8,192 rows, and a constant counts once \
+         for each row; use shorter values, or fewer rows"
+    )]
+    TooMuchText,
+    #[error("SQL can only read")]
+    ReadOnly,
+    #[error(
+        "there are only queries, EXPLAIN, BEGIN, COMMIT, ROLLBACK, SET name = value, SHOW name, CALL, \
+         and cursors that go forward inside a transaction"
+    )]
+    Unsupported,
+    #[error("the transaction has failed, so statements are ignored until ROLLBACK")]
+    TransactionFailed,
+    #[error("{0}")]
+    Syntax(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("{0}")]
+    Execution(String),
+    /// A procedure was refused, or its outcome is unknown.
+    #[error("{0}")]
+    Procedure(String),
+    #[error("{0}")]
+    Protocol(String),
+    #[error("{0}")]
+    Forbidden(String),
+}
+
+const MAX_MESSAGE_BYTES: usize = 4 << 10;
+
+impl Error {
+    pub fn state(&self) -> &'static str {
+        match self {
+            Error::Unavailable { .. } => UNAVAILABLE,
+            Error::SnapshotLost { .. } => "40001",
+            Error::SnapshotTooOld(_) => "72000",
+            Error::TimedOut(_) | Error::Cancelled => "57014",
+            Error::OutOfMemory => "53200",
+            Error::ReadOnly => "25006",
+            Error::Unsupported => "0A000",
+            Error::TransactionFailed => "25P02",
+            Error::Syntax(_) => "42601",
+            Error::Invalid(_) => "42000",
+            Error::TooLarge(_) | Error::TooMuchText => "54000",
+            Error::Execution(_) => "22000",
+            Error::Procedure(_) => "55000",
+            Error::Protocol(_) => "08P01",
+            Error::Forbidden(_) => FORBIDDEN,
+        }
+    }
+
+    /// Its message, which may quote the statement, cut to what the protocol can carry.
+    pub fn summary(&self) -> String {
+        let message = self.to_string().replace('\0', " ");
+        message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into()
+    }
+
+    pub fn execution(cause: impl ToString) -> Error {
+        Error::Execution(cause.to_string())
+    }
+
+    pub fn panicked() -> Error {
+        Error::execution("the query engine failed on this statement; the store's log says where")
+    }
+
+    /// Arrow's offsets into a column's text have 32 bits, and it says that they overflow only by a panic.
+    pub fn from_panic(payload: Box<dyn Any + Send>) -> Error {
+        let formatted = payload.downcast_ref::<String>().map(String::as_str);
+        match formatted.or(payload.downcast_ref().copied()) {
+            Some(message) if message.contains("offset overflow") => Error::TooMuchText,
+            _ => Error::panicked(),
+        }
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Error {
+        match error.find_root() {
+            DataFusionError::External(cause) => {
+                cause.downcast_ref().cloned().unwrap_or_else(|| Error::execution(cause))
+            }
+            DataFusionError::ResourcesExhausted(_) => Error::OutOfMemory,
+            root @ (DataFusionError::Plan(_)
+            | DataFusionError::SchemaError(..)
+            | DataFusionError::SQL(..)
+            | DataFusionError::NotImplemented(_)) => Error::Invalid(root.message().into()),
+            root if root.message().contains("too large to cast to String") => Error::TooMuchText,
+            root => Error::execution(root.message()),
+        }
+    }
+}
+
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> DataFusionError {
+        DataFusionError::External(Box::new(error))
+    }
+}
+
+impl From<tablestack_driver::Error> for Error {
+    fn from(error: tablestack_driver::Error) -> Error {
+        match error {
+            tablestack_driver::Error::Unavailable { partition, cause } => {
+                Error::Unavailable { partition, cause }
+            }
+            other => Error::Procedure(other.to_string()),
+        }
+    }
+}
+
+impl From<PgWireError> for Error {
+    fn from(error: PgWireError) -> Error {
+        Error::Protocol(error.to_string())
+    }
+}

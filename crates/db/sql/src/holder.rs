@@ -1,0 +1,199 @@
+//! The other end of a coordinator's lines: the store that has the snapshots, and works on them.
+//!
+//! A line is tended on the store's socket threads, so that its heartbeat goes on however busy the
+//! threads for queries are. All work on rows is handed to those.
+
+use crate::catalog::Catalog;
+use crate::error::{Error, Result};
+use crate::plan::{Engine, Local, counted, run_fragment};
+use crate::snapshot::{Asked, Cluster, Dialer, Epochs, HEARTBEAT, Reply, Request};
+use crate::sync::lock;
+use bytes::Bytes;
+use datafusion::execution::TaskContext;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
+use tablestack_engine::Database;
+use tablestack_net::{Connection, FrameError, Writer};
+use tablestack_wire::{Epoch, PartitionId, Refusal, codec};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+/// How far a scan may run ahead of its line.
+const BATCHES_AHEAD: usize = 2;
+/// A coordinator that is alive gives up this much sooner, and so can say why.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// The snapshots of the partitions that this store leads.
+pub trait Snapshots: Send + Sync {
+    fn snapshot(&self, partition: PartitionId, epoch: Epoch)
+    -> BoxFuture<'_, Result<Arc<Database>, Refusal>>;
+
+    /// Says that nobody will ask for a snapshot of this epoch again.
+    fn release(&self, epoch: Epoch);
+}
+
+/// What a line keeps alive: a partition's snapshot, or an open epoch.
+type Holding = Option<Arc<dyn Send + Sync>>;
+
+/// What is left to do for a request.
+enum Begun {
+    /// Its output is the reply.
+    Work(BoxStream<'static, Result<Bytes>>),
+    /// Only to say so, which does not wait for a thread of queries.
+    Done,
+    /// Nothing, since it has no reply.
+    Silent,
+}
+
+pub struct Holder {
+    catalog: &'static Catalog,
+    epochs: Arc<Epochs>,
+    dialer: Dialer,
+    context: Arc<TaskContext>,
+    threads: Handle,
+    /// How long a request or a hold may last, should its coordinator be paused.
+    patience: Duration,
+    held: Mutex<BTreeMap<(Epoch, PartitionId), Weak<Database>>>,
+}
+
+impl Holder {
+    pub fn new(engine: &Engine, threads: Handle, cluster: Cluster) -> Holder {
+        Holder {
+            catalog: engine.catalog,
+            context: engine.context(),
+            threads,
+            patience: cluster.limits.timeout + GRACE,
+            dialer: cluster.dialer().clone(),
+            epochs: Arc::new(Epochs::new(cluster)),
+            held: Mutex::default(),
+        }
+    }
+
+    pub async fn serve(
+        &self,
+        mut connection: Connection,
+        snapshots: &dyn Snapshots,
+    ) -> Result<(), FrameError> {
+        let mut holding = None;
+        while let Ok(request) = timeout(self.patience, connection.reader.receive()).await {
+            let work = match request? {
+                Request::Detour { to, service } => return self.dialer.relay(connection, to, service).await,
+                request => self.begin(request, snapshots, &mut holding).await,
+            };
+            let replied = match work {
+                Ok(Begun::Work(work)) => {
+                    timeout(self.patience, self.relay(work, &mut connection.writer)).await
+                }
+                Ok(Begun::Done) => Ok(connection.writer.send(&Reply::Done).await),
+                Ok(Begun::Silent) => continue,
+                Err(refusal) => Ok(connection.writer.send(&Reply::Refused(refusal)).await),
+            };
+            replied.unwrap_or(Err(FrameError::Closed))?;
+        }
+        Ok(())
+    }
+
+    async fn begin(
+        &self,
+        request: Request,
+        snapshots: &dyn Snapshots,
+        holding: &mut Holding,
+    ) -> Result<Begun, Refusal> {
+        if let Some(snapshot) = holding.take() {
+            // The last to drop a snapshot frees every page that has changed since.
+            self.threads.spawn(async move { drop(snapshot) });
+        }
+        Ok(Begun::Work(match request {
+            Request::Open => {
+                let (epochs, kept) = (self.epochs.clone(), Arc::new(OnceLock::new()));
+                *holding = Some(kept.clone());
+                let open = async move {
+                    let open = epochs.next().await?;
+                    let open = kept.get_or_init(|| open);
+                    Ok(codec::encode(&(open.epoch, &open.map)))
+                };
+                open.into_stream().boxed()
+            }
+            Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
+            Request::Release(epoch) => {
+                snapshots.release(epoch);
+                return Ok(Begun::Silent);
+            }
+            Request::Hold { epoch, partition } => {
+                *holding = Some(self.hold(epoch, partition, snapshots).await?);
+                return Ok(Begun::Done);
+            }
+            Request::Ask { epoch, partition, question } => {
+                self.answer(question, self.held(epoch, partition)?)
+            }
+            Request::Run { epoch, partition, plan, given } => {
+                let local = Local { catalog: self.catalog, snapshot: self.held(epoch, partition)?, given };
+                let context = self.context.clone();
+                async move { run_fragment(&plan, local, context) }.try_flatten_stream().boxed()
+            }
+        }))
+    }
+
+    fn answer(&self, question: Asked, snapshot: Arc<Database>) -> BoxStream<'static, Result<Bytes>> {
+        let catalog = self.catalog;
+        let context = self.context.clone();
+        let answer = move || Ok(counted(catalog.answer(&question, &snapshot)?, &context)?);
+        self.threads.spawn_blocking(answer).unwrap_or_else(|_| Err(Error::panicked())).into_stream().boxed()
+    }
+
+    async fn hold(
+        &self,
+        epoch: Epoch,
+        partition: PartitionId,
+        snapshots: &dyn Snapshots,
+    ) -> Result<Arc<Database>, Refusal> {
+        if let Ok(snapshot) = self.held(epoch, partition) {
+            return Ok(snapshot);
+        }
+        let snapshot =
+            timeout(GRACE, snapshots.snapshot(partition, epoch)).await.map_err(|_| Refusal::Busy)??;
+        let mut held = lock(&self.held);
+        held.retain(|_, snapshot| snapshot.strong_count() > 0);
+        held.insert((epoch, partition), Arc::downgrade(&snapshot));
+        Ok(snapshot)
+    }
+
+    fn held(&self, epoch: Epoch, partition: PartitionId) -> Result<Arc<Database>, Refusal> {
+        lock(&self.held).get(&(epoch, partition)).and_then(Weak::upgrade).ok_or(Refusal::NoSnapshot)
+    }
+
+    /// Sends what `work` yields. A write to a coordinator that has hung up fails, and that stops it.
+    async fn relay(
+        &self,
+        mut work: BoxStream<'static, Result<Bytes>>,
+        writer: &mut Writer,
+    ) -> Result<(), FrameError> {
+        let (replies, mut queue) = mpsc::channel(BATCHES_AHEAD);
+        let produce = async move {
+            loop {
+                let reply = match work.next().await {
+                    Some(Ok(data)) => Reply::Data(data),
+                    Some(Err(error)) => return replies.send(Reply::Failed(error)).await,
+                    None => return replies.send(Reply::Done).await,
+                };
+                replies.send(reply).await?;
+            }
+        };
+        let mut running = JoinSet::new();
+        running.spawn_on(produce, &self.threads);
+        loop {
+            let reply = timeout(HEARTBEAT, queue.recv()).await.unwrap_or(Some(Reply::Working));
+            let reply = reply.unwrap_or_else(|| Reply::Failed(Error::panicked()));
+            writer.send(&reply).await?;
+            if !matches!(reply, Reply::Working | Reply::Data(_)) {
+                return Ok(());
+            }
+        }
+    }
+}

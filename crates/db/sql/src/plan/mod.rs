@@ -1,0 +1,119 @@
+//! DataFusion, set up to read the cluster and nothing else.
+//!
+//! [`scan`] gives it the views, and [`remote`] moves the bottom of each plan to where the rows are,
+//! as far as it is [`tame`], and once its [`subqueries`] have their values.
+
+mod memory;
+mod padding;
+mod remote;
+mod scan;
+mod subqueries;
+mod tame;
+mod uniqueness;
+
+pub use memory::counted;
+pub use remote::run_fragment;
+pub use scan::Local;
+
+use crate::catalog::Catalog;
+use crate::dialect;
+use crate::error::Result;
+use crate::snapshot::GlobalSnapshot;
+use crate::view::{PUBLIC, SYS};
+use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::Analyzer;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::execute_stream;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+const DATABASE: &str = "tablestack";
+
+pub struct Engine {
+    pub catalog: &'static Catalog,
+    state: SessionState,
+}
+
+impl Engine {
+    pub fn new(catalog: &'static Catalog, memory_bytes: usize) -> Result<Engine> {
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_pool(Arc::new(memory::Memory::new(memory_bytes)))
+            .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
+        let mut analysis = Analyzer::new().rules;
+        analysis.insert(0, Arc::new(subqueries::Prepare));
+        let mut optimization = PhysicalOptimizer::new().rules;
+        optimization.insert(0, Arc::new(padding::MarkPadding));
+        optimization.push(Arc::new(remote::PushDown));
+        let state = SessionStateBuilder::new_with_default_features()
+            .with_config(configuration())
+            .with_runtime_env(runtime.build_arc()?)
+            .with_analyzer_rules(analysis)
+            .with_optimizer_rules(uniqueness::optimizer_rules())
+            .with_physical_optimizer_rules(optimization);
+        let context = SessionContext::new_with_state(dialect::install(state).build());
+        context.register_catalog(DATABASE, provide(catalog)?);
+        Ok(Engine { catalog, state: context.state() })
+    }
+
+    /// What another store's fragments run in.
+    pub fn context(&self) -> Arc<TaskContext> {
+        self.state.task_ctx()
+    }
+
+    /// Resolves names and types. This reads no partition.
+    pub async fn plan(&self, mut query: ast::Statement, now: SystemTime) -> Result<LogicalPlan> {
+        dialect::translate(&mut query, now.into())?;
+        Ok(dialect::resolve(self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?)?)
+    }
+
+    pub async fn run(
+        &self,
+        plan: &LogicalPlan,
+        snapshot: Arc<GlobalSnapshot>,
+    ) -> Result<SendableRecordBatchStream> {
+        let mut state = self.state.clone();
+        state.config_mut().set_extension(snapshot);
+        Ok(execute_stream(state.create_physical_plan(plan).await?, state.task_ctx())?)
+    }
+}
+
+fn provide(catalog: &'static Catalog) -> Result<Arc<dyn CatalogProvider>> {
+    let schemas = MemoryCatalogProvider::new();
+    for name in [PUBLIC, SYS] {
+        let schema = MemorySchemaProvider::new();
+        for &view in catalog.views().iter().filter(|view| view.shape.schema == name) {
+            schema.register_table(view.shape.name.into(), Arc::new(scan::Provider { catalog, view }))?;
+        }
+        schemas.register_schema(name, Arc::new(schema))?;
+    }
+    Ok(Arc::new(schemas))
+}
+
+fn configuration() -> SessionConfig {
+    // The cluster's partitions are all the parallelism that a query gets.
+    let mut config = SessionConfig::new()
+        .with_target_partitions(1)
+        .with_information_schema(true)
+        .with_default_catalog_and_schema(DATABASE, PUBLIC);
+    let options = config.options_mut();
+    options.execution.time_zone = Some("+00:00".into());
+    options.sql_parser.map_string_types_to_utf8view = false;
+    options.sql_parser.enable_subquery_sort_elimination = false;
+    options.explain.physical_plan_only = true;
+    // Each of these has operators share memory, which a fragment on another store cannot.
+    let optimizer = &mut options.optimizer;
+    optimizer.enable_dynamic_filter_pushdown = false;
+    optimizer.enable_topk_dynamic_filter_pushdown = false;
+    optimizer.enable_join_dynamic_filter_pushdown = false;
+    optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    // This allocates for ten times its LIMIT at once, and does not count it.
+    optimizer.enable_topk_aggregation = false;
+    config
+}

@@ -1,0 +1,102 @@
+//! Outer joins and grouping sets pad rows with nulls.
+//!
+//! DataFusion goes on believing what it knew of those columns: that one is constant, say, or sorted. It then
+//! leaves out a sort that is needed, or ends a group too early. So above each such operator it is made to forget.
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, Result};
+use datafusion::config::ConfigOptions;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning, PlanProperties,
+};
+use std::fmt;
+use std::sync::Arc;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The first rule of the optimizer: it puts a [`PaddedExec`] above every operator that pads.
+#[derive(Debug)]
+pub struct MarkPadding;
+
+impl PhysicalOptimizerRule for MarkPadding {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let mark = |plan| {
+            Ok(if pads(&plan) { Transformed::yes(PaddedExec::above(plan)) } else { Transformed::no(plan) })
+        };
+        plan.transform_up(mark).data()
+    }
+
+    fn name(&self) -> &str {
+        "mark_padding"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+fn pads(operator: &Plan) -> bool {
+    let join = (operator.downcast_ref().map(HashJoinExec::join_type))
+        .or(operator.downcast_ref().map(NestedLoopJoinExec::join_type));
+    matches!(join, Some(JoinType::Left | JoinType::Right | JoinType::Full))
+        || operator.downcast_ref().is_some_and(|it: &AggregateExec| !it.group_expr().is_single())
+}
+
+/// Passes its input's rows on, and nothing that is known of them.
+#[derive(Debug)]
+struct PaddedExec {
+    input: Plan,
+    properties: Arc<PlanProperties>,
+}
+
+impl PaddedExec {
+    fn above(input: Plan) -> Plan {
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(input.schema()),
+            Partitioning::UnknownPartitioning(input.output_partitioning().partition_count()),
+            input.pipeline_behavior(),
+            input.boundedness(),
+        );
+        Arc::new(PaddedExec { input, properties: properties.into() })
+    }
+}
+
+impl ExecutionPlan for PaddedExec {
+    fn name(&self) -> &str {
+        "PaddedExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(children.pop().map_or(self, PaddedExec::above))
+    }
+
+    fn execute(&self, output: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        self.input.execute(output, context)
+    }
+}
+
+impl DisplayAs for PaddedExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

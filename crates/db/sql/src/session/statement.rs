@@ -1,0 +1,189 @@
+//! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
+
+use super::{psql, size};
+use crate::dialect::headings;
+use crate::error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{
+    self, CloseCursor, Expr, FetchDirection, Ident, Set, Value, visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use std::ops::ControlFlow;
+
+#[derive(Clone)]
+pub enum Statement {
+    /// A query, or the `EXPLAIN` of one.
+    Query(Box<ast::Statement>),
+    Begin,
+    Commit,
+    Rollback,
+    Set {
+        name: String,
+        value: String,
+    },
+    Show(String),
+    Call(Box<ast::Function>),
+    /// Of one prepared statement, or of all.
+    Deallocate(Option<String>),
+    /// Opens a cursor, which is a portal by another name.
+    Declare {
+        cursor: String,
+        query: Box<ast::Statement>,
+    },
+    /// Of so many rows, or of all.
+    Fetch {
+        cursor: String,
+        rows: Option<usize>,
+    },
+    Close(String),
+}
+
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let translated = psql::translate(text);
+    let text = translated.as_deref().unwrap_or(text);
+    size::check_text(text)?;
+    let statements = Parser::parse_sql(&PostgreSqlDialect {}, text)?;
+    statements.into_iter().map(classify).collect()
+}
+
+fn classify(mut statement: ast::Statement) -> Result<Statement> {
+    use ast::Statement as Parsed;
+    size::check_statement(&statement)?;
+    headings::name_subqueries(&mut statement);
+    Ok(match statement {
+        Parsed::Query(query) => Statement::Query(with_headings(query)),
+        Parsed::Explain { statement: ref explained, ref options, .. }
+            if matches!(**explained, Parsed::Query(_)) =>
+        {
+            if options.is_some() {
+                return Err(Error::Invalid("write EXPLAIN [ANALYZE] [VERBOSE], without parentheses".into()));
+            }
+            Statement::Query(Box::new(statement))
+        }
+        Parsed::Declare { stmts } => declare(stmts).ok_or(Error::Unsupported)?,
+        Parsed::Fetch { name, direction, into: None, .. } => {
+            fetch(&name, direction).ok_or(Error::Unsupported)?
+        }
+        Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(cursor_name(&name)),
+        Parsed::StartTransaction { .. } => Statement::Begin,
+        Parsed::Commit { chain: false, .. } => Statement::Commit,
+        Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
+        Parsed::Set(Set::SingleAssignment { variable, values, .. }) => {
+            let value = values.first().map(|value| text_of(value).unwrap_or_else(|| value.to_string()));
+            Statement::Set { name: variable.to_string().to_lowercase(), value: value.unwrap_or_default() }
+        }
+        // Whichever level is asked for, it is met.
+        Parsed::Set(Set::SetTransaction { snapshot: None, .. }) => {
+            Statement::Set { name: "transaction_isolation".into(), value: String::new() }
+        }
+        Parsed::ShowVariable { variable } => {
+            let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
+            Statement::Show(words.join("."))
+        }
+        Parsed::Call(call) => Statement::Call(Box::new(call)),
+        Parsed::Deallocate { name, .. } => {
+            Statement::Deallocate(Some(name.value).filter(|name| !name.eq_ignore_ascii_case("all")))
+        }
+        Parsed::Set(_)
+        | Parsed::Reset(_)
+        | Parsed::Discard { .. }
+        | Parsed::Commit { .. }
+        | Parsed::Rollback { .. }
+        | Parsed::Savepoint { .. }
+        | Parsed::Prepare { .. }
+        | Parsed::Execute { .. }
+        | Parsed::Close { .. }
+        | Parsed::ShowTables { .. } => return Err(Error::Unsupported),
+        _ => return Err(Error::ReadOnly),
+    })
+}
+
+fn with_headings(mut query: Box<ast::Query>) -> Box<ast::Statement> {
+    headings::name_columns(&mut query.body);
+    Box::new(ast::Statement::Query(query))
+}
+
+/// Only a cursor that gives text, goes forward and ends with its transaction.
+fn declare(mut declarations: Vec<ast::Declare>) -> Option<Statement> {
+    let ast::Declare { names, binary, scroll, hold, for_query, .. } = declarations.pop()?;
+    let statement =
+        Statement::Declare { cursor: cursor_name(names.first()?), query: with_headings(for_query?) };
+    (![binary, scroll, hold].contains(&Some(true))).then_some(statement)
+}
+
+fn fetch(cursor: &Ident, direction: FetchDirection) -> Option<Statement> {
+    let rows = match direction {
+        FetchDirection::Next | FetchDirection::Forward { limit: None } => Some(1),
+        FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => {
+            Some(limit.to_string().parse().ok().filter(|&rows| rows > 0)?)
+        }
+        FetchDirection::All | FetchDirection::ForwardAll => None,
+        _ => return None,
+    };
+    Some(Statement::Fetch { cursor: cursor_name(cursor), rows })
+}
+
+fn cursor_name(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+}
+
+impl Statement {
+    /// Puts an expression in the place of each of `$1`, `$2` and so on. So they are planned as constants,
+    /// and a lookup by a parameter is as narrow as one by a literal.
+    pub fn bind(&self, parameters: &[String]) -> Result<Statement> {
+        let parse = |text: &String| Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_expr();
+        let parameters = parameters.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let mut bound = self.clone();
+        bound.for_each_placeholder(|number, place| {
+            if let Some(parameter) = parameters.get(number - 1) {
+                *place = parameter.clone();
+            }
+        });
+        Ok(bound)
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        let mut highest = 0;
+        self.clone().for_each_placeholder(|number, _| highest = highest.max(number));
+        highest
+    }
+
+    fn for_each_placeholder(&mut self, mut act: impl FnMut(usize, &mut Expr)) {
+        let visit = |expression: &mut Expr| {
+            if let Expr::Value(value) = expression
+                && let Value::Placeholder(name) = &value.value
+                && let Some(number @ 1..) =
+                    name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok())
+            {
+                act(number.into(), expression);
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        let _ = match self {
+            Statement::Query(query) | Statement::Declare { query, .. } => visit_expressions_mut(query, visit),
+            Statement::Call(call) => visit_expressions_mut(call, visit),
+            _ => return,
+        };
+    }
+}
+
+/// The text of a string literal.
+pub fn text_of(expression: &Expr) -> Option<String> {
+    if let Expr::Value(value) = expression { value.value.clone().into_string() } else { None }
+}
+
+pub fn quote(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// A query with one row and one column.
+pub fn constant(column: &str, value: &str) -> Result<ast::Statement> {
+    let text = format!("SELECT {} AS \"{column}\"", quote(value));
+    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(&text)?.parse_statement()?)
+}
+
+impl From<ParserError> for Error {
+    fn from(error: ParserError) -> Error {
+        Error::Syntax(error.to_string())
+    }
+}

@@ -1,0 +1,144 @@
+//! The way to the other stores, and finding who has an epoch's snapshots.
+
+use super::detour::Dialer;
+use super::peers::{Broken, Line, Peers};
+use super::request::Request;
+use crate::error::{Error, Result};
+use crate::limits::Limits;
+use crate::sync::lock;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tablestack_driver::{Driver, Options};
+use tablestack_net::{Access, AccessError, Connector};
+use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, codec};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
+
+/// How long a partition may be without a leader before a query gives up on it. An election takes less.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long one store is given to yield a snapshot, before the next is asked.
+const HOLD_WITHIN: Duration = Duration::from_secs(1);
+/// The pause after a round in which no replica of a partition was its leader.
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
+
+/// What all the queries of one process share.
+pub struct Cluster {
+    /// The store that it belongs to.
+    home: NodeId,
+    /// The stores that there were when this one started.
+    first_addresses: Vec<Name>,
+    pub limits: Limits,
+    pub(super) peers: Arc<Peers>,
+    driver: OnceCell<Driver>,
+    leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
+}
+
+/// An epoch, and the lines that keep it open and hold its snapshots until this is dropped.
+pub(super) struct Cut {
+    pub epoch: Epoch,
+    /// It was read as the epoch was opened.
+    pub map: Arc<ClusterMap>,
+    cluster: Arc<Cluster>,
+    holding: Mutex<Vec<Line>>,
+}
+
+impl Cluster {
+    pub(crate) fn new(
+        access: &Access,
+        home: NodeId,
+        map: &ClusterMap,
+        limits: Limits,
+    ) -> Result<Cluster, AccessError> {
+        let dialer = Dialer::new(Connector::new(access)?, home);
+        dialer.learn(map);
+        let peers = Arc::new(Peers::new(dialer, limits.timeout));
+        Ok(Cluster {
+            home,
+            peers,
+            first_addresses: map.members().map(|(_, store)| store.address.clone()).collect(),
+            limits,
+            driver: OnceCell::new(),
+            leaders: Mutex::default(),
+        })
+    }
+
+    pub async fn driver(&self) -> Result<&Driver> {
+        let connect = || async {
+            let options = Options { timeout: PATIENCE, seed: rand::random() };
+            Driver::connect(Arc::new(self.peers.dialer.clone()), &self.first_addresses, options).await
+        };
+        Ok(self.driver.get_or_try_init(connect).await?)
+    }
+
+    pub(crate) fn dialer(&self) -> &Dialer {
+        &self.peers.dialer
+    }
+
+    /// An epoch that is opened after this is called.
+    pub(super) async fn next_cut(self: Arc<Self>) -> Result<Arc<Cut>> {
+        let lost = |broken: Broken| broken.losing(PartitionId::MAP);
+        let mut line = self.peers.send(self.home, &Request::Open).await.map_err(lost)?;
+        let (epoch, map) = codec::decode(&line.answer().await.map_err(lost)?).map_err(Error::execution)?;
+        self.peers.dialer.learn(&map);
+        Ok(Arc::new(Cut { epoch, map: Arc::new(map), cluster: self, holding: Mutex::new(vec![line]) }))
+    }
+}
+
+impl Cut {
+    /// Has the partition's leader keep its snapshot until this `Cut` is dropped, and returns that leader.
+    pub async fn hold(&self, partition: PartitionId) -> Result<NodeId> {
+        let unavailable = |cause| Error::Unavailable { partition, cause };
+        let row = self.map.partitions.get(&partition);
+        let row = row.ok_or_else(|| unavailable("it is not in the map".into()))?;
+        let mut replicas: Vec<_> = row.replicas.iter().copied().chain(row.learner()).collect();
+        let hint = lock(&self.cluster.leaders).get(&partition).copied();
+        replicas.sort_by_key(|&store| Some(store) != hint);
+        let (started, mut cause) = (Instant::now(), String::new());
+        while started.elapsed() < PATIENCE {
+            let (mut named, mut failures) = (None, BTreeMap::new());
+            for &store in &replicas {
+                let silent = |_| Err(self.cluster.peers.broken(store, "it does not answer"));
+                match timeout(HOLD_WITHIN, self.hold_on(store, partition)).await.unwrap_or_else(silent) {
+                    Ok(()) => return Ok(store),
+                    Err(lost @ Broken::Refused(Refusal::NoSnapshot)) => {
+                        lock(&self.cluster.leaders).insert(partition, store);
+                        return Err(lost.losing(partition));
+                    }
+                    Err(Broken::Refused(Refusal::NotLeader { leader })) => named = leader.or(named),
+                    Err(broken) => drop(failures.insert(store, broken)),
+                }
+            }
+            cause = match named.and_then(|leader| failures.get(&leader)) {
+                Some(broken) => format!("its leader gives no snapshot: {broken}"),
+                None => "it has no leader".into(),
+            };
+            sleep(BETWEEN_ROUNDS).await;
+        }
+        Err(unavailable(cause))
+    }
+
+    async fn hold_on(&self, store: NodeId, partition: PartitionId) -> Result<(), Broken> {
+        let mut line =
+            self.cluster.peers.send(store, &Request::Hold { epoch: self.epoch, partition }).await?;
+        match line.next().await {
+            Ok(_) => lock(&self.holding).push(line),
+            Err(refused @ Broken::Refused(_)) => {
+                line.park();
+                return Err(refused);
+            }
+            Err(broken) => return Err(broken),
+        }
+        lock(&self.cluster.leaders).insert(partition, store);
+        Ok(())
+    }
+}
+
+impl Drop for Cut {
+    fn drop(&mut self) {
+        for mut line in std::mem::take(&mut *lock(&self.holding)) {
+            tokio::spawn(async move { line.send(&Request::LetGo).await.map(|()| line.park()) });
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a coordinator and the stores that hold partitions' snapshots for it say to each other, on the stores' own port.
+
+use super::question::Asked;
+use crate::error::Error;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tablestack_net::Service;
+use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Is answered with a new epoch and the map, and keeps that epoch open until this line's next request.
+    Open,
+    /// Keeps the snapshot until this line's next request.
+    Hold {
+        epoch: Epoch,
+        partition: PartitionId,
+    },
+    Ask {
+        epoch: Epoch,
+        partition: PartitionId,
+        question: Asked,
+    },
+    Run {
+        epoch: Epoch,
+        partition: PartitionId,
+        plan: Bytes,
+        /// What the view gives this partition, encoded.
+        given: Bytes,
+    },
+    /// It only ends what the line holds, and has no reply.
+    LetGo,
+    /// Nobody will ask for a snapshot of this epoch again. It has no reply.
+    Release(Epoch),
+    /// Makes the rest of this line a [detour](super::detour) to another store.
+    Detour {
+        to: NodeId,
+        service: Service,
+    },
+}
+
+/// The last three end a request.
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Working,
+    Data(Bytes),
+    Done,
+    Refused(Refusal),
+    Failed(Error),
+}

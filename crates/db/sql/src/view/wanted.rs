@@ -1,0 +1,71 @@
+//! The coordinator's side of a view: what a query wants of it, and the pieces into which that is cut.
+
+use super::keys::Keys;
+use super::shape::Shape;
+use crate::error::Result;
+use crate::snapshot::GlobalSnapshot;
+use datafusion::execution::memory_pool::MemoryReservation;
+use std::sync::Arc;
+use tablestack_wire::PartitionId;
+use tablestack_wire::cluster::PartitionKind;
+
+/// About what one gathered row costs, apart from a long name.
+const ROW_BYTES: usize = 128;
+
+/// What a query wants of one view.
+pub struct Wanted {
+    pub snapshot: Arc<GlobalSnapshot>,
+    pub columns: Vec<usize>,
+    pub keys: Keys,
+    pub(crate) shape: Shape,
+    /// All that the catalog lists.
+    pub(crate) listed: &'static [Shape],
+    /// For what is gathered on the coordinator.
+    pub(crate) memory: MemoryReservation,
+}
+
+/// The part of a scan that one partition does.
+pub struct Piece<G = ()> {
+    pub partition: PartitionId,
+    /// What the scan cannot see in its own partition's snapshot.
+    pub given: Arc<G>,
+    pub size: Size,
+}
+
+/// A guess at how many rows a piece has.
+#[derive(Clone, Copy)]
+pub enum Size {
+    Few = 1,
+    Some = 1_000,
+    Many = 1_000_000,
+}
+
+impl Wanted {
+    /// Whether any of these columns is wanted.
+    pub fn any_of(&self, names: &[&str]) -> bool {
+        self.columns.iter().any(|&column| names.contains(&self.shape.columns[column].name))
+    }
+
+    /// The partitions of these kinds that the conditions on `partition_id` allow.
+    pub async fn partitions(&self, kinds: &[PartitionKind]) -> Result<Vec<PartitionId>> {
+        let map = self.snapshot.map().await?;
+        let all = kinds.iter().flat_map(|&kind| map.of_kind(kind));
+        Ok(all.filter(|&partition| self.keys.allow_partition(partition)).collect())
+    }
+
+    /// All partitions that the conditions on `partition_id` allow.
+    pub async fn all_partitions(&self) -> Result<Vec<PartitionId>> {
+        self.partitions(&[PartitionKind::Map, PartitionKind::Work, PartitionKind::Bulk]).await
+    }
+
+    /// Counts gathered rows against the limit on memory.
+    pub fn charge(&self, rows: usize, bytes: usize) -> Result<()> {
+        Ok(self.memory.try_grow(rows * ROW_BYTES + bytes)?)
+    }
+}
+
+/// Gives each partition the same.
+pub fn pieces<G>(partitions: impl IntoIterator<Item = PartitionId>, given: G, size: Size) -> Vec<Piece<G>> {
+    let given = Arc::new(given);
+    partitions.into_iter().map(|partition| Piece { partition, given: given.clone(), size }).collect()
+}

@@ -1,0 +1,120 @@
+//! Finding the extents of the blob log that are live, and mending them from other replicas.
+
+use crate::disk::{Partition, Span, Stretch, runs};
+use crate::error::{Result, StoreError};
+use crate::node::{Miss, Node};
+use std::iter;
+use std::ops::Range;
+use tablestack_replica::Entry;
+use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::{PartitionId, codec};
+
+/// How many rows a replica thread is asked for at a time.
+const STEP_EXTENTS: usize = 1024;
+
+/// Copies extents from other replicas, and returns how many none of them gave. Those that a silent replica may have are
+/// left to the refill, which finds them in the tables from entry `index` on.
+pub fn mend(
+    node: &Node,
+    partition: PartitionId,
+    files: &Partition,
+    extents: &[Extent],
+    index: u64,
+) -> Result<usize> {
+    let mut lost = 0;
+    for run in runs(extents.iter().copied()) {
+        if run.len() > 1 && copy(node, partition, files, &run)?.is_ok() {
+            continue;
+        }
+        for extent in run {
+            let copied = copy(node, partition, files, &[extent])?;
+            lost += usize::from(copied.is_err());
+            if copied == Err(Miss::Unanswered) {
+                files.unverified.add(Stretch { addresses: extent.address..end_of(extent), index });
+            }
+        }
+    }
+    let mended = extents.len() - lost;
+    let folder = files.blob_log.folder().display();
+    if mended > 0 {
+        files.blob_log.sync()?;
+        tracing::warn!("mended {mended} damaged extents in {folder} from other replicas");
+    }
+    if lost > 0 {
+        tracing::error!("{lost} extents in {folder} are damaged, and no replica in reach has them");
+    }
+    Ok(lost)
+}
+
+/// Copies a run from a replica that has all of it. The outer error is this store's disk's.
+fn copy(node: &Node, partition: PartitionId, files: &Partition, run: &[Extent]) -> Result<Result<(), Miss>> {
+    let answer = match node.runtime.block_on(node.peers.fetch(partition, run)) {
+        Ok(answer) => answer,
+        Err(miss) => return Ok(Err(miss)),
+    };
+    let pieces: Vec<&[u8]> = codec::decode(&answer).unwrap_or_default();
+    if !pieces.iter().map(|piece| codec::checksum(piece)).eq(run.iter().map(|extent| extent.checksum)) {
+        return Ok(Err(Miss::Unanswered));
+    }
+    files.blob_log.write_gently(run[0].address, &pieces.concat()).map(Ok)
+}
+
+/// The extents that rows refer to, a few at a time, so that no frozen tables are kept alive. No step is empty.
+pub fn live_extents(
+    node: &Node,
+    partition: PartitionId,
+    addresses: Range<Address>,
+) -> impl Iterator<Item = Vec<Extent>> {
+    let Range { start: mut from, end } = addresses;
+    iter::from_fn(move || {
+        let step: Vec<_> = node.inspect(partition, move |_, database| {
+            database
+                .content
+                .extents_from(from)
+                .take_while(|extent| extent.address < end)
+                .take(STEP_EXTENTS)
+                .collect()
+        })?;
+        from = end_of(*step.last()?);
+        Some(step)
+    })
+}
+
+/// Leaves out the extents that have been freed since they were listed. Their bytes may have been released.
+pub fn still_live(node: &Node, partition: PartitionId, mut extents: Vec<Extent>) -> Vec<Extent> {
+    if extents.is_empty() {
+        return extents;
+    }
+    let live = node.inspect(partition, move |_, database| {
+        extents.retain(|extent| database.content.extent_at(extent.address).is_some());
+        extents
+    });
+    live.unwrap_or_default()
+}
+
+fn end_of(extent: Extent) -> Address {
+    Address { offset: extent.address.offset + extent.len, ..extent.address }
+}
+
+/// Mends an entry for a follower, whose blobs were read from the blob log and fail their checksum. Released bytes look
+/// just like damaged ones, and only the tables can tell which are which.
+///
+/// An entry that cannot be mended is not sent, since the follower would not know that it lacks bytes. It counts as
+/// damage to the log, so a checkpoint takes its place, and that names what its sender lacks.
+pub fn mend_entry(node: &Node, partition: PartitionId, entry: &mut Entry) -> Result<()> {
+    let (Some(files), Some((address, len))) = (node.files(partition), entry.placement()) else {
+        return Ok(());
+    };
+    let (index, mut changed) = (entry.index, entry.extents());
+    changed.retain(|&extent| !Span { address, len }.has_intact(&entry.blobs, extent));
+    let wanted = node.inspect(partition, move |applied, database| {
+        changed.retain(|extent| index > applied || database.content.extent_at(extent.address).is_some());
+        changed
+    });
+    let Some(wanted) = wanted.filter(|wanted| !wanted.is_empty()) else { return Ok(()) };
+    if mend(node, partition, files, &wanted, 0)? > 0 {
+        return Err(StoreError::damaged(files.blob_log.folder(), "an entry's blobs have changed"));
+    }
+    entry.blobs = files.blob_log.read(Span { address, len })?.into();
+    Ok(())
+}

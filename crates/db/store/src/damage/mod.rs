@@ -1,0 +1,19 @@
+//! Finding and mending bytes that have changed on a running store's disk.
+//!
+//! Everything on disk has a checksum, and is checked whenever it is read, so damage is never served.
+//! What remains is to mend it before the other copies go too.
+//!
+//! - The blob log has the same bytes at the same addresses on every replica, so an extent is fetched from
+//!   another and written in place.
+//! - A checkpoint is written again from the tables in memory.
+//! - A log is replaced by a checkpoint. A follower that needed its entries is sent that.
+//!
+//! Damage is met by a fetch, by a follower's catching up, by the `refill` after a start, or else by the `scrub`.
+
+mod extents;
+mod refill;
+mod scrub;
+
+pub use extents::{mend, mend_entry};
+pub use refill::refill;
+pub use scrub::scrub;

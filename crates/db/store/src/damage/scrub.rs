@@ -1,0 +1,159 @@
+//! The scrub: a slow walk over all that one replica thread has on disk, so that damage is found in what nobody reads.
+//!
+//! It asks the replica thread for a few rows at a time, and so keeps no frozen tables alive. Between steps it
+//! looks into the fetches that have failed.
+
+use super::extents::{live_extents, mend, still_live};
+use crate::disk::{Partition, ReplicaThreadDisk, runs};
+use crate::error::{Result, StoreError};
+use crate::node::{Doubts, Input, Node, Port};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+use tablestack_wire::PartitionId;
+use tablestack_wire::content::{Address, Extent, Segment};
+
+/// How fast one replica thread's files are read.
+const BYTES_A_SECOND: f64 = (8 << 20) as f64;
+const END: Address = Address { segment: Segment { term: u32::MAX, number: u32::MAX }, offset: u32::MAX };
+const STEP_LOG_BYTES: usize = 1 << 20;
+/// The rest before the first pass, and after one that left something to do.
+const SHORT_REST: Duration = Duration::from_secs(60);
+/// How long a doubt waits to be looked into.
+const NAP: Duration = Duration::from_millis(250);
+
+struct Scrub<'a> {
+    node: &'a Node,
+    disk: &'a ReplicaThreadDisk,
+    doubts: &'a Doubts,
+    /// When the bytes that have been read so far would have been read at [`BYTES_A_SECOND`].
+    paid_at: Instant,
+    /// Whether this pass, or the rest before it, has met damage.
+    met_damage: bool,
+    /// Whether the log's files still hold entries that were found damaged.
+    log_is_soiled: bool,
+}
+
+pub fn scrub(node: &Node, port: &Port) -> Result<()> {
+    let (disk, doubts, paid_at) = (port.disk.wait(), &port.doubts, Instant::now());
+    let mut scrub = Scrub { node, disk, doubts, paid_at, met_damage: false, log_is_soiled: false };
+    let mut rest = SHORT_REST;
+    loop {
+        scrub.rest(rest.min(node.settings.scrub_rest))?;
+        scrub.pass()?;
+        rest = if mem::take(&mut scrub.met_damage) { SHORT_REST } else { Duration::MAX };
+    }
+}
+
+impl Scrub<'_> {
+    /// Waits between passes. Damage seldom comes alone, so finding any ends the wait.
+    fn rest(&mut self, time: Duration) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < time && !self.met_damage {
+            thread::sleep(NAP);
+            self.settle_doubts()?;
+        }
+        Ok(())
+    }
+
+    fn pace(&mut self, bytes: usize) -> Result<()> {
+        let now = Instant::now();
+        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND);
+        if self.paid_at > now + NAP {
+            thread::sleep(self.paid_at - now);
+        }
+        self.settle_doubts()
+    }
+
+    fn settle_doubts(&mut self) -> Result<()> {
+        let doubts = self.doubts.take();
+        for (partition, address) in doubts {
+            if let Some(files) = self.node.files(partition)
+                && let Some(Some(extent)) =
+                    self.node.inspect(partition, move |_, it| it.content.extent_at(address))
+            {
+                self.check_run(partition, files, &[extent])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self) -> Result<()> {
+        let mut log_is_whole = true;
+        for (&partition, files) in &self.disk.partitions {
+            self.check_checkpoint(partition, files)?;
+            log_is_whole &= self.check_log(partition)?;
+            self.check_blob_log(partition, files)?;
+        }
+        // A start reads whole files, and would stumble even over entries that are no longer needed.
+        if mem::replace(&mut self.log_is_soiled, !log_is_whole) && log_is_whole {
+            self.disk.log.move_to_new_files()?;
+            tracing::warn!("mended the log in {}", self.disk.log.folder().display());
+        }
+        Ok(())
+    }
+
+    fn check_blob_log(&mut self, partition: PartitionId, files: &Partition) -> Result<()> {
+        for step in live_extents(self.node, partition, Address::default()..END) {
+            for run in runs(step.into_iter()) {
+                self.check_run(partition, files, &run)?;
+                self.pace(run.iter().map(|extent| extent.len as usize).sum())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_run(&mut self, partition: PartitionId, files: &Partition, run: &[Extent]) -> Result<()> {
+        let (_, changed) = files.blob_log.read_run(run);
+        let damaged = still_live(self.node, partition, changed);
+        self.met_damage |= !damaged.is_empty();
+        mend(self.node, partition, files, &damaged, 0).map(drop)
+    }
+
+    fn check_checkpoint(&mut self, partition: PartitionId, files: &Partition) -> Result<()> {
+        let pages = files.checkpoints.lock().reopen();
+        let checked = pages.and_then(|mut pages| {
+            while let Some((_, page)) = pages.next()? {
+                self.pace(page.len())?;
+            }
+            Ok(())
+        });
+        if self.found_damage(checked)? {
+            files.checkpoints.lock().distrust();
+            self.node.inbox_of(partition).push(Input::CheckpointWanted(partition));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the partition's log is undamaged.
+    fn check_log(&mut self, partition: PartitionId) -> Result<bool> {
+        let checked = self.read_log(partition);
+        let damaged = self.found_damage(checked)?;
+        if damaged {
+            self.node.inbox_of(partition).push(Input::LogDamaged(partition));
+        }
+        Ok(!damaged)
+    }
+
+    fn read_log(&mut self, partition: PartitionId) -> Result<()> {
+        let log = &self.disk.log;
+        let held = || Ok::<_, StoreError>(log.state(partition)?.unwrap_or_default().range());
+        let mut unread = held()?;
+        loop {
+            let batch = log.read(partition, unread.start.max(held()?.start)..unread.end, STEP_LOG_BYTES)?;
+            let Some(last) = batch.last() else { return Ok(()) };
+            unread.start = last.entry.index + 1;
+            self.pace(batch.iter().map(|it| it.entry.size()).sum())?;
+        }
+    }
+
+    fn found_damage(&mut self, checked: Result<()>) -> Result<bool> {
+        match checked {
+            Err(error) if error.is_damage() => {
+                tracing::error!("{error}; a new checkpoint will take its place");
+                self.met_damage = true;
+                Ok(true)
+            }
+            checked => checked.map(|()| false),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Small files that are replaced atomically. Each holds a checksum, the format version, and one encoded value.
+
+use crate::error::{At, Result, StoreError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::path::Path;
+use std::{fs, io};
+use tablestack_net::private;
+use tablestack_wire::{Format, codec};
+
+pub fn write<T: Serialize>(path: &Path, value: &T) -> Result<()> {
+    let mut bytes = vec![0; 4];
+    codec::encode_versioned_into(value, &mut bytes);
+    let checksum = codec::checksum(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    private::write(path, &bytes).at(path)
+}
+
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let Some((format, value)) = open(path)? else { return Ok(None) };
+    format.during(|| codec::decode(&value)).map(Some).map_err(|error| StoreError::damaged(path, error))
+}
+
+/// Reads a file, and writes it again if its format is older. The release that wrote it will then refuse it.
+pub fn upgrade<T: Serialize + DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let is_older = open(path)?.is_some_and(|(format, _)| format < Format::CURRENT);
+    let value = read(path)?;
+    if let Some(value) = value.as_ref().filter(|_| is_older) {
+        write(path, value)?;
+    }
+    Ok(value)
+}
+
+/// Refuses a file whose format this release does not read. Any other fault is left for the file's reader to find.
+pub fn check_format(path: &Path) -> Result<()> {
+    match open(path) {
+        Err(error @ StoreError::OtherFormat { .. }) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the file's format, which this release reads, and its encoded value.
+fn open(path: &Path) -> Result<Option<(Format, Vec<u8>)>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.at(path)?,
+    };
+    let (&format, value) = bytes
+        .split_first_chunk()
+        .filter(|&(checksum, rest)| u32::from_le_bytes(*checksum) == codec::checksum(rest))
+        .and_then(|(_, rest)| rest.split_first())
+        .ok_or_else(|| StoreError::damaged(path, "it does not match its checksum"))?;
+    StoreError::check_format(path, Format(format))?;
+    Ok(Some((Format(format), value.into())))
+}

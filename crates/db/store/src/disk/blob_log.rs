@@ -1,0 +1,322 @@
+//! One partition's blob log: a sparse file for each segment, with every byte at its address.
+//!
+//! The blob log knows nothing of what it holds. Rows have the checksums, and the database says what is live.
+//! Any thread may use it, and no reader waits for a writer.
+//!
+//! Keeping large values out of the tables like this is key-value separation (Lu et al., "WiscKey", 2016). Unlike in
+//! WiscKey, live blobs never move: space comes back by punching holes and deleting dead segments.
+
+use super::IoThrottle;
+use super::direct::DirectWriter;
+use super::listing::list;
+use crate::error::{At, Result};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::io::ReadWriteFlags;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, IoSliceMut};
+use std::mem;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tablestack_net::private;
+use tablestack_wire::content::{Address, Extent, Segment};
+
+/// The most segments of one blob log that are kept open for reading.
+const OPEN_SEGMENTS: usize = 64;
+const GENTLE_BYTES: u64 = 4 << 20;
+const DISK_BLOCK_BYTES: u64 = 4 << 10;
+/// A smaller hole would cost the file system more than it gives back.
+const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
+/// The page cache drops only whole pages, and its largest are this big.
+const CACHE_PAGE_BYTES: u64 = 2 << 20;
+/// A write of this size to a bulk blob log goes around the cache.
+const DIRECT_BYTES: usize = 64 << 10;
+
+/// A range of one segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub address: Address,
+    pub len: u32,
+}
+
+impl Span {
+    pub fn range(self) -> Range<u64> {
+        let start = u64::from(self.address.offset);
+        start..start + u64::from(self.len)
+    }
+}
+
+impl From<Extent> for Span {
+    fn from(Extent { address, len, .. }: Extent) -> Span {
+        Span { address, len }
+    }
+}
+
+/// How a bulk partition's blob log shares the machine.
+#[derive(Clone)]
+pub struct Bulk {
+    /// How much of the blob log may stay in the page cache.
+    pub cache_bytes: u64,
+    pub throttle: Arc<IoThrottle>,
+}
+
+pub struct BlobLog {
+    folder: PathBuf,
+    /// Set for a bulk partition. The caching of any other blob log is left to the operating system.
+    bulk: Option<Bulk>,
+    state: Mutex<State>,
+    /// Held through a sync, so that a second one cannot return before the first has finished.
+    syncing: Mutex<()>,
+    direct: Mutex<DirectWriter>,
+}
+
+#[derive(Default)]
+struct State {
+    open: BTreeMap<Segment, Arc<File>>,
+    unsynced: BTreeMap<Segment, Arc<File>>,
+    unsynced_bytes: u64,
+    /// The segments in which all that earlier incarnations wrote is known to be on the disk.
+    settled: BTreeSet<Segment>,
+    /// Whether a file may have been made since the folder was last synced.
+    new_names: bool,
+    /// What has passed through the page cache, oldest first.
+    cached: VecDeque<Span>,
+    cached_bytes: u64,
+}
+
+impl BlobLog {
+    pub fn open(folder: PathBuf, bulk: Option<Bulk>) -> Result<BlobLog> {
+        private::create_folder(&folder).at(&folder)?;
+        Ok(BlobLog {
+            folder,
+            bulk,
+            state: Mutex::default(),
+            syncing: Mutex::default(),
+            direct: Mutex::default(),
+        })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.bulk.is_some()
+    }
+
+    /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
+    pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
+        let file = self.file(address.segment, true).at(&self.folder)?;
+        let direct = self.bulk.as_ref().filter(|_| bytes.len() >= DIRECT_BYTES);
+        let written = match direct {
+            Some(Bulk { throttle, .. }) => {
+                let path = self.path(address.segment);
+                self.direct.lock().write(&path, &file, address.offset.into(), bytes, throttle)
+            }
+            None => file.write_all_at(bytes, address.offset.into()),
+        };
+        written.at(&self.folder)?;
+        let mut state = self.state.lock();
+        state.unsynced.insert(address.segment, file);
+        state.unsynced_bytes += bytes.len() as u64;
+        drop(state);
+        if direct.is_none() {
+            self.note_cached(Span { address, len: bytes.len() as u32 });
+        }
+        Ok(())
+    }
+
+    /// Writes a part of a long transfer, which syncs as it goes, so that a log's sync never queues
+    /// behind much of it.
+    pub fn write_gently(&self, address: Address, bytes: &[u8]) -> Result<()> {
+        self.write(address, bytes)?;
+        if self.unsynced_bytes() >= GENTLE_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.state.lock().unsynced_bytes
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        let syncing = self.syncing.lock();
+        let mut state = self.state.lock();
+        state.unsynced_bytes = 0;
+        let (files, new_names) = (mem::take(&mut state.unsynced), mem::take(&mut state.new_names));
+        drop(state);
+        let synced = files.values().try_for_each(|file| file.sync_data());
+        let synced =
+            synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
+        if synced.is_err() {
+            // The system reports a lost write only once, so a later sync would seem to succeed. So the lock stays held,
+            // and no sync returns in the moment before this error stops the store.
+            mem::forget(syncing);
+        }
+        synced.at(&self.folder)
+    }
+
+    /// Makes sure that what is read of a segment from now on is on the disk, or will be after the next sync, whichever
+    /// incarnation of the store wrote it. Returns whether there is such a segment.
+    pub fn settle(&self, segment: Segment) -> Result<bool> {
+        let file = match self.file(segment, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            file => file.at(&self.folder)?,
+        };
+        if self.state.lock().settled.contains(&segment) {
+            return Ok(true);
+        }
+        self.state.lock().unsynced.insert(segment, file.clone());
+        self.sync()?;
+        // After a sync that failed, the cache may hold bytes that the disk never got.
+        let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
+        self.state.lock().settled.insert(segment);
+        Ok(true)
+    }
+
+    /// Whatever was released or never written reads as zeros.
+    pub fn read(&self, span: Span) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; span.len as usize];
+        let file = match self.file(span.address.segment, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
+            file => file.at(&self.folder)?,
+        };
+        match self.read_in_turns(&file, span.range().start, &mut bytes) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            read => read.at(&self.folder)?,
+        }
+        self.note_cached(span);
+        Ok(bytes)
+    }
+
+    fn read_in_turns(&self, file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let Some(Bulk { throttle, .. }) = &self.bulk else { return file.read_exact_at(bytes, offset) };
+        let piece_bytes = throttle.piece_bytes();
+        bytes.chunks_mut(piece_bytes).zip((offset..).step_by(piece_bytes)).try_for_each(|(piece, at)| {
+            let _turn = throttle.turn_to_read();
+            file.read_exact_at(piece, at)
+        })
+    }
+
+    /// Reads only if that needs no wait for the disk.
+    pub fn read_cached(&self, span: Span) -> Option<Vec<u8>> {
+        let file = self.state.lock().open.get(&span.address.segment)?.clone();
+        let mut bytes = vec![0; span.len as usize];
+        let buffers = &mut [IoSliceMut::new(&mut bytes)];
+        let read = rustix::io::preadv2(file, buffers, span.range().start, ReadWriteFlags::NOWAIT).ok()?;
+        (read == bytes.len()).then_some(bytes)
+    }
+
+    /// Frees the disk space of all that is before `below` and not in `live`, which must be in order of address.
+    pub fn release(&self, below: Address, live: impl Iterator<Item = Span>) -> Result<()> {
+        let mut segments = self.segments()?;
+        segments.retain(|&(segment, _)| segment <= below.segment);
+        let mut live = live.peekable();
+        for (segment, path) in segments {
+            while live.next_if(|span| span.address.segment < segment).is_some() {}
+            if segment < below.segment && live.peek().is_none_or(|span| span.address.segment > segment) {
+                fs::remove_file(&path).at(&path)?;
+                self.state.lock().settled.remove(&segment);
+                let _closed_outside_the_lock = self.state.lock().open.remove(&segment);
+                continue;
+            }
+            let file = self.file(segment, false).at(&path)?;
+            let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
+            let end = if segment == below.segment { below.offset.into() } else { size };
+            let mut dead_from = 0;
+            while let Some(span) = live.next_if(|span| span.address.segment == segment) {
+                punch(&file, dead_from..span.range().start.min(end)).at(&path)?;
+                dead_from = dead_from.max(span.range().end);
+            }
+            punch(&file, dead_from..end).at(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes every segment.
+    pub fn clear(&self) -> Result<()> {
+        self.segments()?.iter().try_for_each(|(_, path)| fs::remove_file(path).at(path))?;
+        let _closed_outside_the_lock = mem::take(&mut *self.state.lock());
+        Ok(())
+    }
+
+    /// The segments' files, in order.
+    fn segments(&self) -> Result<Vec<(Segment, PathBuf)>> {
+        let mut segments = list(&self.folder, parse_name)?;
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    fn path(&self, segment: Segment) -> PathBuf {
+        self.folder.join(format!("{}-{}.segment", segment.term, segment.number))
+    }
+
+    fn file(&self, segment: Segment, create: bool) -> io::Result<Arc<File>> {
+        if let Some(file) = self.state.lock().open.get(&segment) {
+            return Ok(file.clone());
+        }
+        let path = self.path(segment);
+        let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
+        if self.is_bulk() {
+            // Reading ahead would fill the cache with bytes that nobody counts.
+            let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        }
+        let mut state = self.state.lock();
+        // Whoever made the file, another thread or a store that was killed, may not have synced its name.
+        state.new_names = true;
+        if state.open.len() >= OPEN_SEGMENTS {
+            state.open.pop_first();
+        }
+        Ok(state.open.entry(segment).or_insert(file.into()).clone())
+    }
+
+    /// Counts a span against the cache's bound, and drops the oldest that are beyond it.
+    fn note_cached(&self, span: Span) {
+        let Some(Bulk { cache_bytes: bound, .. }) = self.bulk else { return };
+        let cost = |span: Span| u64::from(span.len).max(DISK_BLOCK_BYTES);
+        let mut state = self.state.lock();
+        state.cached.push_back(span);
+        state.cached_bytes += cost(span);
+        // Unsynced pages cannot be dropped, so they come on top.
+        while state.cached_bytes > bound + state.unsynced_bytes
+            && let Some(oldest) = state.cached.pop_front()
+        {
+            state.cached_bytes -= cost(oldest);
+            drop(state);
+            if let Ok(file) = self.file(oldest.address.segment, false) {
+                let start = oldest.range().start / CACHE_PAGE_BYTES * CACHE_PAGE_BYTES;
+                let len = NonZeroU64::new(oldest.range().end.next_multiple_of(CACHE_PAGE_BYTES) - start);
+                let _ = rustix::fs::fadvise(file, start, len, Advice::DontNeed);
+            }
+            state = self.state.lock();
+        }
+    }
+}
+
+fn parse_name(name: &str) -> Option<Segment> {
+    let (term, number) = name.strip_suffix(".segment")?.split_once('-')?;
+    Some(Segment { term: term.parse().ok()?, number: number.parse().ok()? })
+}
+
+/// Frees the whole disk blocks within a range, if it is worth it and has not been done.
+fn punch(file: &File, range: Range<u64>) -> io::Result<()> {
+    let start = range.start.next_multiple_of(DISK_BLOCK_BYTES);
+    let end = range.end / DISK_BLOCK_BYTES * DISK_BLOCK_BYTES;
+    if end < start + SMALLEST_HOLE_BYTES
+        || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end)
+    {
+        return Ok(());
+    }
+    match rustix::fs::fallocate(
+        file,
+        FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+        start,
+        end - start,
+    ) {
+        // Such a file system gets its space back only when the whole segment dies.
+        Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+        punched => Ok(punched?),
+    }
+}

@@ -1,0 +1,204 @@
+//! The data folder as a whole: one store at a time, and only ever the same store.
+
+use super::atomic_file;
+use super::checkpoints::MANIFEST;
+use super::listing::list;
+use super::serial::SALT;
+use crate::error::{At, Result, StoreError};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use tablestack_net::private;
+use tablestack_wire::cluster::{ClusterMap, PartitionKind};
+use tablestack_wire::{NodeId, PartitionId};
+
+const IDENTITY: &str = "identity";
+const MAP: &str = "map";
+const LOGS: &str = "logs";
+const CHECKPOINTS: &str = "checkpoints";
+const BLOB_LOGS: &str = "blob_logs";
+const DAMAGED: &str = "damaged";
+
+/// Which replica thread runs each partition, whenever the store has a replica of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Each replica thread's partitions. None mixes partitions of different kinds. So the map partition has a
+    /// thread to itself, and neither a query's epoch nor a submitter's pin waits for a busy partition's entries.
+    pub replica_threads: Vec<Vec<PartitionId>>,
+}
+
+impl Layout {
+    /// Goes by partition number alone, so that the messages that one replica thread sends to a peer are all for one
+    /// replica thread there.
+    pub fn new(map: &ClusterMap, replica_threads: usize) -> Layout {
+        let mut by_replica_thread = BTreeMap::<_, Vec<_>>::new();
+        for (&id, partition) in &map.partitions {
+            let bulk = partition.kind == PartitionKind::Bulk;
+            let count = if bulk { replica_threads / 2 } else { replica_threads }.max(1);
+            // Leaders are dealt round the stores, and partitions round the threads. Skipping a thread whenever the two
+            // rounds meet keeps one store's leaders from all falling on the same thread.
+            let meeting = (1..).map(|rounds| rounds * map.stores.len()).find(|step| step % count == 0);
+            let number = usize::from(id.0);
+            let place = (number + number / meeting.unwrap_or(1)) % count;
+            by_replica_thread.entry((id == PartitionId::MAP, bulk, place)).or_default().push(id);
+        }
+        Layout { replica_threads: by_replica_thread.into_values().collect() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    application: String,
+    cluster: String,
+    node: NodeId,
+    layout: Layout,
+}
+
+/// A data folder, locked for as long as this lives.
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Makes the folder if it is missing, and durable as it is found. A store makes promises on the
+    /// strength of what it reads here, which a killed store or an operator's copy may have left unsynced.
+    pub fn lock(path: &Path) -> Result<Folder> {
+        private::create_folder(path).at(path)?;
+        let lock = File::open(path).at(path)?;
+        match lock.try_lock() {
+            Ok(()) => private::sync_tree(path).at(path).map(|()| Folder { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(path.into())),
+            Err(TryLockError::Error(error)) => Err(error).at(path),
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        [IDENTITY, MAP, LOGS, CHECKPOINTS, BLOB_LOGS].iter().all(|name| !self.path.join(name).exists())
+    }
+
+    /// Checks that the folder is this store's, and returns its layout. An unused one gets `fresh`.
+    ///
+    /// A folder of an older format is marked as current, before anything in that format is written to it.
+    pub fn claim(
+        &self,
+        application: &str,
+        cluster: &str,
+        node: NodeId,
+        fresh: Layout,
+        has_peers: bool,
+    ) -> Result<Layout> {
+        self.check_formats()?;
+        let path = self.path.join(IDENTITY);
+        let foreign = |owner| Err(StoreError::ForeignFolder { path: self.path.clone(), owner });
+        let damage = match atomic_file::read::<Identity>(&path) {
+            Ok(Some(found)) if found.cluster != cluster => return foreign("another cluster".into()),
+            Ok(Some(found)) if found.application != application => {
+                let (path, ours) = (self.path.clone(), application.into());
+                return Err(StoreError::OtherApplication { path, found: found.application, ours });
+            }
+            Ok(Some(found)) if found.node != node => return foreign(format!("store {}", found.node)),
+            Ok(Some(found)) => return atomic_file::upgrade::<Identity>(&path).map(|_| found.layout),
+            Ok(None) => (!self.is_unused()).then(|| StoreError::damaged(&path, "it is missing")),
+            Err(error) => Some(error),
+        };
+        if let Some(damage) = damage {
+            if !has_peers || !damage.is_damage() {
+                return Err(damage);
+            }
+            tracing::error!("{damage}; setting everything aside, to recover as an empty disk");
+            [LOGS, CHECKPOINTS, BLOB_LOGS]
+                .iter()
+                .try_for_each(|name| self.set_aside(&self.path.join(name)))?;
+        }
+        let identity =
+            Identity { application: application.into(), cluster: cluster.into(), node, layout: fresh };
+        atomic_file::write(&path, &identity)?;
+        Ok(identity.layout)
+    }
+
+    /// Refuses the whole folder if any log or checkpoint is too new or too old, while all the others are untouched too.
+    fn check_formats(&self) -> Result<()> {
+        let mut files = vec![self.path.join(IDENTITY), self.path.join(MAP)];
+        for (part, name) in [(LOGS, SALT), (CHECKPOINTS, MANIFEST)] {
+            let folders = list(&self.path.join(part), |_| Some(())).unwrap_or_default();
+            files.extend(folders.into_iter().map(|(_, folder)| folder.join(name)));
+        }
+        files.iter().try_for_each(|file| atomic_file::check_format(file))
+    }
+
+    /// Reads which store the folder belongs to, and its map if it has one, without the lock. Damage is left for the
+    /// store to find.
+    pub fn peek(path: &Path) -> Result<(Option<NodeId>, Option<ClusterMap>)> {
+        fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+            atomic_file::read(path).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
+        }
+        Ok((read::<Identity>(&path.join(IDENTITY))?.map(|identity| identity.node), read(&path.join(MAP))?))
+    }
+
+    /// A folder without a map has heard of none but `bootstrap`. If it has files of a partition that `bootstrap` does
+    /// not give it, its map has been lost.
+    pub fn read_map(&self, bootstrap: &ClusterMap, node: NodeId) -> Result<Option<ClusterMap>> {
+        let path = self.path.join(MAP);
+        let has_files = |folder: PathBuf| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
+        let has_moved_here = |&id: &PartitionId| {
+            !bootstrap.holds(node, id) && (has_files(self.checkpoints(id)) || has_files(self.blob_log(id)))
+        };
+        match atomic_file::read(&path)? {
+            None if bootstrap.partitions.keys().any(has_moved_here) => {
+                Err(StoreError::damaged(&path, "it is missing"))
+            }
+            kept => Ok(kept),
+        }
+    }
+
+    pub fn write_map(&self, map: &ClusterMap) -> Result<()> {
+        atomic_file::write(&self.path.join(MAP), map)
+    }
+
+    pub fn log(&self, replica_thread: usize) -> PathBuf {
+        self.path.join(LOGS).join(replica_thread.to_string())
+    }
+
+    pub fn checkpoints(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(CHECKPOINTS).join(partition.to_string())
+    }
+
+    pub fn blob_log(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(BLOB_LOGS).join(partition.to_string())
+    }
+
+    /// Moves a folder out of the store's sight, in place of any earlier one of its name.
+    pub fn set_aside(&self, part: &Path) -> Result<()> {
+        if !part.exists() {
+            return Ok(());
+        }
+        fs::rename(part, self.clear_place_for(part)?).at(part)?;
+        private::sync_folder(part.parent().unwrap_or(&self.path)).at(part)
+    }
+
+    /// As [`set_aside`](Self::set_aside), for a folder of files that stay in use.
+    pub fn copy_aside(&self, part: &Path) -> Result<()> {
+        let (place, files) = (self.clear_place_for(part)?, list(part, |name| Some(name.to_owned()))?);
+        let copied = private::create_folder(&place)
+            .and_then(|()| {
+                files.iter().try_for_each(|(name, path)| fs::copy(path, place.join(name)).map(drop))
+            })
+            .and_then(|()| private::sync_tree(&place));
+        // Half a copy would only keep a full disk full.
+        copied.inspect_err(|_| drop(fs::remove_dir_all(&place))).at(&place)
+    }
+
+    fn clear_place_for(&self, part: &Path) -> Result<PathBuf> {
+        let name = part.strip_prefix(&self.path).unwrap_or(part).to_string_lossy().replace('/', "-");
+        let damaged = self.path.join(DAMAGED);
+        let place = damaged.join(name);
+        private::create_folder(&damaged).at(&damaged)?;
+        if place.exists() {
+            fs::remove_dir_all(&place).at(&place)?;
+        }
+        Ok(place)
+    }
+}

@@ -1,0 +1,48 @@
+//! The data folder.
+//!
+//! ```text
+//! identity                     whose folder it is, and which replica thread runs each partition
+//! map                          the newest map that the store has heard of, unless that is the first
+//! logs/REPLICA_THREAD/         its partitions' logs, interleaved, their salt, and how far purges have copied
+//! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
+//! blob_logs/PARTITION/         one file for each segment
+//! damaged/                     what was found damaged, kept for whoever wants to know why
+//! ```
+//!
+//! The modules, from the bottom up:
+//!
+//! - `listing`, `atomic_file`, `throttle` and `direct` are ways to read and write files, and `folder` names the files.
+//! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are yet to be checked.
+//! - `packs` and `checkpoints` have the tables.
+//! - `engine_flaws`, `serial`, `copied`, `spares` and `engine_files` adapt raft-engine, and `log` uses it.
+//! - `recovery` opens and checks them all.
+
+mod atomic_file;
+mod blob_log;
+mod checkpoints;
+mod copied;
+mod direct;
+mod engine_files;
+mod engine_flaws;
+mod folder;
+mod listing;
+mod log;
+mod packs;
+mod recovery;
+mod runs;
+mod serial;
+mod spares;
+#[cfg(test)]
+mod tests;
+mod throttle;
+mod unverified;
+
+pub use blob_log::{BlobLog, Bulk, Span};
+pub use checkpoints::Checkpoints;
+pub use engine_flaws::explain_panic;
+pub use folder::{Folder, Layout};
+pub use log::Log;
+pub use recovery::{Partition, ReplicaThreadDisk, Verified, tolerate};
+pub use runs::runs;
+pub use throttle::IoThrottle;
+pub use unverified::{Stretch, Unverified};

@@ -1,0 +1,213 @@
+//! One replica thread's files, and what its replicas start from.
+//!
+//! Every byte that a replica will start from is checked first. What is damaged is set aside, and the
+//! replica starts as if from an old or empty disk, which it must assume at every start anyway.
+
+use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Stretch, Unverified};
+use crate::error::{Result, StoreError};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use tablestack_engine::{Application, Database};
+use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Mark, Start, Write};
+use tablestack_wire::cluster::{ClusterMap, FolderId, PartitionKind};
+use tablestack_wire::content::Address;
+use tablestack_wire::{PartitionId, codec};
+
+/// How much of a log is in memory at once while it is checked.
+const CHECK_BYTES: usize = 4 << 20;
+
+/// The files that a partition has to itself.
+pub struct Partition {
+    pub blob_log: BlobLog,
+    pub checkpoints: Mutex<Checkpoints>,
+    /// Held while a checkpoint is received, so that the partition receives one at a time.
+    pub receiving: Mutex<Verified>,
+    /// The size of the entries that this incarnation of the store has logged.
+    pub logged_bytes: AtomicU64,
+    /// The replica is reported as behind until this is empty.
+    pub unverified: Unverified,
+    /// The size of the latest checkpoint's pages.
+    pub checkpoint_bytes: AtomicU64,
+}
+
+/// What this incarnation of the store has verified while receiving a checkpoint: the blob log has every extent before
+/// `below` that was live at entry `index`.
+#[derive(Default)]
+pub struct Verified {
+    pub below: Address,
+    pub index: u64,
+    /// How many unsafe recoveries the partition had had by then.
+    pub unsafe_recoveries: u32,
+}
+
+pub struct ReplicaThreadDisk {
+    pub log: Log,
+    pub partitions: BTreeMap<PartitionId, Partition>,
+}
+
+impl ReplicaThreadDisk {
+    /// Gives each of these partitions its bootstrap log.
+    pub fn bootstrap(
+        folder: &Folder,
+        replica_thread: usize,
+        partitions: &[PartitionId],
+        id: FolderId,
+    ) -> Result<()> {
+        let state = LogState::bootstrap(id);
+        let first_write = |&partition| Write {
+            number: 0,
+            partition,
+            clear: false,
+            entries: Vec::new(),
+            state: state.clone(),
+        };
+        let writes: Vec<_> = partitions.iter().map(first_write).collect();
+        Log::open(folder.log(replica_thread))?.append(&writes, |_| unreachable!("there are no blobs"))
+    }
+
+    /// Opens and checks the files, and returns what each replica starts from. Every bulk partition gets a clone of
+    /// `bulk`.
+    pub fn recover(
+        application: &'static Application,
+        folder: &Folder,
+        replica_thread: usize,
+        partitions: &[PartitionId],
+        map: &ClusterMap,
+        bulk: &Bulk,
+    ) -> Result<(ReplicaThreadDisk, Vec<(PartitionId, Start)>)> {
+        let log = Log::open(folder.log(replica_thread)).or_else(|error| {
+            tolerate(error, partitions, map)?;
+            folder.set_aside(&folder.log(replica_thread))?;
+            Log::open(folder.log(replica_thread))
+        })?;
+        let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new() };
+        let (mut starts, mut damaged) = (Vec::new(), Vec::new());
+        for &id in partitions {
+            let is_bulk =
+                map.partitions.get(&id).is_some_and(|partition| partition.kind == PartitionKind::Bulk);
+            let checkpoint =
+                disk.open_partition(application, folder, id, map, is_bulk.then(|| bulk.clone()))?;
+            let log = disk.check_log(id, checkpoint.as_ref().map(|it| &it.mark)).or_else(|error| {
+                damaged.push(id);
+                tolerate(error, &[id], map).map(|()| None)
+            })?;
+            starts.push((id, Start { log, checkpoint }));
+        }
+        if !damaged.is_empty() {
+            // The replica thread's other partitions go on with these files.
+            folder.copy_aside(disk.log.folder())?;
+            disk.log.forget(&damaged)?;
+        }
+        Ok((disk, starts))
+    }
+
+    /// Answers [`Effect::Discard`](tablestack_replica::Effect::Discard). A crash at any point leaves
+    /// what an old disk might have.
+    pub fn discard(&self, id: PartitionId) -> Result<()> {
+        let files = &self.partitions[&id];
+        let mut verified = files.receiving.lock();
+        *verified = Verified::default();
+        if self.log.state(id)?.is_some() {
+            self.log.forget(&[id])?;
+        }
+        files.checkpoints.lock().clear()?;
+        files.checkpoint_bytes.store(0, Ordering::Relaxed);
+        files.blob_log.clear()
+    }
+
+    /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog). An entry whose blobs
+    /// have changed on the blob log is passed to `mend`.
+    pub fn read_log(&self, read: &LogRead, mend: impl Fn(&mut Entry) -> Result<()>) -> Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for logged in self.log.read(read.partition, read.range.clone(), read.max_bytes)? {
+            let mut entry = logged.entry;
+            let apart = logged.apart.filter(|_| read.follower.is_some());
+            bytes += entry.size() + apart.map_or(0, |(span, _)| span.len as usize);
+            if bytes > read.max_bytes && !entries.is_empty() {
+                break;
+            }
+            if let Some((span, checksum)) = apart {
+                entry.blobs = self.partitions[&read.partition].blob_log.read(span)?.into();
+                if codec::checksum(&entry.blobs) != checksum {
+                    mend(&mut entry)?;
+                }
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    fn open_partition(
+        &mut self,
+        application: &'static Application,
+        folder: &Folder,
+        id: PartitionId,
+        map: &ClusterMap,
+        bulk: Option<Bulk>,
+    ) -> Result<Option<Checkpoint>> {
+        let open = || Checkpoints::open(folder.checkpoints(id), Database::blank(application));
+        let (checkpoints, loaded) = open().or_else(|error| {
+            tolerate(error, &[id], map)?;
+            folder.set_aside(&folder.checkpoints(id))?;
+            open()
+        })?;
+        let blob_log = BlobLog::open(folder.blob_log(id), bulk)?;
+        let unverified = Unverified::default();
+        if let Some((mark, _)) = &loaded {
+            unverified.add(Stretch { addresses: Address::default()..mark.blob_log, index: mark.index });
+        }
+        let files = Partition {
+            blob_log,
+            checkpoint_bytes: checkpoints.bytes().into(),
+            checkpoints: checkpoints.into(),
+            receiving: Mutex::default(),
+            logged_bytes: AtomicU64::default(),
+            unverified,
+        };
+        self.partitions.insert(id, files);
+        Ok(loaded.map(|(mark, database)| Checkpoint { mark, database: Arc::new(database) }))
+    }
+
+    /// Reads a partition's whole log. The blob log is known to be synced only up to its checkpoint, so the small blobs
+    /// of later entries are written again.
+    fn check_log(&self, id: PartitionId, checkpoint: Option<&Mark>) -> Result<Option<LogState>> {
+        let (saved, released) = checkpoint.map(|mark| (mark.index, mark.blob_log)).unwrap_or_default();
+        let Some(state) = self.log.state(id)? else { return Ok(None) };
+        let (blob_log, mut unread) = (&self.partitions[&id].blob_log, state.range());
+        while !unread.is_empty() {
+            let batch = self.log.read(id, unread.clone(), CHECK_BYTES)?;
+            if batch.is_empty() {
+                let why = format!("entry {} of partition {id} is missing", unread.start);
+                return Err(StoreError::damaged(self.log.folder(), why));
+            }
+            unread.start += batch.len() as u64;
+            for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
+                if let Some((span, checksum)) = logged.apart {
+                    let is_released = span.address < released;
+                    if !is_released && codec::checksum(&blob_log.read(span)?) != checksum {
+                        return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
+                    }
+                } else if let Some((address, _)) = logged.entry.placement() {
+                    blob_log.write(address, &logged.entry.blobs)?;
+                }
+            }
+        }
+        Ok(Some(state))
+    }
+}
+
+/// Lets a store start without what is damaged, if other replicas can make up for it.
+pub fn tolerate(error: StoreError, partitions: &[PartitionId], map: &ClusterMap) -> Result<()> {
+    if !error.is_damage() {
+        return Err(error);
+    }
+    let alone =
+        |id: &&PartitionId| map.partitions.get(id).is_none_or(|partition| partition.replicas.len() < 2);
+    if let Some(&partition) = partitions.iter().find(alone) {
+        return Err(StoreError::LastCopy { partition, damage: error.to_string() });
+    }
+    tracing::error!(?partitions, "{error}; setting it aside, to catch up from other replicas");
+    Ok(())
+}

@@ -1,0 +1,73 @@
+use super::{bulk, files};
+use crate::disk::{BlobLog, Span};
+use std::os::unix::fs::MetadataExt;
+use tablestack_wire::content::{Address, Segment};
+
+const LEN: u32 = 100_001;
+
+fn span(term: u32, slot: u32) -> Span {
+    Span { address: Address { segment: Segment { term, number: 0 }, offset: slot * LEN }, len: LEN }
+}
+
+fn bytes(span: Span) -> Vec<u8> {
+    vec![(span.address.segment.term * 16 + span.address.offset / LEN) as u8 | 1; LEN as usize]
+}
+
+fn write(blob_log: &BlobLog, spans: impl IntoIterator<Item = Span>) {
+    spans.into_iter().for_each(|span| blob_log.write(span.address, &bytes(span)).unwrap());
+    blob_log.sync().unwrap();
+}
+
+#[test]
+fn bytes_stay_at_their_addresses_and_the_rest_is_zeros() {
+    let folder = tempfile::tempdir().unwrap();
+    write(&BlobLog::open(folder.path().into(), None).unwrap(), [span(1, 2), span(1, 0)]);
+    let blob_log = BlobLog::open(folder.path().into(), None).unwrap();
+    assert_eq!(blob_log.read(span(1, 2)).unwrap(), bytes(span(1, 2)));
+    for unwritten in [span(1, 1), span(1, 3), span(2, 0)] {
+        assert_eq!(blob_log.read(unwritten).unwrap(), [0; LEN as usize]);
+    }
+    assert_eq!(blob_log.read_cached(span(1, 3)), None);
+}
+
+#[test]
+fn a_release_frees_what_is_dead_and_below_and_nothing_else() {
+    let folder = tempfile::tempdir().unwrap();
+    let blob_log = BlobLog::open(folder.path().into(), None).unwrap();
+    write(&blob_log, (1..=4).flat_map(|term| (0..8).map(move |slot| span(term, slot))));
+    let live = [span(0, 0), span(2, 1), span(2, 2), span(2, 6), span(3, 1)];
+    for _again in 0..2 {
+        blob_log.release(span(3, 5).address, live.into_iter()).unwrap();
+    }
+
+    let later = (5..8).map(|slot| span(3, slot)).chain((0..8).map(|slot| span(4, slot)));
+    for kept in live[1..].iter().copied().chain(later) {
+        assert_eq!(blob_log.read(kept).unwrap(), bytes(kept));
+    }
+    let segments = files(folder.path(), ".segment");
+    assert_eq!(segments.len(), 3);
+    let used: u64 = segments.iter().map(|path| path.metadata().unwrap().blocks() * 512).sum();
+    assert!(used < 16 * u64::from(LEN), "{used} bytes hold 15 spans");
+}
+
+#[test]
+fn neither_the_bound_on_the_cache_nor_that_on_open_files_loses_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    let blob_log = BlobLog::open(folder.path().into(), Some(bulk(LEN.into()))).unwrap();
+    write(&blob_log, (0..100).map(|term| span(term, 0)));
+    (0..100).for_each(|term| assert_eq!(blob_log.read(span(term, 0)).unwrap(), bytes(span(term, 0))));
+}
+
+#[test]
+fn large_writes_to_a_bulk_blob_log_come_back_whatever_their_alignment() {
+    let folder = tempfile::tempdir().unwrap();
+    let blob_log = BlobLog::open(folder.path().into(), Some(bulk(1 << 20))).unwrap();
+    let (mut address, mut written) = (Address::default(), Vec::new());
+    for len in [1 << 20, 300_001, 5, (5 << 20) + 7, 262_144] {
+        let bytes: Vec<_> = (0..len).map(|position| (position % 251) as u8).collect();
+        blob_log.write(address, &bytes).unwrap();
+        address.offset += len;
+        written.extend(bytes);
+    }
+    assert!(blob_log.read(Span { address: Address::default(), len: address.offset }).unwrap() == written);
+}

@@ -1,0 +1,56 @@
+use super::flip_byte;
+use crate::StoreError;
+use crate::disk::{Folder, Layout, atomic_file};
+use std::fs;
+use tablestack_wire::cluster::{ClusterMap, PartitionKind, Store};
+use tablestack_wire::{Format, NodeId, PartitionId};
+
+pub fn map(stores: usize, work: u16) -> ClusterMap {
+    ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", ""); stores], 3, work, 1)
+}
+
+#[test]
+fn a_stores_leaders_spread_over_its_replica_threads_and_bulk_and_the_map_are_kept_apart() {
+    let map = map(3, 16);
+    for replica_threads in 1..=6 {
+        let layout = Layout::new(&map, replica_threads);
+        let [work @ .., bulk, of_map] = &layout.replica_threads[..] else { panic!("{layout:?}") };
+        assert_eq!(of_map, &[PartitionId::MAP]);
+        assert!(bulk.iter().copied().eq(map.of_kind(PartitionKind::Bulk)));
+        let leads =
+            work.iter().map(|ids| ids.iter().filter(|id| map.partitions[id].replicas[0] == NodeId(1)));
+        assert!(leads.map(Iterator::count).max() <= Some(6_usize.div_ceil(replica_threads)));
+    }
+}
+
+#[test]
+fn a_folder_keeps_its_layout_and_refuses_another_format() {
+    let path = tempfile::tempdir().unwrap();
+    let (folder, layout) =
+        (Folder::lock(path.path()).unwrap(), |replica_threads| Layout::new(&map(3, 4), replica_threads));
+    let claim = |replica_threads, has_peers| {
+        folder.claim("bank", "ours", NodeId(1), layout(replica_threads), has_peers)
+    };
+    assert_eq!(claim(2, true).unwrap(), layout(2));
+    assert_eq!(claim(4, true).unwrap(), layout(2));
+
+    let identity = path.path().join("identity");
+    fs::create_dir_all(folder.log(0)).unwrap();
+    flip_byte(&identity, 10);
+    assert!(claim(4, false).unwrap_err().is_damage());
+    assert_eq!(claim(4, true).unwrap(), layout(4));
+    assert!(!folder.log(0).exists());
+
+    Format(Format::CURRENT.0 + 1).during(|| atomic_file::write(&identity, &())).unwrap();
+    assert!(matches!(claim(4, true), Err(StoreError::OtherFormat { .. })));
+}
+
+#[test]
+fn a_folder_refuses_another_application() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = Folder::lock(path.path()).unwrap();
+    let claim = |application| folder.claim(application, "ours", NodeId(1), Layout::new(&map(3, 4), 1), true);
+    claim("bank").unwrap();
+    assert!(matches!(claim("shop"), Err(StoreError::OtherApplication { .. })));
+    claim("bank").unwrap();
+}

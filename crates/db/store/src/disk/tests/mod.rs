@@ -1,0 +1,25 @@
+mod blob_log;
+mod checkpoints;
+mod folder;
+mod recovery;
+
+use crate::disk::listing::list;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let named = |name: &str| name.ends_with(extension).then_some(());
+    let mut paths: Vec<_> = list(folder, named).unwrap().into_iter().map(|((), path)| path).collect();
+    paths.sort();
+    paths
+}
+
+fn flip_byte(path: &Path, position: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[position] ^= 0x55;
+    fs::write(path, bytes).unwrap();
+}
+
+fn bulk(cache_bytes: u64) -> super::Bulk {
+    super::Bulk { cache_bytes, throttle: Default::default() }
+}

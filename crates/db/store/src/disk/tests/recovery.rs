@@ -1,0 +1,339 @@
+//! A real replica writes the logs here: that of a lone store's bulk partition.
+
+use super::folder::map;
+use super::{files, flip_byte};
+use crate::StoreError;
+use crate::disk::log::{LARGE_BLOBS_BYTES, Log};
+use crate::disk::{Folder, ReplicaThreadDisk, Span, explain_panic};
+use crate::error::Result;
+use std::fs;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{LazyLock, Once};
+use std::time::Duration;
+use tablestack_engine::Application;
+use tablestack_replica::{
+    Config, ConnectionId, Effect, Entry, LogRead, LogState, ReplicaThread, Start, Weighed, Write,
+};
+use tablestack_tables::Tables;
+use tablestack_wire::cluster::FolderId;
+use tablestack_wire::codec;
+use tablestack_wire::content::PutBlock;
+use tablestack_wire::frames::{Ask, Request};
+use tablestack_wire::procedure::Invocation;
+use tablestack_wire::roles::Role;
+use tablestack_wire::{NodeId, PartitionId, Stamp, UploadId};
+use tempfile::TempDir;
+
+pub const BULK: PartitionId = PartitionId(2);
+pub const SMALL: usize = 1_000;
+pub const LARGE: usize = LARGE_BLOBS_BYTES;
+const HEADER_BYTES: usize = 69;
+
+/// An application with no services has uploads and blocks all the same.
+static BARE: LazyLock<Application> = LazyLock::new(|| Application::of::<NoTables>("bare").build());
+
+#[derive(Clone, Default, Tables)]
+struct NoTables {}
+
+pub struct Disk {
+    pub folder: Folder,
+    /// All that the replica has written.
+    pub entries: Vec<Entry>,
+    path: TempDir,
+}
+
+impl Disk {
+    /// A disk with a log that is empty and complete, so that its replica can begin without any other.
+    fn bootstrapped() -> Disk {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(path.path()).unwrap();
+        let first =
+            Write { number: 0, partition: BULK, clear: false, entries: vec![], state: Default::default() };
+        Log::open(folder.log(0)).unwrap().append(&[first], |_| unreachable!()).unwrap();
+        Disk { folder, entries: Vec::new(), path }
+    }
+
+    /// Logs a block of each size, in an entry of its own.
+    fn with_blocks(sizes: &[usize]) -> Disk {
+        Disk::in_files(sizes, 1)
+    }
+
+    /// Begins a new file of the log after each of the first blocks.
+    pub fn in_files(sizes: &[usize], files: usize) -> Disk {
+        let mut this = Disk::bootstrapped();
+        let (disk, start) = this.recover(1).unwrap();
+        let (mut replica_thread, mut now) =
+            (ReplicaThread::new(&BARE, Config::default(), NodeId(1), 1, map(1, 1)), Duration::ZERO);
+        replica_thread.start(now, BULK, start);
+        for request in [None; 5].into_iter().chain(sizes.iter().enumerate().map(Some)) {
+            if let Some((block, &size)) = request {
+                replica_thread.request(now, ConnectionId(0), put_block(block, size));
+                if (1..files).contains(&block) {
+                    disk.log.begin_new_file();
+                }
+            }
+            for _ in 0..5 {
+                now += Duration::from_millis(100);
+                this.poll(&disk, &mut replica_thread, now);
+            }
+        }
+        assert_eq!(this.spans().len(), sizes.len());
+        this
+    }
+
+    /// A purge has copied all entries. Also returns the file of copies, and where in it the last block is.
+    fn with_copies() -> (Disk, std::path::PathBuf, usize) {
+        let disk = Disk::with_blocks(&[SMALL; 3]);
+        let log = Log::open(disk.folder.log(0)).unwrap();
+        log.move_to_new_files().and_then(|()| log.forget(&[])).unwrap();
+        drop(log);
+        let (file, wanted) = (files(&disk.folder.log(0), ".rewrite").pop().unwrap(), content(2, SMALL));
+        let block = fs::read(&file).unwrap().windows(SMALL).position(|bytes| bytes == wanted).unwrap();
+        (disk, file, block)
+    }
+
+    fn poll(&mut self, disk: &ReplicaThreadDisk, replica_thread: &mut ReplicaThread, now: Duration) {
+        let mut effects = Vec::new();
+        replica_thread.poll(now, &mut effects);
+        for effect in effects {
+            if let Effect::Write(write) = effect {
+                disk.log.append(std::slice::from_ref(&write), |id| &disk.partitions[&id].blob_log).unwrap();
+                replica_thread.written(write.number);
+                self.entries.extend(write.entries);
+            }
+        }
+    }
+
+    pub fn recover(&self, replicas: usize) -> Result<(ReplicaThreadDisk, Start)> {
+        let (disk, mut starts) = ReplicaThreadDisk::recover(
+            &BARE,
+            &self.folder,
+            0,
+            &[BULK],
+            &map(replicas, 1),
+            &super::bulk(1 << 20),
+        )?;
+        Ok((disk, starts.remove(0).1))
+    }
+
+    fn spans(&self) -> Vec<Span> {
+        self.entries.iter().filter_map(Entry::placement).map(|(address, len)| Span { address, len }).collect()
+    }
+
+    /// What a follower would be sent after a restart.
+    fn recovered_entries(&self) -> Option<Vec<Entry>> {
+        let (disk, Start { log, .. }) = self.recover(3).unwrap();
+        let read =
+            LogRead { partition: BULK, range: log?.range(), max_bytes: 1 << 30, follower: Some(NodeId(2)) };
+        Some(disk.read_log(&read, |_| panic!("blobs have changed")).unwrap())
+    }
+
+    fn log_file(&self) -> std::path::PathBuf {
+        files(&self.folder.log(0), ".raftlog").remove(0)
+    }
+
+    fn kept_log_file(&self) -> Vec<u8> {
+        fs::read(&files(&self.path.path().join("damaged/logs-0"), ".raftlog")[0]).unwrap()
+    }
+
+    /// Where in the log's file a small block is.
+    fn position_of(&self, block: usize) -> usize {
+        let wanted = content(block, SMALL);
+        fs::read(self.log_file()).unwrap().windows(SMALL).position(|bytes| bytes == wanted).unwrap()
+    }
+}
+
+fn content(block: usize, size: usize) -> Vec<u8> {
+    vec![0xa0 + block as u8; size]
+}
+
+fn put_block(block: usize, size: usize) -> Weighed {
+    let (blob, upload) = (content(block, size), UploadId::new(PartitionId(1), 1));
+    let call = PutBlock { upload, block: block as u64, checksum: codec::checksum(&blob) };
+    let (invocation, blob) = (Invocation::new(None, &call), blob.into());
+    let ask = Ask::Call { partition: BULK, can_wait: false, proof: Default::default(), invocation, blob };
+    Weighed::new(&BARE, Role::Submitter, Request { id: block as u64, stamp: Stamp::default(), ask })
+}
+
+#[test]
+fn a_bootstrap_log_outlasts_restarts_and_a_lost_log_is_not_taken_for_one() {
+    let disk = Disk::bootstrapped();
+    ReplicaThreadDisk::bootstrap(&disk.folder, 0, &[BULK], FolderId(7)).unwrap();
+    for _restart in 0..2 {
+        assert_eq!(disk.recover(3).unwrap().1.log, Some(LogState::bootstrap(FolderId(7))));
+    }
+    let disk = Disk::with_blocks(&[]);
+    fs::remove_file(disk.log_file()).unwrap();
+    assert_eq!(disk.recovered_entries(), None);
+}
+
+#[test]
+fn entries_come_back_whole_and_large_blobs_are_written_once() {
+    let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL, LARGE]);
+    assert_eq!(disk.recovered_entries().unwrap(), disk.entries);
+    assert!(disk.log_file().metadata().unwrap().len() < LARGE as u64);
+}
+
+#[test]
+fn small_blobs_that_never_reached_the_blob_log_are_written_again() {
+    let disk = Disk::with_blocks(&[SMALL, SMALL]);
+    fs::remove_dir_all(disk.folder.blob_log(BULK)).unwrap();
+    let (recovered, _) = disk.recover(1).unwrap();
+    for (block, span) in disk.spans().into_iter().enumerate() {
+        assert_eq!(recovered.partitions[&BULK].blob_log.read(span).unwrap(), content(block, SMALL));
+    }
+}
+
+#[test]
+fn a_torn_tail_is_cut_off() {
+    let disk = Disk::with_blocks(&[SMALL, SMALL]);
+    let torn_at = disk.position_of(1) + SMALL / 2;
+    fs::File::options().write(true).open(disk.log_file()).unwrap().set_len(torn_at as u64).unwrap();
+    let entries = disk.recovered_entries().unwrap();
+    assert!(disk.entries.starts_with(&entries));
+    assert_eq!(entries.iter().filter_map(Entry::placement).count(), 1);
+}
+
+/// A record whose header is gone looks to the engine like the end of the file.
+#[test]
+fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
+    let after_header = |_: &Disk| HEADER_BYTES;
+    let after_first_block = |disk: &Disk| disk.position_of(0) + SMALL;
+    for start in [after_header, after_first_block] {
+        let disk = Disk::with_blocks(&[SMALL; 4]);
+        let mut bytes = fs::read(disk.log_file()).unwrap();
+        bytes[start(&disk)..disk.position_of(2)].fill(0);
+        fs::write(disk.log_file(), &bytes).unwrap();
+        for _restart in 0..2 {
+            assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+            assert!(fs::read(disk.log_file()).unwrap() == bytes);
+        }
+        assert_eq!(disk.recovered_entries(), None);
+        assert!(disk.kept_log_file() == bytes);
+    }
+}
+
+/// The batch before a file's first batch is in another file.
+#[test]
+fn a_files_first_batch_may_be_torn_only_if_it_is_the_last() {
+    for (later_batches, survives) in [(0, true), (1, false)] {
+        let disk = Disk::with_blocks(&[SMALL]);
+        let log = Log::open(disk.folder.log(0)).unwrap();
+        log.begin_new_file();
+        (0..=later_batches).for_each(|_| log.forget(&[]).unwrap());
+        drop(log);
+        flip_byte(files(&disk.folder.log(0), ".raftlog").last().unwrap(), HEADER_BYTES + 15);
+        assert_eq!(disk.recovered_entries(), survives.then(|| disk.entries.clone()));
+    }
+}
+
+#[test]
+fn a_log_whose_damage_shows_only_in_one_partitions_entries_is_kept_too() {
+    let disk = Disk::with_blocks(&[SMALL; 3]);
+    flip_byte(&disk.log_file(), disk.position_of(0));
+    let bytes = fs::read(disk.log_file()).unwrap();
+    for _restart in 0..2 {
+        assert_eq!(disk.recovered_entries(), None);
+        assert!(disk.kept_log_file().starts_with(&bytes));
+    }
+}
+
+#[test]
+fn a_log_without_its_salt_is_set_aside() {
+    let disk = Disk::with_blocks(&[SMALL]);
+    fs::remove_file(disk.folder.log(0).join("salt")).unwrap();
+    assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+    assert_eq!(disk.recovered_entries(), None);
+}
+
+#[test]
+fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
+    let harms: [fn(&Disk); 2] = [
+        |disk| flip_byte(&disk.log_file(), disk.position_of(0)),
+        |disk| flip_byte(&files(&disk.folder.blob_log(BULK), ".segment")[0], SMALL + 1),
+    ];
+    for harm in harms {
+        let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
+        harm(&disk);
+        assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+        assert_eq!(disk.recovered_entries(), None);
+    }
+}
+
+#[test]
+fn damage_that_the_engine_would_stumble_over_is_set_aside() {
+    let alignment = |_| 62;
+    let last_entries = |len: usize| len - 100;
+    for position in [alignment, last_entries] {
+        let disk = Disk::in_files(&[SMALL, SMALL], 2);
+        flip_byte(&disk.log_file(), position(fs::read(disk.log_file()).unwrap().len()));
+        assert_eq!(disk.recovered_entries(), None);
+    }
+}
+
+#[test]
+fn a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file() {
+    let disk = Disk::with_blocks(&[SMALL; 3]);
+    let paths = fs::read_dir(disk.folder.log(0)).unwrap().map(|entry| entry.unwrap().path());
+    let rewrites: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "rewrite")).collect();
+    assert_eq!(rewrites.len(), 1);
+    fs::write(&rewrites[0], []).unwrap();
+
+    // The engine gives that file a header of an older kind, and a purge then copies records after it.
+    let config =
+        raft_engine::Config { dir: disk.folder.log(0).to_string_lossy().into(), ..Default::default() };
+    raft_engine::Engine::open(config).unwrap().purge_manager().must_rewrite_append_queue(None, None);
+    let log = Log::open(disk.folder.log(0)).unwrap();
+    assert_eq!(log.read(BULK, 1..2, usize::MAX).unwrap().len(), 1);
+}
+
+/// The copies are the only ones, and no later write is in their file.
+#[test]
+fn damage_to_what_a_purge_has_copied_is_never_taken_for_a_torn_tail() {
+    let harms: [fn(&std::path::Path, usize); 5] = [
+        |file, block| flip_byte(file, block),
+        |file, _| flip_byte(file, HEADER_BYTES + 15),
+        |file, _| flip_byte(file, 0),
+        |file, _| fs::File::options().write(true).open(file).unwrap().set_len(HEADER_BYTES as u64).unwrap(),
+        |file, _| fs::remove_file(file).unwrap(),
+    ];
+    for harm in harms {
+        let (disk, file, block) = Disk::with_copies();
+        harm(&file, block);
+        let bytes = fs::read(&file).ok();
+        for _restart in 0..2 {
+            assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+            assert!(fs::read(&file).ok() == bytes);
+        }
+        assert_eq!(disk.recovered_entries(), None);
+    }
+}
+
+#[test]
+fn the_torn_copies_of_a_purge_that_never_ended_are_cut_off() {
+    let (disk, file, block) = Disk::with_copies();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes.extend_from_within(HEADER_BYTES..block);
+    fs::write(&file, bytes).unwrap();
+    assert_eq!(disk.recovered_entries().unwrap(), disk.entries);
+}
+
+fn recover_even_if_it_takes_two_starts(disk: &Disk) -> (ReplicaThreadDisk, Start) {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            explain_panic(panic);
+        }));
+    });
+    panic::catch_unwind(AssertUnwindSafe(|| disk.recover(3))).unwrap_or_else(|_| disk.recover(3)).unwrap()
+}
+
+#[test]
+fn a_log_with_a_hole_is_set_aside() {
+    let disk = Disk::in_files(&[SMALL, SMALL, SMALL], 3);
+    let middle = fs::File::options().write(true).open(&files(&disk.folder.log(0), ".raftlog")[1]).unwrap();
+    middle.set_len(HEADER_BYTES as u64).unwrap();
+    assert!(matches!(recover_even_if_it_takes_two_starts(&disk).1, Start { log: None, .. }));
+}

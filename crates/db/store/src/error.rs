@@ -1,0 +1,79 @@
+//! Why a store will not start, or has stopped.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use tablestack_net::AccessError;
+use tablestack_wire::format::OtherFormat;
+use tablestack_wire::{Format, NodeId, PartitionId};
+
+pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot serve SQL: {0}")]
+    NoQueries(io::Error),
+    #[error("the cluster has no store {0}; stores are numbered from 1")]
+    NoSuchNode(NodeId),
+    #[error("store {0} has been removed from the cluster; to use its machine, join it with an empty folder")]
+    Removed(NodeId),
+    #[error(transparent)]
+    Credentials(#[from] AccessError),
+    #[error("the address {0} is in use; stop whatever listens there, or choose another")]
+    AddressInUse(String),
+    #[error("cannot listen on {address}: {cause}")]
+    CannotListen { address: String, cause: io::Error },
+    #[error("the data folder {0} is in use by another store; stop that one, or choose another folder")]
+    FolderInUse(PathBuf),
+    #[error("the data folder {path} belongs to {owner}; give each store a folder of its own")]
+    ForeignFolder { path: PathBuf, owner: String },
+    #[error("the data folder {0} has been used; only an empty one can bootstrap a cluster")]
+    AlreadyBootstrapped(PathBuf),
+    #[error("{path} {found}")]
+    OtherFormat { path: PathBuf, found: OtherFormat },
+    #[error(
+        "the data folder {path} has the tables of `{found}`, and this store runs `{ours}`; choose another folder"
+    )]
+    OtherApplication { path: PathBuf, found: String, ours: String },
+    #[error("{path} is damaged: {why}")]
+    Damaged { path: PathBuf, why: String },
+    #[error("{damage}; partition {partition} has no other replica, so restore the folder from a backup")]
+    LastCopy { partition: PartitionId, damage: String },
+    #[error("the disk failed at {path}: {cause}; free or replace it, then start the store again")]
+    Disk { path: PathBuf, cause: io::Error },
+    #[error("cannot watch for signals: {0}")]
+    NoSignals(io::Error),
+    #[error("cannot start a thread: {0}")]
+    NoThread(io::Error),
+}
+
+impl StoreError {
+    pub(crate) fn damaged(path: &Path, why: impl ToString) -> StoreError {
+        StoreError::Damaged { path: path.into(), why: why.to_string() }
+    }
+
+    /// Refuses data in a format that this release does not read.
+    pub(crate) fn check_format(path: &Path, format: Format) -> Result<()> {
+        format.check().map_err(|found| StoreError::OtherFormat { path: path.into(), found })
+    }
+
+    /// Whether bytes that should be there are wrong or missing, on a disk that otherwise works.
+    pub fn is_damage(&self) -> bool {
+        use io::ErrorKind::{NotFound, UnexpectedEof};
+        match self {
+            StoreError::Damaged { .. } => true,
+            StoreError::Disk { cause, .. } => matches!(cause.kind(), NotFound | UnexpectedEof),
+            _ => false,
+        }
+    }
+}
+
+/// Says where a disk operation failed.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| StoreError::Disk { path: path.into(), cause: cause.into() })
+    }
+}

@@ -1,0 +1,125 @@
+//! What a store can say of itself, for its metrics.
+//!
+//! Nearly all of it is in the replicas' rows already, and is looked up only when somebody asks. All that
+//! is measured for this alone is the time of each commit and of each sync, and those carry many calls.
+
+use crate::machine;
+use crate::node::{Input, Node, Port};
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_engine::Database;
+use tablestack_replica::ReplicaThread;
+use tablestack_wire::Time;
+use tablestack_wire::cluster::{ClusterMap, ReplicaRole, ReplicaStatus};
+use tablestack_wire::histogram::Histogram;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+/// A replica thread that is still checking its files does not answer, and the other readings are worth having without
+/// it.
+const ANSWERS_WITHIN: Duration = Duration::from_secs(3);
+
+pub struct Instruments(pub(crate) Arc<Node>);
+
+/// `T` is what the reader has looked up in the tables of each partition that this store leads.
+#[derive(Default)]
+pub struct Readings<T> {
+    pub map: Arc<ClusterMap>,
+    pub memory: Option<u64>,
+    pub memory_limit: u64,
+    pub free_disk: Option<u64>,
+    pub disk_reserve: u64,
+    pub log_bytes: u64,
+    pub silent_replica_threads: u64,
+    pub divergences: u64,
+    pub tunnels: u64,
+    pub tunnels_asked_for: u64,
+    pub commits: Histogram,
+    pub syncs: Histogram,
+    pub replicas: Vec<ReplicaReadings<T>>,
+}
+
+pub struct ReplicaReadings<T> {
+    pub status: ReplicaStatus,
+    /// The age of the last entry that it has applied.
+    pub behind: Duration,
+    pub leader: Option<LeaderReadings<T>>,
+}
+
+pub struct LeaderReadings<T> {
+    pub outbox_batches: u64,
+    pub outbox_bytes: u64,
+    pub outbox_age: Duration,
+    pub broken_invariants: u64,
+    pub tables: T,
+}
+
+/// Runs on a replica thread, so it must be quick.
+type Look<T> = fn(&Database) -> T;
+type ReplicaThreadReadings<T> = (Histogram, u64, Vec<ReplicaReadings<T>>);
+
+impl Instruments {
+    pub async fn read<T: Default + Send + 'static>(&self, look: Look<T>) -> Readings<T> {
+        let (node, deadline) = (&self.0, Instant::now() + ANSWERS_WITHIN);
+        let mut readings = Readings {
+            map: node.maps.kept(),
+            memory: machine::resident_memory(),
+            memory_limit: node.settings.memory_limit,
+            free_disk: machine::free_disk(&node.settings.data),
+            disk_reserve: node.settings.disk_reserve,
+            tunnels: node.tunnels.open() as u64,
+            tunnels_asked_for: node.tunnels.asked_for(),
+            ..Readings::default()
+        };
+        for port in &node.replica_threads {
+            readings.syncs.add(&port.syncs.lock());
+            readings.log_bytes += port.disk.get().map_or(0, |disk| disk.log.size() as u64);
+            match timeout_at(deadline.max(Instant::now() + ANSWERS_WITHIN / 30), ask(port, look)).await {
+                Ok(Some((commits, divergences, replicas))) => {
+                    readings.divergences += divergences;
+                    readings.commits.add(&commits);
+                    readings.replicas.extend(replicas);
+                }
+                _ => readings.silent_replica_threads += 1,
+            }
+        }
+        readings.replicas.sort_by_key(|replica| replica.status.partition);
+        readings
+    }
+}
+
+/// A replica thread's inbox has at most one of these questions.
+async fn ask<T: Send + 'static>(port: &Port, look: Look<T>) -> Option<ReplicaThreadReadings<T>> {
+    let (turn, (answer, answered)) = (port.being_read.clone().lock_owned().await, oneshot::channel());
+    port.inbox.push(Input::Inspect(Box::new(move |replica_thread| {
+        let _ = answer.send(read_replica_thread(replica_thread, look));
+        drop(turn);
+    })));
+    answered.await.ok()
+}
+
+fn read_replica_thread<T>(replica_thread: &ReplicaThread, look: Look<T>) -> ReplicaThreadReadings<T> {
+    let now = replica_thread.time();
+    let read = |status: ReplicaStatus| {
+        let (_, database) = replica_thread.database(status.partition)?;
+        let leader = (status.role == ReplicaRole::Leader).then(|| read_leader(database, now, look));
+        Some(ReplicaReadings { status, behind: now.since(database.stamp().time), leader })
+    };
+    (
+        replica_thread.commit_times().clone(),
+        replica_thread.divergences(),
+        replica_thread.status().into_iter().filter_map(read).collect(),
+    )
+}
+
+fn read_leader<T>(database: &Database, now: Time, look: Look<T>) -> LeaderReadings<T> {
+    let outboxes = || database.outboxes().map(|(_, outbox)| outbox);
+    let oldest = outboxes().filter_map(|outbox| Some(outbox.iter_from(0).next()?.at)).min();
+    LeaderReadings {
+        outbox_batches: outboxes().map(|outbox| outbox.len() as u64).sum(),
+        outbox_bytes: outboxes().map(|outbox| outbox.bytes()).sum(),
+        outbox_age: oldest.map_or(Duration::ZERO, |oldest| now.since(oldest)),
+        broken_invariants: database.broken_invariants(),
+        tables: look(database),
+    }
+}

@@ -1,0 +1,46 @@
+//! The store process: the sockets, threads and files around the replicas.
+//!
+//! All decisions are made in `tablestack_replica`, and the tables are those of the application that the [`Settings`]
+//! name. This crate carries the decisions out. Its modules, from the bottom up:
+//!
+//! - `error`, `settings`, `machine` and `tidy` are small tools, and `admission` bounds the requests in flight.
+//! - `disk` is the data folder, with its logs, checkpoints and blob logs.
+//! - `node` is what all threads share, above all each replica thread's inbox.
+//! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk, and
+//!   `membership` keeps the map.
+//! - `instruments` and `queries` are what the store lends to its HTTP port and to SQL.
+//! - `sockets` is the one port, served by an asynchronous runtime. It turns frames into replica threads' inputs.
+//! - `replica_thread` is a thread that runs several replicas and never waits for a socket or a disk, with the threads
+//!   that do its disk work.
+//! - `process` starts them all.
+//!
+//! On SIGTERM a store transfers its leaderships. Nothing else about stopping is orderly: [`serve`] recovers as from a
+//! crash every time.
+
+mod admission;
+mod damage;
+// It is public only for the fuzzer.
+#[doc(hidden)]
+pub mod disk;
+mod error;
+mod instruments;
+mod machine;
+mod membership;
+mod node;
+mod pressure;
+mod process;
+mod queries;
+mod replica_thread;
+mod settings;
+mod sockets;
+mod starvation;
+mod tidy;
+
+pub use error::StoreError;
+pub use instruments::{Instruments, LeaderReadings, Readings, ReplicaReadings};
+pub use machine::machine_memory;
+pub use membership::{check_joining, join, member_in, was_removed};
+pub use process::{bootstrap, serve};
+pub use queries::{QUERY_THREADS, Queries, Snapshots};
+pub use settings::Settings;
+pub use tablestack_replica::Config;

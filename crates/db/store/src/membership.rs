@@ -1,0 +1,128 @@
+//! A store's part in the cluster's membership: keeping the map, joining, and leaving in good order.
+//!
+//! The map is its replicas' Raft configuration, so a new one is on the disk before any replica thread sees it.
+
+use crate::Settings;
+use crate::disk::{Folder, Layout, tolerate};
+use crate::error::{Result, StoreError};
+use crate::node::{Input, Node};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+use tablestack_wire::NodeId;
+use tablestack_wire::cluster::ClusterMap;
+use tokio::signal::unix::Signal;
+use tokio::time::{sleep, timeout};
+
+/// A store that has just been killed holds its folder and its port until its memory has been freed.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a store that is told to stop goes on trying to transfer its leaderships.
+const LEADERSHIP_TRANSFER_LIMIT: Duration = Duration::from_secs(3);
+/// How long it then stays, to tell clients who leads now.
+const LINGER: Duration = Duration::from_millis(150);
+
+/// The number of the store whose folder this is, if the folder has a map to start from.
+pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
+    let (owner, map) = Folder::peek(data)?;
+    Ok(owner.filter(|node| map.is_some_and(|map| map.stores.contains_key(node))))
+}
+
+/// Refuses to join at an address with the folder of a store that has another, as on a cloned machine.
+pub fn check_joining(data: &Path, address: &str, bootstrap: &ClusterMap) -> Result<()> {
+    let (owner, map) = Folder::peek(data)?;
+    match owner.and_then(|node| map.as_ref().unwrap_or(bootstrap).stores.get(&node)) {
+        Some(store) if store.address != address => {
+            let owner = format!("{} at {}", store.name, store.address);
+            Err(StoreError::ForeignFolder { path: data.into(), owner })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether the store whose folder this is has heard of its removal, and so will not start again.
+pub fn was_removed(data: &Path) -> bool {
+    matches!(Folder::peek(data), Ok((Some(node), Some(map))) if map.is_removed(node))
+}
+
+/// Prepares the data folder of a store that is not in the bootstrap map, with a map that it is in.
+pub fn join(settings: &Settings, map: &ClusterMap) -> Result<()> {
+    if !map.stores.contains_key(&settings.node) {
+        return Err(StoreError::NoSuchNode(settings.node));
+    }
+    let folder = patiently(|| Folder::lock(&settings.data))?;
+    claim(&folder, settings)?;
+    folder.write_map(map)
+}
+
+/// Checks that the folder is this store's, or makes it so.
+pub fn claim(folder: &Folder, settings: &Settings) -> Result<Layout> {
+    let Settings { application, access, map, node, replica_threads, .. } = settings;
+    let has_peers = map.partitions.values().all(|partition| partition.replicas.len() > 1);
+    folder.claim(application.name(), &access.cluster, *node, Layout::new(map, *replica_threads), has_peers)
+}
+
+/// Waits a little for a predecessor to let go of what `take` needs.
+pub fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match take() {
+            Err(StoreError::FolderInUse(_) | StoreError::AddressInUse(_))
+                if started.elapsed() < PREDECESSOR_PATIENCE =>
+            {
+                thread::sleep(Duration::from_millis(20))
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The map that a store starts from. If its own map is damaged, it starts from the bootstrap map, as from any old disk,
+/// and learns from the others. It then drops the replicas that have moved here, so that is allowed only if every
+/// partition has others.
+pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
+    let bootstrap = &settings.map;
+    let kept = folder.read_map(bootstrap, settings.node).or_else(|error| {
+        tolerate(error, &Vec::from_iter(bootstrap.partitions.keys().copied()), bootstrap).map(|()| None)
+    })?;
+    admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)
+}
+
+/// Writes each new map to the disk, and then gives it to the replica threads. Runs on a thread of its own.
+pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
+    loop {
+        let map = node.maps.next();
+        node.gate.revoke(&map.revoked);
+        node.folder.write_map(&map)?;
+        let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
+        node.maps.keep(map.clone());
+        node.inboxes().for_each(|inbox| inbox.push(Input::Map(map.clone())));
+    }
+}
+
+fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
+    if map.is_removed(settings.node) {
+        return Err(StoreError::Removed(settings.node));
+    }
+    // An operator may have edited the initial stores' addresses, and those must hold without a majority.
+    for (node, initial_store) in &settings.map.stores {
+        map.stores.entry(*node).and_modify(|store| store.move_to(&initial_store.address));
+    }
+    Ok(map)
+}
+
+pub async fn leave_on(mut signal: Signal, node: Arc<Node>) {
+    signal.recv().await;
+    tracing::info!("stopping: transferring this store's leaderships");
+    node.inboxes().for_each(|inbox| inbox.push(Input::Leave));
+    let handed_over = async {
+        while !node.replica_threads.iter().all(|replica_thread| replica_thread.report.lock().has_left) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    if timeout(LEADERSHIP_TRANSFER_LIMIT, handed_over).await.is_err() {
+        tracing::warn!("some partitions could not be given a new leader, and will hold elections");
+    }
+    sleep(LINGER).await;
+    node.end(Ok(()));
+}

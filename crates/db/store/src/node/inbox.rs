@@ -1,0 +1,151 @@
+//! The one queue into a replica thread.
+//!
+//! What comes from a socket first pays for its bytes, and its reader waits when they run out, which pushes back through
+//! TCP. Clients and peers pay from separate allowances, so that a heartbeat never waits for a submitter. Other inputs
+//! mostly answer something that the replica thread asked for, which bounds them.
+//!
+//! While the replica thread lets calls gather, they do not wake it.
+
+use super::outbox::Outbox;
+use parking_lot::{Condvar, Mutex};
+use std::mem;
+use std::sync::Arc;
+use std::time::Instant;
+use tablestack_engine::{Database, Room};
+use tablestack_replica::{
+    Checkpoint, ConnectionId, Cpu, Entry, LogRead, PeerMessage, ReplicaThread, Shortage, Weighed,
+};
+use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::frames::Ask;
+use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
+use tokio::sync::{Semaphore, oneshot};
+
+/// The size of each allowance.
+const INBOX_BYTES: usize = 32 << 20;
+/// What an input costs beyond its frame.
+const INPUT_BYTES: usize = 256;
+
+pub type SnapshotReply = oneshot::Sender<Result<Arc<Database>, Refusal>>;
+
+pub enum Input {
+    /// Comes before a connection's first request to this replica thread.
+    Opened(ConnectionId, Arc<Outbox>),
+    Request(ConnectionId, Weighed),
+    Closed(ConnectionId),
+    Peer(PeerMessage),
+    PeerLost(NodeId),
+    Written(u64),
+    LogRead(LogRead, Vec<Entry>),
+    CheckpointWanted(PartitionId),
+    CheckpointWritten(PartitionId),
+    CheckpointSent(PartitionId, NodeId),
+    CheckpointReceived(Checkpoint),
+    DeltaSent(PartitionId, bool),
+    LogDamaged(PartitionId),
+    Shortage(Option<Shortage>),
+    Room(Room),
+    Cpu(Cpu),
+    /// A quick look at the replicas, for another thread.
+    Inspect(Box<dyn FnOnce(&ReplicaThread) + Send>),
+    Discarded(PartitionId),
+    /// A new map, which is durable already.
+    Map(Arc<ClusterMap>),
+    Leave,
+    /// A connection from a query's coordinator asks for one snapshot at a time.
+    SnapshotWanted(PartitionId, Epoch, SnapshotReply),
+    SnapshotsReleased(Epoch),
+}
+
+impl Input {
+    /// Whether all that it asks for is a place in an entry.
+    fn is_for_the_log(&self) -> bool {
+        match self {
+            Input::Request(_, weighed) => matches!(weighed.request.ask, Ask::Call { .. }),
+            Input::Peer(message) => message.is_of_a_stream(),
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Payer {
+    Client,
+    Peer,
+}
+
+pub struct Inbox {
+    queue: Mutex<Queue>,
+    arrived: Condvar,
+    allowances: [Semaphore; 2],
+}
+
+#[derive(Default)]
+struct Queue {
+    inputs: Vec<Input>,
+    paid: [usize; 2],
+    /// Whether the replica thread lets calls gather.
+    is_gathering: bool,
+    /// Whether any of the inputs is not for the log.
+    has_other: bool,
+}
+
+impl Queue {
+    fn is_pressing(&self) -> bool {
+        self.has_other || !self.is_gathering && !self.inputs.is_empty()
+    }
+}
+
+impl Default for Inbox {
+    fn default() -> Inbox {
+        let allowances = [(); 2].map(|()| Semaphore::new(INBOX_BYTES));
+        Inbox { queue: Mutex::default(), arrived: Condvar::new(), allowances }
+    }
+}
+
+impl Inbox {
+    pub fn push(&self, input: Input) {
+        self.push_paid(input, Payer::Peer, 0);
+    }
+
+    /// Waits for room. An input that is larger than the whole allowance waits for all of it.
+    pub async fn send(&self, input: Input, payer: Payer, bytes: usize) {
+        let cost = (bytes + INPUT_BYTES).min(INBOX_BYTES);
+        if let Ok(permit) = self.allowances[payer as usize].acquire_many(cost as u32).await {
+            permit.forget();
+            self.push_paid(input, payer, cost);
+        }
+    }
+
+    /// Takes a message from a replica thread of the same store, which cannot wait. Without room the message is dropped.
+    pub fn offer(&self, message: PeerMessage) {
+        if let Ok(permit) = self.allowances[Payer::Peer as usize].try_acquire_many(INPUT_BYTES as u32) {
+            permit.forget();
+            self.push_paid(Input::Peer(message), Payer::Peer, INPUT_BYTES);
+        }
+    }
+
+    /// Waits for a pressing input or for the deadline, and then swaps all inputs into the empty `inputs`.
+    pub fn take(&self, inputs: &mut Vec<Input>, deadline: Instant, is_gathering: bool) {
+        let mut queue = self.queue.lock();
+        queue.is_gathering = is_gathering;
+        if !queue.is_pressing() {
+            self.arrived.wait_until(&mut queue, deadline);
+        }
+        queue.has_other = false;
+        mem::swap(&mut queue.inputs, inputs);
+        let paid = mem::take(&mut queue.paid);
+        drop(queue);
+        self.allowances.iter().zip(paid).for_each(|(allowance, paid)| allowance.add_permits(paid));
+    }
+
+    fn push_paid(&self, input: Input, payer: Payer, cost: usize) {
+        let mut queue = self.queue.lock();
+        queue.has_other |= !input.is_for_the_log();
+        queue.inputs.push(input);
+        queue.paid[payer as usize] += cost;
+        if queue.is_pressing() {
+            drop(queue);
+            self.arrived.notify_one();
+        }
+    }
+}

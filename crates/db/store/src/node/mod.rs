@@ -1,0 +1,191 @@
+//! What all the threads of a store share. The modules here are the parts of a [`Node`], and none of them knows it.
+
+mod doubts;
+mod hello;
+mod inbox;
+mod intake;
+mod maps;
+mod outbox;
+mod peers;
+mod tunnels;
+
+pub use doubts::Doubts;
+pub use hello::{Hello, Offer, Purpose};
+pub use inbox::{Inbox, Input, Payer, SnapshotReply};
+pub use outbox::Outbox;
+
+use crate::Settings;
+use crate::admission::Admission;
+use crate::disk::{Folder, IoThrottle, Layout, Partition, ReplicaThreadDisk};
+use crate::error::{Result, StoreError};
+use intake::Intake;
+use maps::Maps;
+use parking_lot::Mutex;
+pub use peers::Miss;
+use peers::Peers;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
+use std::time::SystemTime;
+use tablestack_engine::Database;
+use tablestack_net::Gate;
+use tablestack_wire::cluster::{ClusterMap, PartitionKind, ReplicaStatus, Resource};
+use tablestack_wire::content::Address;
+use tablestack_wire::histogram::Histogram;
+use tablestack_wire::{PartitionId, Stamp};
+use tokio::runtime::Handle;
+use tunnels::Tunnels;
+
+pub struct Node {
+    pub settings: Settings,
+    /// Drawn at random, to tell this start of the store from all others.
+    pub incarnation: u64,
+    pub folder: Folder,
+    pub throttle: Arc<IoThrottle>,
+    pub maps: Arc<Maps>,
+    pub layout: Layout,
+    pub replica_threads: Vec<Port>,
+    pub gate: Gate,
+    pub admission: Admission,
+    pub peers: Peers,
+    pub intake: Intake,
+    pub tunnels: Tunnels,
+    pub runtime: Handle,
+    pub short_of: Mutex<Option<Resource>>,
+    replica_thread_of: BTreeMap<PartitionId, usize>,
+    stop: mpsc::SyncSender<Result<()>>,
+}
+
+/// How other threads reach one replica thread.
+#[derive(Default)]
+pub struct Port {
+    pub inbox: Inbox,
+    pub report: Mutex<Report>,
+    pub doubts: Doubts,
+    /// How long each write to its log took.
+    pub syncs: Mutex<Histogram>,
+    /// Held while its inbox has a question from the [instruments](crate::Instruments).
+    pub being_read: Arc<tokio::sync::Mutex<()>>,
+    /// Set once the replica thread has opened and checked its files.
+    pub disk: OnceLock<ReplicaThreadDisk>,
+}
+
+/// What a replica thread last said of itself. With it, a store gives its status without troubling any replica thread.
+#[derive(Default)]
+pub struct Report {
+    pub stamp: Stamp,
+    pub replicas: Vec<ReplicaStatus>,
+    pub has_left: bool,
+}
+
+impl Node {
+    /// `stop` gets the outcome with which the store is to end.
+    pub fn new(
+        settings: Settings,
+        folder: Folder,
+        layout: Layout,
+        map: ClusterMap,
+        gate: Gate,
+        runtime: Handle,
+        stop: mpsc::SyncSender<Result<()>>,
+    ) -> Result<Node> {
+        let maps = Arc::new(Maps::new(map));
+        let numbered = layout.replica_threads.iter().enumerate();
+        let placed =
+            numbered.flat_map(|(replica_thread, ids)| ids.iter().map(move |&id| (id, replica_thread)));
+        Ok(Node {
+            replica_thread_of: placed.collect(),
+            replica_threads: layout.replica_threads.iter().map(|_| Port::default()).collect(),
+            peers: Peers::new(&settings, gate.clone(), maps.clone())?,
+            intake: Intake::default(),
+            tunnels: Tunnels::default(),
+            incarnation: RandomState::new().hash_one(SystemTime::now()),
+            throttle: Arc::default(),
+            short_of: Mutex::default(),
+            admission: Admission::new(settings.memory_limit),
+            maps,
+            runtime,
+            gate,
+            settings,
+            folder,
+            layout,
+            stop,
+        })
+    }
+
+    /// Starts a thread without which the store cannot go on.
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: String,
+        work: impl FnOnce(&Arc<Node>) -> Result<()> + Send + 'static,
+    ) {
+        let node = self.clone();
+        let body = move || work(&node).unwrap_or_else(|error| node.stop(error));
+        let spawned = thread::Builder::new().name(name).spawn(body);
+        if let Err(error) = spawned {
+            self.stop(StoreError::NoThread(error));
+        }
+    }
+
+    /// Makes [`serve`](crate::serve) return. Of several errors, the first is the cause.
+    pub fn stop(&self, error: StoreError) {
+        self.end(Err(error));
+    }
+
+    pub fn end(&self, outcome: Result<()>) {
+        let _ = self.stop.try_send(outcome);
+    }
+
+    /// The replica thread that runs a partition. For one that does not exist, any replica thread will give the refusal.
+    pub fn replica_thread_of(&self, partition: PartitionId) -> usize {
+        self.replica_thread_of.get(&partition).copied().unwrap_or(0)
+    }
+
+    pub fn inbox_of(&self, partition: PartitionId) -> &Inbox {
+        &self.replica_threads[self.replica_thread_of(partition)].inbox
+    }
+
+    pub fn inboxes(&self) -> impl Iterator<Item = &Inbox> {
+        self.replica_threads.iter().map(|replica_thread| &replica_thread.inbox)
+    }
+
+    /// A partition's files, once they have been opened and checked. They are empty if the partition has no replica
+    /// here.
+    pub fn files(&self, partition: PartitionId) -> Option<&Partition> {
+        self.replica_threads[self.replica_thread_of(partition)].disk.get()?.partitions.get(&partition)
+    }
+
+    /// Whether this store's replica of a partition last said that its tables differ from its leader's.
+    pub fn is_diverged(&self, partition: PartitionId) -> bool {
+        let report = self.replica_threads[self.replica_thread_of(partition)].report.lock();
+        report.replicas.iter().any(|replica| replica.partition == partition && replica.diverged)
+    }
+
+    /// Has the scrub look at an address next.
+    pub fn doubt(&self, partition: PartitionId, address: Address) {
+        self.replica_threads[self.replica_thread_of(partition)].doubts.raise(partition, address);
+    }
+
+    /// Waits for a partition's replica thread to show `look` the last entry applied, and the tables.
+    pub fn inspect<T: Send + 'static>(
+        &self,
+        partition: PartitionId,
+        look: impl FnOnce(u64, &Database) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (answer, answered) = mpsc::sync_channel(1);
+        self.inbox_of(partition).push(Input::Inspect(Box::new(move |replica_thread| {
+            let _ = answer
+                .send(replica_thread.database(partition).map(|(applied, database)| look(applied, database)));
+        })));
+        answered.recv().ok()?
+    }
+
+    /// Each bulk partition's share of the cache.
+    pub fn cache_share(&self) -> u64 {
+        // Replicas come and go, so assume that this store has an even share of them.
+        let map = self.maps.kept();
+        let replicas = map.of_kind(PartitionKind::Bulk).count() * usize::from(map.copies);
+        self.settings.cache_bytes / replicas.div_ceil(map.members().count().max(1)).max(1) as u64
+    }
+}

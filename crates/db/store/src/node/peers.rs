@@ -1,0 +1,133 @@
+//! Reaching other stores.
+//!
+//! A store fetches from them to mend its blob log, and for clients, from partitions that it does not have. Each such
+//! connection carries one fetch at a time, and a few are kept for each peer.
+
+use super::hello::{Hello, Purpose};
+use super::maps::Maps;
+use crate::Settings;
+use crate::error::Result;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tablestack_net::{Connection, Connector, Gate, Service};
+use tablestack_wire::content::Extent;
+use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::procedure::Answer;
+use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+const CONNECTIONS_A_PEER: usize = 4;
+/// A peer that takes longer than this is left alone for a while, so that it delays only one fetch.
+const PATIENCE: Duration = Duration::from_secs(3);
+const LEFT_ALONE: Duration = Duration::from_secs(10);
+
+/// Why a fetch has brought nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Miss {
+    /// Every other replica has said that it lacks some of the bytes.
+    Denied,
+    /// A replica that may have them has not said.
+    Unanswered,
+}
+
+pub struct Peers {
+    here: NodeId,
+    application: Name,
+    connector: Connector,
+    gate: Gate,
+    maps: Arc<Maps>,
+    fetched_from: Mutex<BTreeMap<NodeId, Arc<Peer>>>,
+}
+
+struct Peer {
+    turns: Semaphore,
+    idle: Mutex<Vec<Connection>>,
+    silent_at: Mutex<Option<Instant>>,
+}
+
+impl Default for Peer {
+    fn default() -> Peer {
+        Peer {
+            turns: Semaphore::new(CONNECTIONS_A_PEER),
+            idle: Mutex::default(),
+            silent_at: Mutex::default(),
+        }
+    }
+}
+
+impl Peers {
+    pub fn new(settings: &Settings, gate: Gate, maps: Arc<Maps>) -> Result<Peers> {
+        let application = Name::new_static(settings.application.name());
+        let connector = Connector::new(&settings.access)?;
+        Ok(Peers { here: settings.node, application, connector, gate, maps, fetched_from: Mutex::default() })
+    }
+
+    /// Opens a connection to another store.
+    pub async fn dial(&self, to: NodeId, purpose: Purpose) -> Result<Connection, String> {
+        let map = self.maps.kept();
+        let store = map.stores.get(&to).ok_or("it is not in the map")?;
+        let connection = self.connector.connect_to(&store.address, Service::Replication).await;
+        let mut connection = connection.map_err(|error| error.to_string())?;
+        self.gate.admit(connection.peer).map_err(|refusal| refusal.to_string())?;
+        let hello = Hello { from: self.here, to, application: self.application.clone(), purpose };
+        connection.writer.send(&hello).await.map_err(|error| error.to_string())?;
+        Ok(connection)
+    }
+
+    /// The encoded answer of the first other replica that has all of the extents.
+    pub async fn fetch(&self, partition: PartitionId, extents: &[Extent]) -> Result<Bytes, Miss> {
+        let map = self.maps.kept();
+        let replicas = &map.partitions.get(&partition).ok_or(Miss::Unanswered)?.replicas;
+        let ask = Ask::Fetch { partition, extents: extents.to_vec() };
+        let request = Request { id: 0, stamp: Stamp::default(), ask };
+        let mut miss = Miss::Denied;
+        for &id in replicas.iter().filter(|&&id| id != self.here) {
+            let peer = self.fetched_from.lock().entry(id).or_default().clone();
+            match peer.ask_unless_silent(self, id, &request).await {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(Refusal::NoBytes)) => {}
+                Some(Err(_)) | None => miss = Miss::Unanswered,
+            }
+        }
+        Err(miss)
+    }
+}
+
+impl Peer {
+    async fn ask_unless_silent(&self, peers: &Peers, id: NodeId, request: &Request) -> Option<Answer> {
+        if self.silent_at.lock().is_some_and(|at| at.elapsed() < LEFT_ALONE) {
+            return None;
+        }
+        let answer = timeout(PATIENCE, self.ask(peers, id, request)).await;
+        answer.inspect_err(|_| *self.silent_at.lock() = Some(Instant::now())).ok()?
+    }
+
+    async fn ask(&self, peers: &Peers, id: NodeId, request: &Request) -> Option<Answer> {
+        let _turn = self.turns.acquire().await;
+        // An idle connection may have broken since it was used, which says nothing about a new one.
+        while let Some(kept) = self.take_idle() {
+            if let Some(answer) = self.ask_on(kept, request).await {
+                return Some(answer);
+            }
+        }
+        self.ask_on(peers.dial(id, Purpose::Fetch).await.ok()?, request).await
+    }
+
+    fn take_idle(&self) -> Option<Connection> {
+        self.idle.lock().pop()
+    }
+
+    async fn ask_on(&self, mut connection: Connection, request: &Request) -> Option<Answer> {
+        connection.writer.send(request).await.ok()?;
+        let Response { tell: Tell::Answer { answer, .. }, .. } = connection.reader.receive().await.ok()?
+        else {
+            return None;
+        };
+        self.idle.lock().push(connection);
+        Some(answer)
+    }
+}

@@ -1,0 +1,105 @@
+//! Watches memory and disk, so that a store refuses new work before it runs out of either.
+
+use crate::Settings;
+use crate::machine::{free_disk, resident_memory};
+use crate::node::{Input, Node};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use tablestack_engine::Room;
+use tablestack_replica::Shortage;
+use tablestack_wire::cluster::Resource;
+use tablestack_wire::limits::MIN_ROOM_BYTES;
+
+/// A store that runs its logs after a start can take a gigabyte in a second.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// A shortage is severe once the memory limit is exceeded by this share of itself, or this share of the
+/// disk's reserve is used up. What remains is for the work that is under way, and for deleting.
+const SEVERE_MEMORY: f64 = 0.125;
+const SEVERE_DISK: f64 = 0.5;
+/// The memory limit divided by this is the room that each large transaction is [assured](Room::assured) of.
+const ASSURED_DIVISOR: u64 = 8;
+/// A checkpoint is small if it has no more than this share of the memory limit.
+const SMALL_CHECKPOINT: f64 = 0.125;
+/// A shortage lasts until there is this much more room than when it began, so that it does not flap.
+const MARGIN: f64 = 1.0 / 32.0;
+/// The least that the allocator gives back. Its own choice is a huge page, few of which ever fall empty.
+const PURGE_KIB: i64 = 64;
+/// How long the allocator keeps free memory. Buffers and frozen pages come and go all the time, and taking their memory
+/// from the system each time costs some percent of a store's time.
+const PURGE_DELAY_MS: i64 = 4_000;
+/// How often the allocator is made to give back all free memory, in a shortage.
+const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub async fn watch(node: Arc<Node>) {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PURGE_KIB);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    let (mut before, mut room_before, mut purged_at) = (None, None, Instant::now());
+    loop {
+        let now = shortage(&node.settings, reserve(&node), before);
+        if now != before {
+            match now {
+                Some(now @ Shortage { severe: true, .. }) => tracing::warn!("starting no work: {now}"),
+                Some(now) => tracing::warn!("refusing new work: {now}"),
+                None => tracing::info!("taking new work again"),
+            }
+            node.inboxes().for_each(|inbox| inbox.push(Input::Shortage(now)));
+            *node.short_of.lock() = now.map(|shortage| shortage.of);
+            before = now;
+        }
+        if now.is_some() && purged_at.elapsed() >= PURGE_INTERVAL {
+            // Packing frees much, and new work is refused until the system has it back.
+            tokio::task::spawn_blocking(|| mimalloc::collect(true));
+            purged_at = Instant::now();
+        }
+        let room = room(&node.settings, now);
+        if room_before.replace(room) != Some(room) {
+            node.inboxes().for_each(|inbox| inbox.push(Input::Room(room)));
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// A large transaction may stage half of the memory that is left before a shortage is severe, since its commit needs as
+/// much again. All partitions draw on the same memory, so the more they stage, the less each may.
+fn room(settings: &Settings, shortage: Option<Shortage>) -> Room {
+    let left = match shortage {
+        Some(Shortage { severe: true, .. }) => 0,
+        _ => {
+            let ceiling = settings.memory_limit as f64 * (1.0 + SEVERE_MEMORY);
+            (ceiling as u64).saturating_sub(resident_memory().unwrap_or(0))
+        }
+    };
+    // In whole steps, so that a store at rest has no news.
+    let step = MIN_ROOM_BYTES as u64;
+    Room {
+        now: (left / 2 / step).max(1) * step,
+        assured: settings.memory_limit / ASSURED_DIVISOR,
+        disk_is_short: shortage.is_some_and(|shortage| shortage.of == Resource::Disk),
+    }
+}
+
+/// The memory to keep free for receiving a checkpoint, which a replica holds beside its old tables. There is room above
+/// the limit for a small checkpoint, so this is zero unless a store has few partitions.
+fn reserve(node: &Node) -> u64 {
+    let partitions = node
+        .replica_threads
+        .iter()
+        .filter_map(|port| port.disk.get())
+        .flat_map(|disk| disk.partitions.values());
+    let largest = partitions.map(|files| files.checkpoint_bytes.load(Ordering::Relaxed)).max().unwrap_or(0);
+    largest.saturating_sub((node.settings.memory_limit as f64 * SMALL_CHECKPOINT) as u64)
+}
+
+fn shortage(settings: &Settings, reserve: u64, before: Option<Shortage>) -> Option<Shortage> {
+    let Settings { node, memory_limit, disk_reserve, .. } = *settings;
+    let judge = |of, excess: f64, severe_excess: f64| {
+        let was = |severe| before.is_some_and(|before| before.of == of && before.severe >= severe);
+        let beyond = |line: f64, severe| excess > line - if was(severe) { MARGIN } else { 0.0 };
+        beyond(0.0, false).then(|| Shortage { severe: beyond(severe_excess, true), of, node })
+    };
+    let memory = resident_memory().map(|used| (used + reserve) as f64 / memory_limit as f64 - 1.0);
+    let disk = free_disk(&settings.data).map(|free| 1.0 - free as f64 / disk_reserve as f64);
+    let memory = memory.and_then(|excess| judge(Resource::Memory, excess, SEVERE_MEMORY));
+    memory.max(disk.and_then(|excess| judge(Resource::Disk, excess, SEVERE_DISK)))
+}

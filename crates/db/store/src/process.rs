@@ -1,0 +1,116 @@
+//! How a store starts and stops.
+
+use crate::disk::{Folder, ReplicaThreadDisk};
+use crate::error::{Result, StoreError};
+use crate::membership::{self, claim, patiently};
+use crate::node::Node;
+use crate::{
+    Instruments, QUERY_THREADS, Queries, Settings, pressure, replica_thread, sockets, starvation, tidy,
+};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, mpsc};
+use std::time::SystemTime;
+use std::{io, mem, panic, process, thread};
+use tablestack_net::{Acceptor, Gate};
+use tablestack_wire::cluster::{ClusterMap, FolderId};
+use tokio::net::TcpListener;
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Prepares an unused data folder to be part of a new cluster, which begins once all its stores run on
+/// such folders. In a cluster that has begun, the folder is as good as an empty one.
+pub fn bootstrap(settings: &Settings) -> Result<()> {
+    address(settings, &settings.map)?;
+    let folder = Folder::lock(&settings.data)?;
+    if !folder.is_unused() {
+        return Err(StoreError::AlreadyBootstrapped(settings.data.clone()));
+    }
+    let id = FolderId(RandomState::new().hash_one(SystemTime::now()));
+    for (replica_thread, mut partitions) in claim(&folder, settings)?.replica_threads.into_iter().enumerate()
+    {
+        partitions.retain(|&partition| settings.map.holds(settings.node, partition));
+        ReplicaThreadDisk::bootstrap(&folder, replica_thread, &partitions, id)?;
+    }
+    Ok(())
+}
+
+/// Runs a store until it is told to stop, or something fails. The process must then end, which stops the other threads.
+///
+/// `start_queries` is called with the latest map and the gate for its ports, once the data folder and the port are this
+/// process's.
+pub fn serve(
+    settings: Settings,
+    start_queries: impl FnOnce(&ClusterMap, &Gate) -> io::Result<Box<dyn Queries>>,
+) -> Result<()> {
+    end_on_panic();
+    let gate = Gate::new(&settings.access);
+    let acceptor = Acceptor::new(&settings.access, gate.clone())?;
+    if membership::member_in(&settings.data)?.is_none() {
+        address(&settings, &settings.map)?;
+    }
+    let folder = patiently(|| Folder::lock(&settings.data))?;
+    let layout = claim(&folder, &settings)?;
+    let map = membership::load(&folder, &settings)?;
+    gate.revoke(&map.revoked);
+    let address = address(&settings, &map)?;
+    let runtime = socket_threads(&settings)?;
+    let terminate =
+        runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
+    let listener = patiently(|| runtime.block_on(listen(&address)))?;
+    let (stop, stopped) = mpsc::sync_channel(1);
+    let queries: Arc<dyn Queries> = start_queries(&map, &gate).map_err(StoreError::NoQueries)?.into();
+    let node = Arc::new(Node::new(settings, folder, layout, map, gate, runtime.handle().clone(), stop)?);
+    queries.watch(Instruments(node.clone())).map_err(StoreError::NoQueries)?;
+    for number in 0..node.replica_threads.len() {
+        node.spawn(format!("replicas-{number}"), move |node| replica_thread::run(node, number));
+    }
+    node.spawn("maps".into(), membership::keep_maps);
+    runtime.spawn(membership::leave_on(terminate, node.clone()));
+    runtime.spawn(sockets::accept(node.clone(), listener, acceptor, queries.clone()));
+    runtime.spawn(pressure::watch(node.clone()));
+    runtime.spawn(starvation::watch(node.clone()));
+    tracing::info!(node = %node.settings.node, address, replica_threads = node.replica_threads.len(), "listening");
+
+    let outcome = stopped.recv().expect("the node holds a sender");
+    // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
+    mem::forget(queries);
+    runtime.shutdown_background();
+    outcome
+}
+
+/// A store that lacks one of its threads would be worse than a dead one.
+fn end_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if thread::current().name() == Some(QUERY_THREADS) {
+            return;
+        }
+        crate::disk::explain_panic(panic);
+        process::abort();
+    }));
+}
+
+fn address(settings: &Settings, map: &ClusterMap) -> Result<String> {
+    let store = map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;
+    Ok(settings.listen.clone().unwrap_or_else(|| store.address.to_string()))
+}
+
+/// Sockets are a third of a store's work. More threads than that takes would only wake each other.
+fn socket_threads(settings: &Settings) -> Result<Runtime> {
+    let count = settings.replica_threads.div_ceil(2).max(2);
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder
+        .worker_threads(count)
+        .max_blocking_threads(64)
+        .thread_name("sockets")
+        .on_thread_park(tidy::if_due);
+    builder.enable_all().build().map_err(StoreError::NoThread)
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    sockets::listen(address).await.map_err(|cause| match cause.kind() {
+        io::ErrorKind::AddrInUse => StoreError::AddressInUse(address.into()),
+        _ => StoreError::CannotListen { address: address.into(), cause },
+    })
+}

@@ -1,0 +1,43 @@
+//! What a store lends to its SQL service and its HTTP port, of which it knows nothing else.
+
+use crate::Instruments;
+use crate::node::{Input, Node};
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use tablestack_engine::Database;
+use tablestack_net::Connection;
+use tablestack_wire::{Epoch, PartitionId, Refusal};
+use tokio::sync::oneshot;
+
+/// The name of the threads that run queries. They only read, so a panic on one ends just its query.
+pub const QUERY_THREADS: &str = "sql";
+
+pub trait Queries: Send + Sync {
+    /// Takes over a connection whose service is one of SQL's, and whose role has been checked.
+    fn serve(
+        &self,
+        connection: Connection,
+        snapshots: Snapshots,
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>>;
+
+    /// Called once, as the store starts.
+    fn watch(&self, instruments: Instruments) -> io::Result<()>;
+}
+
+/// The frozen snapshots of the partitions that this store leads.
+pub struct Snapshots(pub(crate) Arc<Node>);
+
+impl Snapshots {
+    /// A partition's snapshot of an epoch that has been opened.
+    pub async fn get(&self, partition: PartitionId, epoch: Epoch) -> Result<Arc<Database>, Refusal> {
+        let (reply, snapshot) = oneshot::channel();
+        self.0.inbox_of(partition).push(Input::SnapshotWanted(partition, epoch, reply));
+        snapshot.await.unwrap_or(Err(Refusal::Busy))
+    }
+
+    /// Says that nobody will ask for a snapshot of this epoch again.
+    pub fn release(&self, epoch: Epoch) {
+        self.0.inboxes().for_each(|inbox| inbox.push(Input::SnapshotsReleased(epoch)));
+    }
+}

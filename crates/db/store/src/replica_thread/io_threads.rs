@@ -1,0 +1,222 @@
+//! The seven I/O threads that do a replica thread's slow work.
+//!
+//! - The *writer* takes every write that has gathered during its last sync, and syncs them as one. This is group commit
+//!   (DeWitt et al., 1984).
+//! - The *saver* writes checkpoints and releases the dead parts of blob logs. Its work passes through the writer, so
+//!   that it begins only when all earlier entries have their blobs on the blob log.
+//! - The *reader* reads old entries.
+//! - The *sweeper* frees old log files, and syncs blob logs a little at a time.
+//! - The *scrubber* looks for [damage](crate::damage).
+//! - The *refiller* verifies the blob logs after a start, and fetches what they lack.
+//! - The *delta sender* packs what has changed in the tables, and sends it to the followers.
+//!
+//! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
+
+use crate::disk::Span;
+use crate::error::{Result, StoreError};
+use crate::node::{Input, Node, Port};
+use crate::sockets::Links;
+use crate::{damage, tidy};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+use tablestack_engine::Database;
+use tablestack_replica::{Checkpoint, DeltaJob, Entry, LogRead, Write};
+use tablestack_wire::PartitionId;
+use tablestack_wire::content::Address;
+
+/// A batch takes no more writes once it is this large.
+const BATCH_BYTES: usize = 16 << 20;
+/// A blob log is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
+const UNSYNCED_BLOB_LOG_BYTES: u64 = 2 << 20;
+/// A follower for which this much waits would get its next delta too late to use it.
+const DELTA_BACKLOG_BYTES: usize = 16 << 20;
+const DELTA_IDLE_BYTES: usize = 256 << 10;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// The engine copies the entries that outlast ten purges. So ten purges must take longer than a checkpoint does, and
+/// longer than a log is kept for a replica that is down.
+const SWEEPS_PER_PURGE: usize = 16;
+/// A purge hastens checkpoints. So a log that grows by more than this between two purges is purged only after
+/// checkpoints that came by themselves, or when it reaches [`BUSY_LOG_BYTES`].
+const BUSY_GROWTH_BYTES: usize = 1 << 20;
+const BUSY_LOG_BYTES: usize = 512 << 20;
+
+pub enum DiskWork {
+    Write(Write),
+    Save(Save),
+}
+
+pub enum Save {
+    Checkpoint(Checkpoint),
+    ReleaseBlobLog { partition: PartitionId, below: Address, keep: Arc<Database> },
+    Discard(PartitionId),
+}
+
+/// A send fails only if a thread has failed, and that is stopping the store.
+pub struct IoThreads {
+    writer: Sender<Vec<DiskWork>>,
+    reader: Sender<LogRead>,
+    delta_sender: Sender<DeltaJob>,
+}
+
+impl IoThreads {
+    pub fn start(node: &Arc<Node>, number: usize) -> IoThreads {
+        let (writer, work) = channel();
+        let (saver, saves) = channel();
+        let (reader, reads) = channel();
+        let (delta_sender, deltas) = channel();
+        node.spawn(format!("writer-{number}"), move |node| {
+            write(node, &node.replica_threads[number], work, saver)
+        });
+        node.spawn(format!("saver-{number}"), move |node| {
+            tidy::between(&saves).try_for_each(|work| save(&node.replica_threads[number], work))
+        });
+        node.spawn(format!("reader-{number}"), move |node| read(node, &node.replica_threads[number], reads));
+        node.spawn(format!("sweeper-{number}"), move |node| sweep(&node.replica_threads[number]));
+        node.spawn(format!("scrubber-{number}"), move |node| {
+            damage::scrub(node, &node.replica_threads[number])
+        });
+        node.spawn(format!("refiller-{number}"), move |node| {
+            damage::refill(node, &node.replica_threads[number])
+        });
+        node.spawn(format!("deltas-{number}"), move |node| send_deltas(node, deltas));
+        IoThreads { writer, reader, delta_sender }
+    }
+
+    pub fn hand_over(&self, work: &mut Vec<DiskWork>) {
+        if !work.is_empty() {
+            let _ = self.writer.send(mem::take(work));
+        }
+    }
+
+    pub fn read_log(&self, read: LogRead) {
+        let _ = self.reader.send(read);
+    }
+
+    pub fn send_delta(&self, delta: DeltaJob) {
+        let _ = self.delta_sender.send(delta);
+    }
+}
+
+/// Deltas are large, so they have links of their own.
+fn send_deltas(node: &Arc<Node>, deltas: Receiver<DeltaJob>) -> Result<()> {
+    let mut links = Links::new(node.clone(), DELTA_IDLE_BYTES);
+    for mut delta in tidy::between(&deltas) {
+        delta.to.retain(|&to| links.to(to).waiting() < DELTA_BACKLOG_BYTES);
+        let made = delta.make(|to, part| links.to(to).send(part));
+        tracing::debug!(partition = %delta.partition(), made, "packed a delta");
+        node.inbox_of(delta.partition()).push(Input::DeltaSent(delta.partition(), made));
+    }
+    Ok(())
+}
+
+fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
+    let (mut writes, mut saves) = (Vec::new(), Vec::new());
+    for first in tidy::between(&work) {
+        let mut bytes = 0;
+        for piece in [first].into_iter().chain(work.try_iter()) {
+            for item in piece {
+                match item {
+                    DiskWork::Write(write) => {
+                        let size = write.entries.iter().map(Entry::size).sum::<usize>();
+                        disk.partitions[&write.partition]
+                            .logged_bytes
+                            .fetch_add(size as u64, Ordering::Relaxed);
+                        bytes += size;
+                        writes.push(write);
+                    }
+                    DiskWork::Save(save) => saves.push(save),
+                }
+            }
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        if let Some(last) = writes.last() {
+            let began = Instant::now();
+            disk.log.append(&writes, |partition| &disk.partitions[&partition].blob_log)?;
+            inbox.push(Input::Written(last.number));
+            port.syncs.lock().record(began.elapsed());
+            if !disk.partitions[&last.partition].blob_log.is_bulk() {
+                node.throttle.work_was_synced(began);
+            }
+            writes.clear();
+        }
+        saves.drain(..).for_each(|save| drop(saver.send(save)));
+    }
+    Ok(())
+}
+
+fn save(port: &Port, work: Save) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
+    match work {
+        Save::Checkpoint(Checkpoint { mark, database }) => {
+            let files = &disk.partitions[&mark.partition];
+            files.blob_log.sync()?;
+            let mut checkpoints = files.checkpoints.lock();
+            checkpoints.write(&mark, &*database)?;
+            files.checkpoint_bytes.store(checkpoints.bytes(), Ordering::Relaxed);
+            tracing::debug!(partition = %mark.partition, mark.index, "wrote a checkpoint");
+            inbox.push(Input::CheckpointWritten(mark.partition));
+            Ok(())
+        }
+        Save::ReleaseBlobLog { partition, below, keep } => {
+            disk.partitions[&partition].blob_log.release(below, keep.content.extents().map(Span::from))
+        }
+        Save::Discard(partition) => disk.discard(partition).map(|()| inbox.push(Input::Discarded(partition))),
+    }
+}
+
+fn read(node: &Node, port: &Port, reads: Receiver<LogRead>) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
+    for read in tidy::between(&reads) {
+        let entries = match disk.read_log(&read, |entry| damage::mend_entry(node, read.partition, entry)) {
+            // A checkpoint can stand in for entries that have been applied, and for no others.
+            Err(error) if error.is_damage() && is_applied(node, &read) => {
+                tracing::error!("{error}; a new checkpoint will take its place");
+                inbox.push(Input::LogDamaged(read.partition));
+                Vec::new()
+            }
+            entries => entries?,
+        };
+        inbox.push(Input::LogRead(read, entries));
+    }
+    Ok(())
+}
+
+fn is_applied(node: &Node, read: &LogRead) -> bool {
+    node.inspect(read.partition, |applied, _| applied).is_some_and(|applied| applied >= read.range.start)
+}
+
+fn sweep(port: &Port) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
+    let purge = || {
+        let laggards = disk.log.purge()?;
+        laggards.into_iter().for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
+        Ok::<_, StoreError>(())
+    };
+    let mut was_busy = false;
+    loop {
+        let before = disk.log.written_bytes();
+        for _ in 0..SWEEPS_PER_PURGE {
+            thread::sleep(SWEEP_INTERVAL);
+            let blob_logs = disk.partitions.values().map(|files| &files.blob_log);
+            blob_logs
+                .filter(|blob_log| blob_log.unsynced_bytes() >= UNSYNCED_BLOB_LOG_BYTES)
+                .try_for_each(|blob_log| blob_log.sync())?;
+            if was_busy && disk.log.is_worth_purging() {
+                purge()?;
+            }
+        }
+        was_busy = disk.log.written_bytes() >= before + BUSY_GROWTH_BYTES;
+        if !was_busy || disk.log.size() > BUSY_LOG_BYTES {
+            purge()?;
+        }
+        if !was_busy {
+            disk.log.drop_spares()?;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The follower's end: it builds the database as the pages come, and then completes its blob log.
+//!
+//! Its disk may be old, torn or damaged, so the rows alone say what it has. It reads each extent from the
+//! disk, and asks for all that do not match their checksums.
+
+use super::stream::{Failure, Piece, Request, Stream};
+use crate::damage;
+use crate::disk::{Partition, Verified};
+use crate::node::{Input, Node, Offer};
+use bytes::Bytes;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{iter, thread};
+use tablestack_engine::Database;
+use tablestack_net::Connection;
+use tablestack_replica::{Checkpoint, Mark};
+use tablestack_tables::{LoadError, PageId, Persist, Source};
+use tablestack_wire::NodeId;
+use tablestack_wire::content::{Address, Extent};
+
+/// How much of the blob log one request is about. The sender waits while that is read here.
+const BATCH_BYTES: u64 = 32 << 20;
+const BATCH_EXTENTS: usize = 16 << 10;
+/// How often the receiver looks whether there is room, or whether the replica has installed the checkpoint.
+const NAP: Duration = Duration::from_millis(100);
+/// No pack here has a received page, so the first checkpoint writes them all.
+const FOREIGN_PAGE: PageId = PageId(u64::MAX - 1);
+
+struct Receiver<'a> {
+    stream: Stream<'a>,
+    files: &'a Partition,
+    mark: Mark,
+    page: Bytes,
+    /// How many bytes of the blob log have been received.
+    blob_log_bytes: usize,
+}
+
+pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, offer: Offer, connection: Connection) {
+    let Offer { mark, page_bytes } = offer;
+    let partition = mark.partition;
+    node.spawn(format!("receive-{partition}"), move |node| {
+        let Some(files) = node.files(partition) else { return Ok(()) };
+        let stream = Stream { node, connection };
+        let receiver = Receiver { stream, files, mark, page: Bytes::new(), blob_log_bytes: 0 };
+        match receiver.run(from, page_bytes) {
+            Ok(()) => {}
+            Err(Failure::Disk(error)) => return Err(error),
+            Err(failure) => {
+                tracing::warn!(%partition, "cannot receive a checkpoint from store {from}: {failure}")
+            }
+        }
+        Ok(())
+    });
+}
+
+impl Receiver<'_> {
+    fn run(mut self, from: NodeId, page_bytes: u64) -> Result<(), Failure> {
+        let node = self.stream.node;
+        let Mark { partition, index, .. } = self.mark;
+        let _reservation = loop {
+            if let Some(reservation) = node.intake.try_reserve(page_bytes, node.settings.memory_limit) {
+                break reservation;
+            }
+            self.stream.send(&Request::Wait)?;
+            thread::sleep(NAP);
+        };
+        let Some(mut verified) = self.files.receiving.try_lock() else { return Ok(()) };
+        let database = Arc::new(self.receive_pages()?);
+        self.complete_blob_log(&database, &mut verified)?;
+        let in_use = Arc::downgrade(&database);
+        node.inbox_of(partition)
+            .push(Input::CheckpointReceived(Checkpoint { mark: self.mark.clone(), database }));
+        drop(verified);
+        let blob_log_bytes = self.blob_log_bytes;
+        tracing::info!(%partition, index, page_bytes, blob_log_bytes, "received a checkpoint from store {from}");
+        let done = self.stream.send(&Request::Done);
+        // The old tables are in memory too, until the replica has installed these or declined them.
+        while in_use.strong_count() > 0 {
+            thread::sleep(NAP);
+        }
+        done
+    }
+
+    /// Sends a request, unless the replica has been dropped: deleting its files waits for this stream to end.
+    fn ask(&mut self, request: &Request) -> Result<(), Failure> {
+        let node = self.stream.node;
+        if !node.maps.kept().holds(node.settings.node, self.mark.partition) {
+            return Err(Failure::Stream("the map has no replica of it here".into()));
+        }
+        self.stream.send(request)
+    }
+
+    fn receive_pages(&mut self) -> Result<Database, Failure> {
+        self.ask(&Request::Pages)?;
+        let mut database = Database::blank(self.stream.node.settings.application);
+        database.load(self)?;
+        match self.stream.receive()? {
+            Piece::End => Ok(database),
+            _ => Err(Failure::Stream("it has too many pages".into())),
+        }
+    }
+
+    /// Fetches the database's extents that the blob log here lacks.
+    ///
+    /// An extent is live from when it is written until it is freed. So an earlier checkpoint had all the extents that a
+    /// later one has below some address, and what was verified for the earlier need not be read again.
+    fn complete_blob_log(&mut self, database: &Database, verified: &mut Verified) -> Result<(), Failure> {
+        let Mark { partition, index, .. } = self.mark;
+        let unsafe_recoveries = database.header().unsafe_recoveries;
+        // An unsafe recovery begins another history, and tables that were wrong may have had live bytes released.
+        let holds = index >= verified.index
+            && unsafe_recoveries == verified.unsafe_recoveries
+            && !self.stream.node.is_diverged(partition);
+        let from = if holds { verified.below } else { Address::default() };
+        for batch in batches(database.content.extents_from(from)) {
+            let last = batch[batch.len() - 1];
+            self.receive_extents(self.files.blob_log.missing(&batch)?)?;
+            let below = Address { offset: last.address.offset + last.len, ..last.address };
+            *verified = Verified { below, index, unsafe_recoveries };
+        }
+        Ok(())
+    }
+
+    /// Asks even if nothing is missing, so that the sender knows that the receiver is alive.
+    fn receive_extents(&mut self, missing: Vec<Extent>) -> Result<(), Failure> {
+        self.ask(&Request::Extents(missing))?;
+        let mut lacking = Vec::new();
+        loop {
+            match self.stream.receive()? {
+                Piece::BlobLog(address, bytes) => {
+                    self.files.blob_log.write_gently(address, &bytes)?;
+                    self.blob_log_bytes += bytes.len();
+                }
+                Piece::Lacking(extent) => lacking.push(extent),
+                Piece::Page(_) => return Err(Failure::Stream("it has too many pages".into())),
+                Piece::End => break,
+            }
+        }
+        damage::mend(self.stream.node, self.mark.partition, self.files, &lacking, self.mark.index)?;
+        Ok(())
+    }
+}
+
+impl Source for Receiver<'_> {
+    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+        match self.stream.receive().map_err(|failure| LoadError::Damaged(failure.to_string()))? {
+            Piece::Page(page) => self.page = page,
+            _ => return Err(LoadError::Damaged("it ends early".into())),
+        }
+        Ok((FOREIGN_PAGE, &self.page))
+    }
+}
+
+/// No batch is empty.
+fn batches(mut extents: impl Iterator<Item = Extent>) -> impl Iterator<Item = Vec<Extent>> {
+    iter::from_fn(move || {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while batch.len() < BATCH_EXTENTS
+            && bytes < BATCH_BYTES
+            && let Some(extent) = extents.next()
+        {
+            bytes += u64::from(extent.len);
+            batch.push(extent);
+        }
+        (!batch.is_empty()).then_some(batch)
+    })
+}

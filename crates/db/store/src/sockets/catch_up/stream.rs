@@ -1,0 +1,73 @@
+//! What the two ends of a transfer say, and the connection that they say it on.
+
+use crate::error::StoreError;
+use crate::node::Node;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tablestack_net::{Connection, FrameError};
+use tablestack_tables::LoadError;
+use tablestack_wire::content::{Address, Extent};
+
+/// A stream that makes no progress for this long is given up.
+const STALL: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The receiver is alive, and has no room yet.
+    Wait,
+    Pages,
+    /// Asks for these extents, which are in order of address.
+    Extents(Vec<Extent>),
+    /// The replica has the checkpoint.
+    Done,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Piece {
+    Page(Bytes),
+    BlobLog(Address, Bytes),
+    /// This extent is damaged at the sender.
+    Lacking(Extent),
+    /// Ends the answer to one request.
+    End,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    Stream(String),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    #[error(transparent)]
+    Disk(#[from] StoreError),
+}
+
+/// A connection for a thread that may block.
+pub struct Stream<'a> {
+    pub node: &'a Node,
+    pub connection: Connection,
+}
+
+impl Stream<'_> {
+    pub fn flush(&mut self) -> Result<(), Failure> {
+        wait(self.node, self.connection.writer.flush())
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> Result<(), Failure> {
+        self.connection.writer.push(message)?;
+        self.flush()
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
+        wait(self.node, self.connection.reader.receive())
+    }
+}
+
+fn wait<T>(node: &Node, step: impl Future<Output = Result<T, FrameError>>) -> Result<T, Failure> {
+    let outcome = node.runtime.block_on(async { tokio::time::timeout(STALL, step).await });
+    Ok(outcome.map_err(|_| Failure::Stream("it has stalled".into()))??)
+}

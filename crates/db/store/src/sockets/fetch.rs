@@ -1,0 +1,101 @@
+//! Reads of the blob log. Extents are immutable and carry their checksums, so no replica thread is involved.
+//!
+//! A few small extents that the page cache has are answered on the spot. Anything else goes to a
+//! thread that may wait for the disk.
+//!
+//! A small fetch from a partition that is elsewhere is passed on, so that a client needs no connection
+//! to every store whose files it reads.
+
+use crate::disk::Span;
+use crate::node::{Node, Outbox};
+use bytes::Bytes;
+use std::sync::Arc;
+use tablestack_net::Role;
+use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::frames::{Response, Tell};
+use tablestack_wire::procedure::Answer;
+use tablestack_wire::{Misuse, PartitionId, Refusal, Stamp, codec};
+use tokio::sync::Semaphore;
+
+/// The most that one fetch may ask for.
+const FETCH_BYTES: u64 = 64 << 20;
+/// How much is being read for one connection. A larger fetch runs alone.
+const READING_BYTES: u64 = 16 << 20;
+const ON_THE_SPOT_BYTES: u64 = 128 << 10;
+/// What an extent costs beyond its bytes.
+const EXTENT_BYTES: u64 = 512;
+
+pub struct Fetcher {
+    node: Arc<Node>,
+    outbox: Arc<Outbox>,
+    reading: Arc<Semaphore>,
+    /// Whether another store is asking. Its fetch is not passed on, and raises no doubt for the scrub, or two stores
+    /// could ask each other for ever.
+    for_store: bool,
+}
+
+impl Fetcher {
+    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>, asker: Role) -> Fetcher {
+        Fetcher {
+            node,
+            outbox,
+            reading: Arc::new(Semaphore::new(READING_BYTES as usize)),
+            for_store: asker == Role::Store,
+        }
+    }
+
+    /// Returns once the read has begun.
+    pub async fn fetch(&self, id: u64, partition: PartitionId, extents: Vec<Extent>) {
+        let cost: u64 = extents.iter().map(|extent| u64::from(extent.len) + EXTENT_BYTES).sum();
+        if cost > FETCH_BYTES {
+            let refusal = Misuse::FetchTooLarge(FETCH_BYTES).into();
+            return respond(&self.outbox, id, Err(refusal));
+        }
+        if cost <= ON_THE_SPOT_BYTES
+            && let Some(files) = self.node.files(partition)
+            && let Ok(answer) = gather(&extents, |span| files.blob_log.read_cached(span))
+        {
+            return respond(&self.outbox, id, Ok(answer));
+        }
+        let permit = self.reading.clone().acquire_many_owned(cost.clamp(1, READING_BYTES) as u32).await;
+        let (node, outbox, for_store) = (self.node.clone(), self.outbox.clone(), self.for_store);
+        if node.files(partition).is_none() || !node.maps.kept().is_voter(node.settings.node, partition) {
+            tokio::spawn(async move {
+                let answer = match cost <= ON_THE_SPOT_BYTES && !for_store {
+                    true => node.peers.fetch(partition, &extents).await.ok(),
+                    false => None,
+                };
+                // `NoBytes` would tell a client with an old map that the bytes are gone.
+                respond(&outbox, id, answer.ok_or(Refusal::NotLeader { leader: None }));
+                drop(permit);
+            });
+            return;
+        }
+        tokio::task::spawn_blocking(move || {
+            let read = |span| {
+                let read = node.files(partition)?.blob_log.read(span);
+                read.inspect_err(|error| tracing::warn!("{error}")).ok()
+            };
+            let answer = gather(&extents, read);
+            if let (Err(address), false) = (&answer, for_store) {
+                node.doubt(partition, *address);
+            }
+            respond(&outbox, id, answer.map_err(|_| Refusal::NoBytes));
+            drop(permit);
+        });
+    }
+}
+
+/// The encoded answer, or else the first extent that cannot be read or does not match its checksum.
+fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Result<Bytes, Address> {
+    let checked = |&Extent { address, len, checksum }| {
+        let bytes = read(Span { address, len }).filter(|bytes| codec::checksum(bytes) == checksum);
+        bytes.map(Bytes::from).ok_or(address)
+    };
+    Ok(codec::encode(&extents.iter().map(checked).collect::<Result<Vec<Bytes>, _>>()?))
+}
+
+/// The bytes are no newer than the row that named them, so the answer needs no time or epoch.
+fn respond(outbox: &Outbox, id: u64, answer: Answer) {
+    outbox.send(&Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } });
+}

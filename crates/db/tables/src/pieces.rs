@@ -1,0 +1,137 @@
+//! Packing: outside memory a value is encoded, cut into *pieces*, and each piece is compressed.
+//!
+//! Nearly every value is a single piece. A full piece says that another follows, so a value of any
+//! size can be written, sent and read through buffers of [`MAX_PAGE_BYTES`].
+//!
+//! A piece begins with its length before compression, in three bytes, and its [`Format`], in one. It is packed in the
+//! format in force, and unpacked in its own.
+
+use crate::checkpoint::{LoadError, Sink, Source};
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io::{self, Write};
+use tablestack_wire::limits::MAX_PAGE_BYTES;
+use tablestack_wire::{Format, codec};
+
+/// Room for a usual page.
+const USUAL_BYTES: usize = 48 << 10;
+const HEAD_BYTES: usize = 4;
+const _: () = assert!(MAX_PAGE_BYTES < 1 << 24, "a piece's length fits in three bytes");
+
+/// Takes a value's encoding, and hands each piece that it fills to `on_full`.
+struct Cutter<F> {
+    piece: Vec<u8>,
+    on_full: F,
+}
+
+impl<F: FnMut(&[u8]) -> io::Result<()>> Write for Cutter<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let taken = bytes.len().min(MAX_PAGE_BYTES - self.piece.len());
+        self.piece.extend_from_slice(&bytes[..taken]);
+        if self.piece.len() == MAX_PAGE_BYTES {
+            (self.on_full)(&self.piece)?;
+            self.piece.clear();
+        }
+        Ok(taken)
+    }
+
+    /// It is called for every field of every row, and most are a byte long.
+    #[inline]
+    fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while self.piece.len() + bytes.len() >= MAX_PAGE_BYTES {
+            bytes = &bytes[self.write(bytes)?..];
+        }
+        codec::append(&mut self.piece, bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns the last piece, compressed, unless `on_full` fails.
+fn cut<T: Serialize>(value: &T, on_full: impl FnMut(&[u8]) -> io::Result<()>) -> Option<Vec<u8>> {
+    let cutter = postcard::to_io(value, Cutter { piece: Vec::with_capacity(USUAL_BYTES), on_full }).ok()?;
+    Some(compress(&cutter.piece))
+}
+
+/// Packs a value as one piece, or returns `None` if it is too large. Finding that out costs no more than one piece.
+pub(crate) fn pack<T: Serialize>(value: &T) -> Option<Bytes> {
+    cut(value, |_| Err(io::ErrorKind::FileTooLarge.into())).map(Bytes::from)
+}
+
+/// A value's encoding, as far as one piece goes, and not compressed.
+pub(crate) fn first_piece<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut cutter =
+        Cutter { piece: Vec::new(), on_full: |_: &[u8]| Err(io::ErrorKind::FileTooLarge.into()) };
+    let _ = postcard::to_io(value, &mut cutter);
+    cutter.piece
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(piece: &[u8]) -> Result<T, LoadError> {
+    let encoded = decompress(piece)?;
+    Ok(format_of(piece).during(|| postcard::from_bytes(&encoded))?)
+}
+
+pub fn save_value<T: Serialize>(value: &T, sink: &mut dyn Sink) {
+    let last = cut(value, |full| {
+        sink.put(&compress(full));
+        Ok(())
+    });
+    sink.put(&last.expect("rows have known lengths"));
+}
+
+pub fn load_value<T: DeserializeOwned>(source: &mut dyn Source) -> Result<T, LoadError> {
+    load_with_format(source).map(|(value, _)| value)
+}
+
+/// Also says in which format the value was saved.
+pub fn load_with_format<T: DeserializeOwned>(source: &mut dyn Source) -> Result<(T, Format), LoadError> {
+    let (_, first) = source.next_page()?;
+    let format = format_of(first);
+    let mut encoded = decompress(first)?;
+    let mut is_full = encoded.len() == MAX_PAGE_BYTES;
+    while is_full {
+        let piece = decompress(source.next_page()?.1)?;
+        is_full = piece.len() == MAX_PAGE_BYTES;
+        encoded.extend_from_slice(&piece);
+    }
+    Ok((format.during(|| postcard::from_bytes(&encoded))?, format))
+}
+
+pub(crate) fn encoded_len(piece: &[u8]) -> usize {
+    head(piece).0
+}
+
+pub(crate) fn format_of(piece: &[u8]) -> Format {
+    head(piece).1
+}
+
+/// Whether packing its value now would give these bytes.
+pub(crate) fn is_in_force(piece: &[u8]) -> bool {
+    format_of(piece) == Format::in_force()
+}
+
+fn head(piece: &[u8]) -> (usize, Format) {
+    let [low, middle, high, format] = piece.first_chunk().copied().unwrap_or_default();
+    (u32::from_le_bytes([low, middle, high, 0]) as usize, Format(format))
+}
+
+fn compress(encoded: &[u8]) -> Vec<u8> {
+    let mut piece = lz4_flex::compress_prepend_size(encoded);
+    piece[HEAD_BYTES - 1] = Format::in_force().0;
+    piece
+}
+
+pub(crate) fn decompress(piece: &[u8]) -> Result<Vec<u8>, LoadError> {
+    let (len, format) = head(piece);
+    if len > MAX_PAGE_BYTES {
+        return Err(LoadError::Damaged(format!("a piece claims to have {len} bytes")));
+    }
+    if format > Format::CURRENT {
+        return Err(LoadError::TooNew(format));
+    }
+    Ok(lz4_flex::decompress(piece.get(HEAD_BYTES..).unwrap_or_default(), len)?)
+}

@@ -1,0 +1,63 @@
+//! Reading tables that may not fit in memory unpacked.
+//!
+//! A page that has been unpacked stays so, for all that share it. So a long read goes in *portions*, each
+//! through a [view](View) whose packed pages are its own. What a portion unpacks is freed with its view.
+
+use crate::{Persist, Sweep};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A read has one portion for about this many bytes of packed pages, by their weight once unpacked.
+const PORTION_BYTES: usize = 4 << 20;
+/// A view costs a little for each page of all the tables, so there cannot be many.
+const MAX_PORTIONS: usize = 64;
+
+/// One of several parts, which together have each row of a table once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Portion {
+    number: usize,
+    count: usize,
+}
+
+impl Portion {
+    pub const WHOLE: Portion = Portion { number: 0, count: 1 };
+
+    /// The portion that is `places` further on. A table of one page lies in a single portion, so this spreads many such
+    /// tables over all portions.
+    pub fn rotated(self, places: usize) -> Portion {
+        Portion { number: (self.number + places % self.count) % self.count, ..self }
+    }
+
+    /// This portion's share of the positions `0..len`.
+    pub fn of(self, len: usize) -> Range<usize> {
+        len * self.number / self.count..len * (self.number + 1) / self.count
+    }
+}
+
+/// Some tables, for reading one portion of them.
+pub struct View<T> {
+    pub tables: Arc<T>,
+    pub portion: Portion,
+    /// About how much memory a portion's own pages take unpacked.
+    pub bytes: usize,
+}
+
+impl<T: Persist + Clone> View<T> {
+    pub fn whole(tables: Arc<T>) -> View<T> {
+        View { tables, portion: Portion::WHOLE, bytes: PORTION_BYTES }
+    }
+
+    /// A view for each portion. Tables with few packed pages are one portion, and share them.
+    pub fn portions(tables: &T) -> impl Iterator<Item = View<T>> {
+        let (_, packed_bytes) = Sweep::unshare(tables);
+        let count = (packed_bytes / PORTION_BYTES).clamp(1, MAX_PORTIONS);
+        (0..count).map(move |number| match count {
+            1 => View::whole(Arc::new(tables.clone())),
+            _ => View {
+                tables: Arc::new(Sweep::unshare(tables).0),
+                portion: Portion { number, count },
+                bytes: packed_bytes / count,
+            },
+        })
+    }
+}

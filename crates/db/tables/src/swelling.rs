@@ -1,0 +1,49 @@
+//! A bound on the memory that one piece of work takes by unpacking pages.
+//!
+//! To reach one row, its whole page must be unpacked. So work that is scattered over packed tables can make them three
+//! times as large before anybody else has a chance to notice.
+
+use crate::unpacking::UNPACKED_BYTES;
+use crate::{Persist, Sweep};
+
+/// How many bytes one piece of work may unpack, and leave unpacked.
+pub const SWELLING_BYTES: usize = 4 << 20;
+
+/// Makes a piece of work pack as much as it unpacks. The work must stay on one thread.
+#[derive(Clone, Debug, Default)]
+pub struct Swelling {
+    /// What the thread had unpacked when the work began, or when it last packed.
+    unpacked_before: usize,
+    sweep: Sweep,
+}
+
+impl Swelling {
+    pub fn begin(&mut self) {
+        self.unpacked_before = UNPACKED_BYTES.get();
+    }
+
+    #[inline]
+    pub fn is_excessive(&self) -> bool {
+        self.bytes() > SWELLING_BYTES
+    }
+
+    /// Packs as much as has been unpacked, though not always the same pages.
+    pub fn undo(&mut self, tables: &mut impl Persist) {
+        self.undo_with(|sweep| tables.pack(sweep));
+    }
+
+    /// An [undo](Self::undo) over several groups, which `pack` must [pack](Persist::pack) in the same order each time.
+    pub fn undo_with(&mut self, mut pack: impl FnMut(&mut Sweep)) {
+        let bytes = self.bytes();
+        if self.sweep.step_with(bytes, &mut pack) {
+            self.sweep = Sweep::default();
+            self.sweep.step_with(bytes, pack);
+        }
+        self.begin();
+    }
+
+    #[inline]
+    fn bytes(&self) -> usize {
+        UNPACKED_BYTES.get().wrapping_sub(self.unpacked_before)
+    }
+}

@@ -1,0 +1,15 @@
+//! How much memory a thread has taken by unpacking pages.
+
+use std::cell::Cell;
+
+thread_local!(pub(crate) static UNPACKED_BYTES: Cell<usize> = const { Cell::new(0) });
+
+pub(crate) fn note_unpacked(bytes: usize) {
+    UNPACKED_BYTES.set(UNPACKED_BYTES.get().wrapping_add(bytes));
+}
+
+/// Runs `work`, and also returns about how much memory it has taken by unpacking pages.
+pub fn weigh_unpacking<R>(work: impl FnOnce() -> R) -> (R, usize) {
+    let before = UNPACKED_BYTES.get();
+    (work(), UNPACKED_BYTES.get().wrapping_sub(before))
+}

@@ -1,0 +1,363 @@
+//! The cluster's map: its stores, its partitions, and which stores hold which.
+//!
+//! The map partition makes each version, and every store keeps the newest that it has heard of on its
+//! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
+
+use crate::roles::Credential;
+use crate::{Name, NodeId, PartitionId, ids};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Of two copies, the one with the higher version is the newer. It grows in [steps](Self::version_after).
+    pub version: u64,
+    /// All that there have ever been, so that no number is used twice.
+    pub stores: BTreeMap<NodeId, Store>,
+    pub partitions: BTreeMap<PartitionId, Partition>,
+    /// How many replicas each partition should have.
+    pub copies: u16,
+    /// How many work partitions the cluster began with. Keys [hash](Self::home_of) over those, so a key never moves.
+    pub hashed_partitions: u16,
+    /// The credentials that no store lets in.
+    pub revoked: BTreeSet<Credential>,
+    /// The data folders with which the cluster was bootstrapped. The list is empty until all the initial stores have
+    /// answered.
+    pub bootstrap_folders: BTreeMap<NodeId, FolderId>,
+}
+
+/// Drawn at random whenever a data folder is prepared to bootstrap a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Store {
+    pub name: Name,
+    /// `host:port`
+    pub address: Name,
+    /// The addresses that an operator has replaced. Access files may still list them.
+    pub former_addresses: BTreeSet<Name>,
+    /// Stores on one host, or in one zone, are likely to fail together.
+    pub host: Name,
+    pub zone: Name,
+    pub state: StoreState,
+    pub health: Health,
+}
+
+/// What the operator wants of a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreState {
+    Active,
+    /// Its replicas move to other stores.
+    Draining,
+    /// It is never listened to again.
+    Removed,
+}
+
+/// How long ago the map partition's leader heard from a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    Up,
+    /// Not for seconds, or the store has yet to start. It is given no new replica.
+    Silent,
+    /// Not for minutes. Its replicas are rebuilt elsewhere, but it may still come back.
+    Dead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    pub kind: PartitionKind,
+    /// The voters. The first is the preferred leader.
+    pub replicas: Vec<NodeId>,
+    /// The number of the configuration, which counts the changes to the set of voters.
+    pub configuration: u64,
+    /// Whether a leader has [reported](crate::membership::MoveReport) on this configuration.
+    pub settled: bool,
+    pub moving: Option<Move>,
+    /// How many [unsafe recoveries](ClusterMap::abandon) have let it go on without its majority.
+    pub unsafe_recoveries: u32,
+    /// It has had an unsafe recovery and has not settled since, so its replicas go on with whatever they have.
+    pub accepts_loss: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// `None` if the move only adds a replica, because the partition is short of one.
+    pub from: Option<NodeId>,
+    pub to: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartitionKind {
+    /// The map itself, and whatever else there is one of.
+    Map,
+    /// The services' rows, and small content.
+    Work,
+    /// The blocks of large content, kept apart so that they never queue ahead of a small call.
+    Bulk,
+}
+
+impl fmt::Display for PartitionKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            PartitionKind::Map => "map",
+            PartitionKind::Work => "work",
+            PartitionKind::Bulk => "bulk",
+        })
+    }
+}
+
+impl Store {
+    pub fn new(node: NodeId, address: &str, zone: &str) -> Store {
+        Store {
+            name: Store::name_of(node),
+            address: address.into(),
+            former_addresses: BTreeSet::new(),
+            host: Store::host_of(address).into(),
+            zone: zone.into(),
+            state: StoreState::Active,
+            health: Health::Up,
+        }
+    }
+
+    pub fn move_to(&mut self, address: &Name) {
+        if self.address != *address {
+            self.former_addresses.insert(std::mem::replace(&mut self.address, address.clone()));
+        }
+    }
+
+    pub fn name_of(node: NodeId) -> Name {
+        format!("store-{node}").into()
+    }
+
+    pub fn host_of(address: &str) -> &str {
+        address.rsplit_once(':').map_or(address, |(host, _)| host)
+    }
+
+    /// Its state and health, in one word.
+    pub fn condition(&self) -> &'static str {
+        match (self.state, self.health) {
+            (StoreState::Removed, _) => "removed",
+            (_, Health::Dead) => "dead",
+            (_, Health::Silent) => "silent",
+            (StoreState::Draining, Health::Up) => "draining",
+            (StoreState::Active, Health::Up) => "up",
+        }
+    }
+}
+
+impl Partition {
+    pub fn new(kind: PartitionKind, replicas: Vec<NodeId>) -> Partition {
+        Partition {
+            kind,
+            replicas,
+            configuration: 0,
+            settled: true,
+            moving: None,
+            unsafe_recoveries: 0,
+            accepts_loss: false,
+        }
+    }
+
+    /// The store that is catching up, and does not vote yet.
+    pub fn learner(&self) -> Option<NodeId> {
+        self.moving.map(|moving| moving.to).filter(|to| !self.replicas.contains(to))
+    }
+
+    /// The voter that is about to be dropped.
+    pub fn leaver(&self) -> Option<NodeId> {
+        self.moving.filter(|_| self.learner().is_none())?.from
+    }
+
+    pub fn is_on(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node) || self.learner() == Some(node)
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.settled && self.moving.is_none()
+    }
+
+    /// Whether this many voters could be the only ones that have some committed write.
+    pub fn could_have_saved_on(&self, voters: usize) -> bool {
+        // The voters that stay after a move may have committed without the leaver, and then lost the map that says so.
+        let staying = self.replicas.len() - usize::from(self.leaver().is_some());
+        voters > staying / 2
+    }
+}
+
+impl ClusterMap {
+    /// The map of a new cluster: partition 0 is the map, then come `work` and `bulk` partitions.
+    /// Every store computes it for itself, so what it returns is part of the format.
+    pub fn bootstrap(stores: Vec<Store>, replicas: usize, work: u16, bulk: u16) -> ClusterMap {
+        let (count, copies) = (stores.len(), replicas.min(stores.len()));
+        let node = |position: usize| NodeId((position % count) as u32 + 1);
+        let partition = |id: u16| {
+            let kind = match id {
+                0 => PartitionKind::Map,
+                _ if id <= work => PartitionKind::Work,
+                _ => PartitionKind::Bulk,
+            };
+            Partition::new(kind, (0..copies).map(|rank| node(usize::from(id) + rank)).collect())
+        };
+        let mut map = ClusterMap {
+            version: 1,
+            partitions: (0..=work + bulk).map(|id| (PartitionId(id), partition(id))).collect(),
+            stores: (0..).map(node).zip(stores).collect(),
+            copies: copies as u16,
+            hashed_partitions: work,
+            revoked: BTreeSet::new(),
+            bootstrap_folders: BTreeMap::new(),
+        };
+        map.arrange();
+        map
+    }
+
+    /// A copy for somebody who has version `known`: an empty one, unless this is newer.
+    pub fn news_since(&self, known: u64) -> ClusterMap {
+        if self.version > known { self.clone() } else { ClusterMap::default() }
+    }
+
+    /// The stores that have not been removed.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, &Store)> {
+        self.stores
+            .iter()
+            .filter(|(_, store)| store.state != StoreState::Removed)
+            .map(|(&node, store)| (node, store))
+    }
+
+    /// The stores that are not up, and those that were removed, unless another store has their address now.
+    pub fn absent_stores(&self) -> impl Iterator<Item = NodeId> {
+        let is_absent = |store: &Store| match store.state {
+            StoreState::Removed => self.store_at(&store.address).is_none(),
+            _ => store.health != Health::Up,
+        };
+        self.stores.iter().filter(move |(_, store)| is_absent(store)).map(|(&node, _)| node)
+    }
+
+    /// The partitions of a kind that have a majority of their stores up, or all of them if none has.
+    pub fn fit_for_new_work(&self, kind: PartitionKind) -> Vec<PartitionId> {
+        let is_up = |node: &&NodeId| self.stores.get(node).is_some_and(|store| store.health == Health::Up);
+        let has_majority = |id: &PartitionId| {
+            let voters = &self.partitions[id].replicas;
+            2 * voters.iter().filter(is_up).count() > voters.len()
+        };
+        let fit: Vec<_> = self.of_kind(kind).filter(has_majority).collect();
+        if fit.is_empty() { self.of_kind(kind).collect() } else { fit }
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.stores.get(&node).is_some_and(|store| store.state == StoreState::Removed)
+    }
+
+    pub fn store_at(&self, address: &str) -> Option<NodeId> {
+        self.members().find(|(_, store)| store.address == address).map(|(node, _)| node)
+    }
+
+    /// Whether a store has a replica of a partition, as a voter or as its learner.
+    pub fn holds(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.partitions.get(&partition).is_some_and(|partition| partition.is_on(node))
+    }
+
+    pub fn is_voter(&self, node: NodeId, partition: PartitionId) -> bool {
+        self.partitions.get(&partition).is_some_and(|partition| partition.replicas.contains(&node))
+    }
+
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = PartitionId> + '_ {
+        self.partitions.iter().filter(move |(_, partition)| partition.is_on(node)).map(|(&id, _)| id)
+    }
+
+    /// Whether a partition has fewer voters than the cluster keeps, as it has after an unsafe recovery.
+    pub fn lacks_copies(&self, partition: &Partition) -> bool {
+        partition.replicas.len() < usize::from(self.copies)
+    }
+
+    /// Whether no replica is moving.
+    pub fn is_at_rest(&self) -> bool {
+        self.partitions.values().all(Partition::is_at_rest)
+    }
+
+    pub fn of_kind(&self, kind: PartitionKind) -> impl Iterator<Item = PartitionId> + '_ {
+        self.partitions.iter().filter(move |(_, partition)| partition.kind == kind).map(|(&id, _)| id)
+    }
+
+    /// The partition for a row that is placed by the hash of its key.
+    pub fn home_of(&self, key: &str) -> PartitionId {
+        PartitionId(1 + (ids::stable_hash(key) % u64::from(self.hashed_partitions.max(1))) as u16)
+    }
+}
+
+/// Reads the map from the map partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMap;
+
+/// Opens the next snapshot epoch, on the map partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenEpoch;
+
+/// Reads the last epoch that was opened, on the map partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetEpoch;
+
+/// What one store believes right now. It answers without a majority, so all of it may be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub node: NodeId,
+    pub map: ClusterMap,
+    /// The version of the store's map, even if `map` is left empty.
+    pub map_version: u64,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The resource of which the store has so little that its partitions refuse new work.
+    pub short_of: Option<Resource>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    Memory,
+    Disk,
+}
+
+impl Resource {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Resource::Memory => "memory",
+            Resource::Disk => "disk",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub partition: PartitionId,
+    pub role: ReplicaRole,
+    /// It started with its log or checkpoint missing or damaged, and has not caught up since.
+    pub incomplete: bool,
+    /// Its tables were found to differ from its leader's, and have not been replaced yet.
+    pub diverged: bool,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub committed: u64,
+    pub applied: u64,
+    /// What its partition's services want an operator to know, if it leads.
+    pub alerts: Vec<Alert>,
+    /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
+    /// replica: itself, while its blob log may lack bytes that its rows refer to.
+    pub behind: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alert {
+    pub kind: Name,
+    pub subject: Name,
+    pub detail: Name,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaRole {
+    Leader,
+    Follower,
+    Candidate,
+    /// Started, but not yet shown to have everything that it once acknowledged. It does not vote. One that has diverged
+    /// is also shown as recovering.
+    Recovering,
+}

@@ -1,0 +1,194 @@
+//! The one binary encoding (postcard) and the one checksum (CRC-32).
+
+use crate::Format;
+use bytes::Bytes;
+use postcard::de_flavors::{Flavor, Slice};
+use postcard::ser_flavors;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::fmt;
+use std::marker::PhantomData;
+
+pub use postcard::Error as DecodeError;
+
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Appending(buffer)).expect("our types have known lengths");
+}
+
+/// Appends one field's bytes. Most are a number of a few bytes, for which a call of `memcpy` costs more than the copy.
+#[inline]
+pub fn append(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    match *bytes {
+        [a] => buffer.push(a),
+        [a, b] => buffer.extend_from_slice(&[a, b]),
+        [a, b, c] => buffer.extend_from_slice(&[a, b, c]),
+        _ => buffer.extend_from_slice(bytes),
+    }
+}
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        append(self.0, bytes);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::new();
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes)
+}
+
+/// Encodes the format in force, and then the value. It is for bytes whose container does not say their format.
+pub fn encode_versioned_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    encode_into(&(Format::in_force(), value), buffer);
+}
+
+pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    encode(&(Format::in_force(), value))
+}
+
+/// Decodes a value in the format that comes before it.
+pub fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    let (format, value) = decode_first::<Format>(bytes)?;
+    if format > Format::CURRENT {
+        return Err(DecodeError::DeserializeBadEncoding);
+    }
+    format.during(|| decode(value))
+}
+
+/// The first of several values, and the bytes after it.
+pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
+    postcard::take_from_bytes(bytes)
+}
+
+/// Decodes what a stranger has sent, or gives `None` if that has more than so many `values`.
+///
+/// One byte can become an item of a list that takes a hundred. So every byte counts as a value, except those inside
+/// strings and byte strings, which do not grow when decoded.
+pub fn decode_at_most<T: DeserializeOwned>(bytes: &[u8], values: usize) -> Result<Option<T>, DecodeError> {
+    if bytes.len() <= values {
+        return decode(bytes).map(Some);
+    }
+    let left = Cell::new(Some(values));
+    let metered = Metered { bytes: Slice::new(bytes), left: &left };
+    let decoded = T::deserialize(&mut postcard::Deserializer::from_flavor(metered));
+    left.get().map(|_| decoded).transpose()
+}
+
+struct Metered<'a> {
+    bytes: Slice<'a>,
+    /// `None` once there have been too many values.
+    left: &'a Cell<Option<usize>>,
+}
+
+impl<'a> Flavor<'a> for Metered<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> Result<u8, DecodeError> {
+        self.left.update(|left| left?.checked_sub(1));
+        self.left.get().ok_or(DecodeError::DeserializeUnexpectedEnd)?;
+        self.bytes.pop()
+    }
+
+    fn try_take_n(&mut self, count: usize) -> Result<&'a [u8], DecodeError> {
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> Result<&'a [u8], DecodeError> {
+        self.bytes.finalize()
+    }
+}
+
+/// The values that were encoded one after another into `bytes`, in that format, up to the first that is damaged.
+pub fn decode_each<T: DeserializeOwned>(format: Format, mut bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let rest = Some(bytes).filter(|rest| !rest.is_empty())?;
+        let value;
+        (value, bytes) = format.during(|| decode_first(rest)).ok()?;
+        Some(value)
+    })
+}
+
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc32fast::hash(bytes)
+}
+
+/// A value that stays encoded while it passes through those who need not look inside. Its bytes begin with their
+/// format, so a row can hold it across any upgrade.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+pub struct Encoded<T> {
+    bytes: Bytes,
+    #[serde(skip)]
+    of: PhantomData<fn() -> T>,
+}
+
+impl<T> Encoded<T> {
+    pub fn from_bytes(bytes: Bytes) -> Self {
+        Encoded { bytes, of: PhantomData }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Encoded<T> {
+    pub fn new(value: &T) -> Self {
+        Self::from_bytes(encode_versioned(value))
+    }
+
+    pub fn decode(&self) -> Result<T, DecodeError> {
+        decode_versioned(&self.bytes)
+    }
+}
+
+impl<T> Encoded<Vec<T>> {
+    /// The list of `count` values that were encoded one after another into `run`, in that format.
+    pub fn from_run(format: Format, count: usize, run: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(2 + run.len());
+        encode_into(&(format, count), &mut bytes);
+        bytes.extend_from_slice(run);
+        Self::from_bytes(bytes.into())
+    }
+}
+
+impl<T> Clone for Encoded<T> {
+    fn clone(&self) -> Self {
+        Self::from_bytes(self.bytes.clone())
+    }
+}
+
+impl<T> Default for Encoded<T> {
+    fn default() -> Self {
+        Self::from_bytes(Bytes::new())
+    }
+}
+
+impl<T> fmt::Debug for Encoded<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "<{} bytes>", self.bytes.len())
+    }
+}

@@ -1,0 +1,122 @@
+//! Bytes on disk: values that are stored out of line.
+//!
+//! A call may carry a *blob*. The leader gives it the next [`Address`] on its partition's *blob log*, an append-only
+//! address space that every replica keeps in files, at the same offsets. Rows hold only addresses. This is key-value
+//! separation (Lu et al., "WiscKey", 2016).
+//!
+//! Small content travels in the blob of the call that links it. Large content is first uploaded in blocks to bulk
+//! partitions.
+
+use crate::limits::BLOCK_BYTES;
+use crate::{PartitionId, Time, UploadId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tablestack_schema::Row;
+
+/// One stretch of a blob log, which a store keeps in one file. Each Raft term writes its own segments, so an entry that is never committed
+/// cannot overwrite the bytes of one that is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Row)]
+pub struct Segment {
+    /// The Raft term in which its segment of the blob log was written.
+    pub term: u32,
+    /// The segment's number within that term.
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Row)]
+pub struct Address {
+    #[column(flatten)]
+    pub segment: Segment,
+    /// Where it begins in the segment.
+    pub offset: u32,
+}
+
+/// A checksummed range of one segment. It is immutable, so any replica may serve it and anyone cache it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Row)]
+pub struct Extent {
+    #[column(flatten)]
+    pub address: Address,
+    /// Its size in bytes.
+    pub len: u32,
+    /// The CRC-32 of its bytes.
+    pub checksum: u32,
+}
+
+/// Where the bytes of a value are. A `Content` in a row is one counted reference to them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Empty,
+    Small { partition: PartitionId, extent: Extent },
+    Large(Arc<Striped>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Striped {
+    pub upload: UploadId,
+    /// Tells this upload from another with the same number, which a restored backup has undone.
+    pub linked_at: Time,
+    pub size: u64,
+    /// Block `n` is on `stripes[n % stripes.len()]`.
+    pub stripes: Vec<PartitionId>,
+}
+
+impl Content {
+    pub fn size(&self) -> u64 {
+        match self {
+            Content::Empty => 0,
+            Content::Small { extent, .. } => extent.len.into(),
+            Content::Large(striped) => striped.size,
+        }
+    }
+}
+
+impl Striped {
+    pub fn blocks(&self) -> u64 {
+        self.size.div_ceil(BLOCK_BYTES as u64)
+    }
+}
+
+/// Content as a caller offers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewContent {
+    Empty,
+    /// A range of this call's blob.
+    InBlob {
+        offset: u32,
+        len: u32,
+        checksum: u32,
+    },
+    /// An upload that was begun on this partition, all of whose blocks have been acknowledged.
+    Uploaded {
+        upload: UploadId,
+        size: u64,
+    },
+}
+
+/// Begins an upload, on the work partition that will link it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginUpload {
+    pub stripes: Vec<PartitionId>,
+}
+
+/// Keeps uploads from being abandoned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TouchUploads {
+    pub uploads: Vec<UploadId>,
+}
+
+/// Saves the call's blob as one block of an upload, on a bulk partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutBlock {
+    pub upload: UploadId,
+    pub block: u64,
+    pub checksum: u32,
+}
+
+/// Asks a bulk partition where its blocks of an upload are, from block `from` on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocateBlocks {
+    pub upload: UploadId,
+    pub from: u64,
+    pub limit: u32,
+}

@@ -1,0 +1,130 @@
+//! Versions of the format, by which newer code reads older data.
+//!
+//! The encoding has no names or tags, so a value can be read only by somebody who knows which fields its writer had.
+//! One number says that for all types at once. It is stored with each container (a page, an entry of the log, a batch
+//! of partition messages, a small file), so a row spends no byte on it. A field says [`Since`] when it exists. Kafka's
+//! protocol works in this way.
+//!
+//! Serde passes no context to a field, so the format is [in force](Format::in_force) on a thread.
+//!
+//! ```
+//! use serde::{Deserialize, Serialize};
+//! use tablestack_wire::{Format, Since, codec};
+//!
+//! #[derive(Debug, PartialEq, Serialize, Deserialize)]
+//! struct Account {
+//!     balance: u8,
+//!     #[serde(with = "Since::<8>")]
+//!     overdraft: u8,
+//! }
+//!
+//! let old = Format(7).during(|| codec::encode(&Account { balance: 5, overdraft: 9 }));
+//! assert_eq!(old[..], [5]);
+//! assert_eq!(Format(7).during(|| codec::decode(&old)), Ok(Account { balance: 5, overdraft: 0 }));
+//! ```
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::Cell;
+use std::fmt;
+
+/// The version of all that this build stores or sends. Processes of another version refuse to talk to it.
+pub const FORMAT_VERSION: u8 = 8;
+/// The oldest version whose data this build opens.
+pub const OLDEST_FORMAT: u8 = 8;
+
+thread_local! {
+    static IN_FORCE: Cell<Format> = const { Cell::new(Format::CURRENT) };
+}
+
+/// A version of the format. Its default is the one in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u8);
+
+/// Data that this build must not touch. It completes a sentence that begins with the data's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OtherFormat {
+    #[error(
+        "is in format {0}, and this release reads formats up to {FORMAT_VERSION}: it is too new; \
+         run the release that wrote it, or a later one"
+    )]
+    TooNew(Format),
+    #[error(
+        "is in format {0}, and this release reads formats from {OLDEST_FORMAT} on: it is too old; \
+         run the release that wrote it, to copy out what you need"
+    )]
+    TooOld(Format),
+}
+
+impl Format {
+    pub const CURRENT: Format = Format(FORMAT_VERSION);
+    pub const OLDEST: Format = Format(OLDEST_FORMAT);
+
+    /// The format in which this thread encodes and decodes. It is the current one, except [`during`](Self::during)
+    /// some work.
+    #[inline]
+    pub fn in_force() -> Format {
+        IN_FORCE.get()
+    }
+
+    /// Puts this format in force until `work` returns or panics.
+    #[inline]
+    pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
+        let _restore = Restore(IN_FORCE.replace(self));
+        work()
+    }
+
+    /// Refuses a format that this build does not read.
+    pub fn check(self) -> Result<(), OtherFormat> {
+        match self {
+            _ if self > Format::CURRENT => Err(OtherFormat::TooNew(self)),
+            _ if self < Format::OLDEST => Err(OtherFormat::TooOld(self)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether this format has what was added in version `VERSION`. A version beyond the current one does not compile.
+    #[inline]
+    pub fn has<const VERSION: u8>(self) -> bool {
+        const { assert!(VERSION <= FORMAT_VERSION, "raise FORMAT_VERSION first") };
+        self.0 >= VERSION
+    }
+}
+
+impl Default for Format {
+    fn default() -> Format {
+        Format::in_force()
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+struct Restore(Format);
+
+impl Drop for Restore {
+    #[inline]
+    fn drop(&mut self) {
+        IN_FORCE.set(self.0);
+    }
+}
+
+/// Declares a field that was added in a version: `#[serde(with = "Since::<9>")]`. In an older format the field takes no
+/// bytes, and is read as its default. SQL and JSON always show it.
+pub struct Since<const VERSION: u8>;
+
+impl<const VERSION: u8> Since<VERSION> {
+    pub fn serialize<T: Serialize, S: Serializer>(field: &T, to: S) -> Result<S::Ok, S::Error> {
+        let exists = to.is_human_readable() || Format::in_force().has::<VERSION>();
+        if exists { field.serialize(to) } else { to.serialize_unit() }
+    }
+
+    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        let exists = from.is_human_readable() || Format::in_force().has::<VERSION>();
+        if exists { T::deserialize(from) } else { Ok(T::default()) }
+    }
+}

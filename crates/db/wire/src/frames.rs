@@ -1,0 +1,61 @@
+//! The frames between a client and a store.
+
+use crate::cluster::ClusterMap;
+use crate::content::Extent;
+use crate::procedure::{Answer, Invocation};
+use crate::{PartitionId, Stamp};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the client, and echoed in the answer. On one connection, the ids of calls count up.
+    pub id: u64,
+    /// The time and epoch that a call must come after. A store does not move its own clock by it.
+    pub stamp: Stamp,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Call {
+        partition: PartitionId,
+        /// The call is not urgent, and may wait for an entry that is written anyway. A caller has no other say in its
+        /// turn: the store itself works out the call's [cost](crate::cost).
+        can_wait: bool,
+        /// Shows that the caller is the [subscriber](crate::procedure::Call::subscriber) that the call names, if any.
+        proof: Bytes,
+        /// It goes into the log as it is.
+        invocation: Invocation,
+        blob: Bytes,
+    },
+    /// A read that is refused with `NotYet` is tried again as the partition changes, for `wait_ms`.
+    Read { partition: PartitionId, read: Invocation, wait_ms: u32 },
+    /// Any replica answers, with a `Vec<Bytes>` that it has checked against the extents' checksums.
+    Fetch { partition: PartitionId, extents: Vec<Extent> },
+    /// Any store answers, with a [`StoreStatus`](crate::cluster::StoreStatus). The map in it is empty
+    /// unless its version is above `known_map`, so asking who leads costs the same in any cluster.
+    Status { known_map: u64 },
+    /// Any store takes this map, if it is newer than its own, and passes it on. It is how an operator makes an [unsafe
+    /// recovery](ClusterMap::abandon) of the map partition itself.
+    Impose(Box<ClusterMap>),
+    /// The client has looked for a newer map, as [`Unconfirmed`](crate::Refusal::Unconfirmed) asks, and is still sent
+    /// to this leader. The confirmation holds for this connection only.
+    Confirm { partition: PartitionId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub stamp: Stamp,
+    pub tell: Tell,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Tell {
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+    /// News from a service, for a subscriber on this connection.
+    Push(Bytes),
+}

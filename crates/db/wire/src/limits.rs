@@ -1,0 +1,137 @@
+//! Every limit of the database's that two of its parts must agree on.
+//!
+//! First come times, then sizes, and last those sizes that a request can exceed: see [`Limit`].
+
+use crate::refusal::Excess;
+use crate::{Name, Refusal};
+use std::time::Duration;
+
+/// How often a leader counts a tick into its log. Ticks are the only measure of silence.
+pub const TICK: Duration = Duration::from_millis(100);
+/// A leader forgets the connection of a subscriber that has had no call and no push for this long.
+pub const SUBSCRIPTION: Duration = Duration::from_secs(20);
+
+/// All the stores that a cluster has ever had.
+pub const MAX_STORES: usize = 1 << 14;
+/// All the credentials that a cluster has ever revoked. Every map carries them.
+pub const MAX_REVOKED: usize = 1 << 14;
+/// The unsafe recoveries of one partition. Each skips a share of the serial numbers that the partition gives out.
+pub const MAX_UNSAFE_RECOVERIES: u32 = (1 << 12) - 1;
+
+/// The tunnels that one store carries for clients that are cut from another. Workers may share a credential,
+/// but none has more than three quarters of them.
+pub const MAX_TUNNELS: usize = 8192;
+pub const MAX_SUBMITTER_TUNNELS: usize = 256;
+pub const MAX_OBSERVER_TUNNELS: usize = 16;
+/// What a tunnel holds in each direction.
+pub const TUNNEL_BUFFER_BYTES: usize = 16 << 10;
+
+/// Content up to this size travels in the blob of the call that links it; larger content is uploaded.
+pub const MAX_BLOB_CONTENT_BYTES: usize = 64 << 10;
+/// The size of every block of an upload but its last.
+pub const BLOCK_BYTES: usize = 1 << 20;
+/// The most bulk partitions that one upload is striped over.
+pub const MAX_STRIPES: usize = 8;
+/// An upload that is neither touched nor linked for this many ticks is abandoned.
+pub const UPLOAD_TICKS: u64 = 300;
+
+/// Senders cut their work into calls of about this size, blob included.
+pub const CALL_BYTES: usize = 1 << 20;
+/// Some arguments cannot be cut, so a frame may be far larger than [`CALL_BYTES`].
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// One argument that cannot be cut, of a call whose [`SIZE`](crate::procedure::Call::SIZE) allows that.
+pub const MAX_UNCUT_BYTES: usize = 64 << 20;
+/// The largest call, blob included: one argument that cannot be cut, and a usual call beside it.
+pub const MAX_CALL_BYTES: usize = MAX_UNCUT_BYTES + MAX_ARGUMENT_BYTES;
+/// The frame of a client's request, which has a little more than its call.
+pub const MAX_REQUEST_BYTES: usize = MAX_CALL_BYTES + (1 << 10);
+/// A usual call without its blob, or a read.
+pub const MAX_ARGUMENT_BYTES: usize = 4 << 20;
+/// The rows that one call may touch: about a tenth of a second's work.
+pub const MAX_CALL_ROWS: usize = 128 << 10;
+/// The [values](crate::codec::decode_at_most) in a call, which take far more memory once they are decoded.
+pub const MAX_CALL_VALUES: usize = 2 << 20;
+/// The values in a read, or in the rest of a request. The request with the most is one that carries a map.
+pub const MAX_REQUEST_VALUES: usize = 512 << 10;
+/// Every store takes a call of this [weight](crate::cost), and senders that can cut their work stay below it.
+/// A heavier call needs a store with the memory for it.
+pub const CALL_WEIGHT: usize = 64 << 20;
+/// Heavier requests are the first to be pushed back.
+pub const LIGHT_WEIGHT: usize = 256 << 10;
+/// What one observer's credential may have in flight at one store.
+pub const OBSERVER_WEIGHT: usize = 8 << 20;
+/// Each of an observer's requests weighs at least this, so that it cannot take all the places for reads that wait.
+pub const OBSERVER_REQUEST_WEIGHT: usize = 4 << 10;
+/// A partition message. A longer one travels in fragments.
+pub const MAX_PARTITION_MESSAGE_BYTES: usize = 64 << 10;
+/// A batch is full when it has no room left for the longest partition message.
+pub const MAX_BATCH_BYTES: usize = 2 * MAX_PARTITION_MESSAGE_BYTES;
+/// The room that large transactions share on each partition of a full store.
+pub const MIN_ROOM_BYTES: usize = 2 << 20;
+/// The most that a checkpoint or a delta holds of a table in one piece. A page with more is cut into several.
+pub const MAX_PAGE_BYTES: usize = 4 << 20;
+/// The answers that a partition keeps for calls that may be repeated, and for lookups that have had to wait.
+pub const KEPT_ANSWER_BYTES: usize = 64 << 20;
+pub const KEPT_LOOKUP_BYTES: usize = 1 << 20;
+/// On a store that is far beyond its memory limit, the bounds on tables that vital calls can fill are divided by this.
+pub const CRAMPED_DIVISOR: usize = 16;
+/// The most rows in one page of an answer.
+pub const PAGE_ROWS: usize = 4096;
+/// Such a page also ends with the row that takes it over this size.
+pub const PAGE_BYTES: u64 = 1 << 20;
+
+/// Declares [`Limit`]s, each `NAME: what, max, unit, advice;`, and the list `ALL` of them.
+#[macro_export]
+macro_rules! limits {
+    ($($name:ident: $what:literal, $max:expr, $unit:literal, $advice:literal;)*) => {
+        $(pub const $name: $crate::Limit = $crate::Limit { what: $what, max: $max, unit: $unit, advice: $advice };)*
+        pub const ALL: &[$crate::Limit] = &[$($name,)*];
+    };
+}
+
+limits! {
+    CALL: "a call", MAX_CALL_BYTES, "bytes", "send it in several";
+    ARGUMENTS: "a call without its blob", MAX_ARGUMENT_BYTES, "bytes", "send it in several";
+    VALUES: "a call", MAX_CALL_VALUES, "values in its lists", "send it in several";
+    ROWS: "a call", MAX_CALL_ROWS, "rows to touch", "send it in several";
+    WEIGHT: "a call", CALL_WEIGHT, "bytes of weight", "send it in several, or give the stores more memory";
+}
+
+/// A size that a request can exceed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limit {
+    pub what: &'static str,
+    pub max: usize,
+    pub unit: &'static str,
+    /// What to do about more.
+    pub advice: &'static str,
+}
+
+impl Limit {
+    #[inline]
+    pub fn check(self, size: usize) -> Result<(), Refusal> {
+        if size <= self.max { Ok(()) } else { Err(self.refuse(Some(size as u64))) }
+    }
+
+    /// For a limit that depends on who asks, or on the store's memory.
+    pub const fn with_max(self, max: usize) -> Limit {
+        Limit { max, ..self }
+    }
+
+    /// The refusal of a size that was not counted to its end.
+    pub fn exceeded(self) -> Refusal {
+        self.refuse(None)
+    }
+
+    #[cold]
+    fn refuse(self, size: Option<u64>) -> Refusal {
+        let [what, unit, advice] = [self.what, self.unit, self.advice].map(Name::new_static);
+        Refusal::TooLarge(Box::new(Excess { what, unit, advice, size, max: self.max as u64 }))
+    }
+}
+
+impl Excess {
+    pub fn is_of(&self, limit: Limit) -> bool {
+        self.what == limit.what && self.unit == limit.unit
+    }
+}

@@ -1,0 +1,127 @@
+//! How one version of the map follows another. The map partition makes each, and then [plans](crate::placement) anew.
+
+use crate::cluster::{ClusterMap, Health, Partition, StoreState};
+use crate::limits::MAX_UNSAFE_RECOVERIES;
+use crate::{Misuse, Name, NodeId, PartitionId, Refusal, ensure, refusals};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// What the map partition's leader has heard from the stores, where that is news to the map.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TendMap {
+    /// A map from a time without a leader: the one from the bootstrap, or one that was
+    /// [imposed](crate::frames::Ask::Impose).
+    pub imposed: Option<ClusterMap>,
+    pub health: Vec<(NodeId, Health)>,
+    pub reports: Vec<MoveReport>,
+}
+
+/// A leader's word that a majority of its partition's voters have a configuration on their disks, and
+/// have committed an entry since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveReport {
+    pub partition: PartitionId,
+    pub configuration: u64,
+    pub leader: NodeId,
+    /// The learner, if it has caught up.
+    pub caught_up: Option<NodeId>,
+}
+
+/// An unsafe recovery skips this many configurations, to outrank any that the lost stores may have made meanwhile.
+const CONFIGURATIONS_SKIPPED: u64 = 1 << 24;
+
+/// Stores that the cluster has left behind may go on making versions of their old map. So the version jumps at each
+/// kind of change that can leave stores behind, further than all the lesser kinds add up to.
+const MAP_MOVED: u64 = 1 << 16;
+const STORE_REMOVED: u64 = 1 << 28;
+const UNSAFE_RECOVERY: u64 = 1 << 44;
+
+impl ClusterMap {
+    /// The version that this map takes, as the successor of `old`.
+    pub fn version_after(&self, old: &ClusterMap) -> u64 {
+        let voters = |map: &ClusterMap| map.partitions.get(&PartitionId::MAP).map(|it| it.configuration);
+        let has_removed = old.members().any(|(node, _)| self.is_removed(node));
+        let step = match voters(self) != voters(old) {
+            _ if has_removed => STORE_REMOVED,
+            true => MAP_MOVED,
+            false => 1,
+        };
+        self.version.saturating_add(step)
+    }
+
+    /// Whether a map of that `version` lacks a change that may have left its store behind.
+    pub fn is_far_ahead_of(&self, version: u64) -> bool {
+        self.version.saturating_sub(version) >= MAP_MOVED / 2
+    }
+
+    /// Whether a map from outside could follow this one, and has what all code takes for granted.
+    pub fn check_successor(&self, next: &ClusterMap) -> Result<(), Refusal> {
+        let is_sound = |partition: &Partition| {
+            let mut nodes =
+                partition.replicas.iter().copied().chain(partition.moving.map(|moving| moving.to));
+            let voters: BTreeSet<_> = partition.replicas.iter().collect();
+            voters.len() == partition.replicas.len().max(1)
+                && nodes.all(|node| next.stores.contains_key(&node))
+                && partition.unsafe_recoveries <= MAX_UNSAFE_RECOVERIES
+                && partition.configuration < u64::MAX / 2
+        };
+        let is_numbered = next.stores.keys().zip(1..).all(|(node, number)| node.0 == number);
+        let is_whole = self.partitions.keys().all(|id| next.partitions.contains_key(id));
+        let has_room = next.version < u64::MAX / 2;
+        ensure(
+            is_numbered && is_whole && has_room && next.partitions.values().all(is_sound),
+            Misuse::ForeignMap,
+        )
+    }
+
+    /// The map after an unsafe recovery. It gives up `stores` for good, and has `partitions` go on with the replicas
+    /// that are left. **What only the lost replicas had is lost.**
+    pub fn abandon(&self, stores: &[NodeId], partitions: &[PartitionId]) -> Result<ClusterMap, MapRefusal> {
+        let mut map = ClusterMap { version: self.version.saturating_add(UNSAFE_RECOVERY), ..self.clone() };
+        for &node in stores {
+            map.stores.get_mut(&node).ok_or(MapRefusal::NoSuchStore(node))?.state = StoreState::Removed;
+        }
+        for &id in partitions {
+            let partition = map.partitions.get_mut(&id).ok_or(MapRefusal::NoSuchPartition(id))?;
+            if partition.unsafe_recoveries >= MAX_UNSAFE_RECOVERIES {
+                return Err(MapRefusal::TooManyUnsafeRecoveries(id));
+            }
+            let voters = partition.replicas.len();
+            partition.replicas.retain(|node| !stores.contains(node));
+            if partition.replicas.is_empty() {
+                return Err(MapRefusal::NoReplicaLeft(id));
+            }
+            if partition.replicas.len() < voters {
+                partition.moving = None;
+            }
+            partition.configuration += CONFIGURATIONS_SKIPPED;
+            partition.unsafe_recoveries += 1;
+            partition.settled = false;
+            partition.accepts_loss = true;
+        }
+        Ok(map)
+    }
+}
+
+refusals! {
+    /// Why the stores cannot be changed in some way.
+    pub enum MapRefusal as Declined {
+        #[error("there is no store {0}")]
+        NoSuchStore(NodeId),
+        #[error("there is no partition {0}")]
+        NoSuchPartition(PartitionId),
+        #[error("partition {0} has had {MAX_UNSAFE_RECOVERIES} unsafe recoveries, which is the most")]
+        TooManyUnsafeRecoveries(PartitionId),
+        #[error("partition {0} would have no replica left; start one of its stores, from a backup if need be")]
+        NoReplicaLeft(PartitionId),
+        #[error("{0} has been removed; join its machine as a new store")]
+        Removed(Name),
+        #[error(
+            "without {store}, {others} stores would be left for {copies} replicas of each partition; \
+             join another store first"
+        )]
+        TooFewStores { store: Name, others: usize, copies: usize },
+        #[error("{store} still has {replicas} replicas; drain it first")]
+        NotDrained { store: Name, replicas: usize },
+    }
+}

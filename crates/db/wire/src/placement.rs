@@ -1,0 +1,308 @@
+//! The planner: which replicas move where, and who should lead. It is a pure function of the map.
+//!
+//! A replica moves in three steps, each of which waits for a [`MoveReport`] from the partition's leader:
+//!
+//! 1. the new store becomes a *learner*, which is sent everything and counts for nothing;
+//! 2. once it has caught up it becomes a voter, in a new configuration;
+//! 3. once that configuration has settled, the old voter is dropped, in another.
+//!
+//! So the voters change one at a time, and no configuration begins before the last has settled. These are Raft's
+//! single-server changes (Ongaro's thesis, 2014, section 4.1), except that the configuration is kept in the map, and
+//! not in the partition's log.
+//!
+//! Repairs come before balance. A partition's replicas are kept apart first by zone and then by host,
+//! and only then are the stores' loads evened out. Every move for balance makes one of these strictly
+//! better and none before it worse, so the planner comes to rest.
+
+use crate::cluster::{ClusterMap, Health, Move, Partition, PartitionKind, StoreState};
+use crate::membership::MoveReport;
+use crate::{NodeId, PartitionId};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+/// The most replicas that one store receives at once, and that it sends. This bounds the rate of healing.
+pub const MOVES_AT_A_STORE: usize = 2;
+
+/// Bulk partitions fill disks and the others fill cores and memory, so each sort is balanced by itself.
+type Tally = BTreeMap<(bool, NodeId), usize>;
+
+fn is_bulk(partition: &Partition) -> bool {
+    partition.kind == PartitionKind::Bulk
+}
+
+impl ClusterMap {
+    /// Takes the next step of a partition's move, if the report allows it. Returns whether it did.
+    pub fn advance(&mut self, report: MoveReport) -> bool {
+        let Some(mut partition) = self.partitions.get(&report.partition).cloned() else { return false };
+        if partition.configuration != report.configuration {
+            return false;
+        }
+        (partition.settled, partition.accepts_loss) = (true, false);
+        match partition.moving {
+            Some(Move { from, to }) if partition.learner() == Some(to) && report.caught_up == Some(to) => {
+                // The newcomer takes the rank of the one that it replaces, which goes last.
+                let last = partition.replicas.len();
+                let rank = partition.replicas.iter().position(|&node| Some(node) == from).unwrap_or(last);
+                partition.replicas.push(to);
+                partition.replicas.swap(rank, last);
+                partition.moving.take_if(|_| from.is_none());
+                partition.begin_configuration();
+            }
+            Some(Move { from: Some(from), to }) if partition.learner().is_none() => {
+                let turns_back = !self.is_up(to) && self.is_up(from);
+                let dropped = if turns_back { to } else { from };
+                // A leader that is to be dropped transfers its leadership first, so that nobody has to wait for an
+                // election.
+                if dropped != report.leader {
+                    partition.replicas.retain(|&node| node != dropped);
+                    partition.moving = None;
+                    partition.begin_configuration();
+                }
+            }
+            _ => {}
+        }
+        self.partitions.insert(report.partition, partition.clone()) != Some(partition)
+    }
+
+    /// Gives up the moves that cannot end, and begins those that are due and for which there is room.
+    pub fn plan(&mut self) {
+        let ids: Vec<PartitionId> = self.partitions.keys().copied().collect();
+        ids.iter().for_each(|&id| self.drop_hopeless(id));
+        let mut planner = Planner::new(self);
+        // Partitions with the fewest living replicas are the nearest to being lost.
+        let mut idle: Vec<_> = self.partitions.iter().filter(|(_, it)| it.is_at_rest()).collect();
+        idle.sort_by_key(|(_, it)| it.replicas.iter().filter(|&&node| self.is_up(node)).count());
+        let (needy, sound): (Vec<_>, Vec<_>) = idle.into_iter().partition(|(_, it)| planner.needs_repair(it));
+        let mut moves: Vec<_> =
+            needy.iter().filter_map(|&(&id, it)| Some((id, planner.repair(it)?))).collect();
+        // A store that has only just fallen silent will probably be back, and want its share.
+        let is_calm =
+            self.stores.values().all(|it| it.health != Health::Silent || it.state != StoreState::Active);
+        if is_calm {
+            moves.extend(sound.iter().filter_map(|&(&id, it)| Some((id, planner.balance(it)?))));
+        }
+        for (id, planned) in moves {
+            self.partitions.entry(id).and_modify(|partition| partition.moving = Some(planned));
+        }
+        if is_calm {
+            while self.balance_leaders() {}
+            while self.balance_transferees() {}
+        }
+    }
+
+    /// Plans and makes all moves at once, for a map whose partitions hold nothing yet.
+    pub(crate) fn arrange(&mut self) {
+        loop {
+            self.plan();
+            if self.is_at_rest() {
+                return;
+            }
+            for partition in self.partitions.values_mut() {
+                if let Some(Move { from, to }) = partition.moving.take() {
+                    partition
+                        .replicas
+                        .iter_mut()
+                        .filter(|node| Some(**node) == from)
+                        .for_each(|node| *node = to);
+                }
+            }
+        }
+    }
+
+    fn drop_hopeless(&mut self, id: PartitionId) {
+        let mut partition = self.partitions[&id].clone();
+        let is_removed = |node| self.stores.get(&node).is_none_or(|it| it.state == StoreState::Removed);
+        if partition.learner().is_some_and(|learner| !self.takes_replicas(learner)) {
+            partition.moving = None;
+            // The learner's store will drop its replica, so no report on that replica may count for a later move.
+            partition.begin_configuration();
+        }
+        // A removed store never answers again, and a recovering replica would wait for its recovery response.
+        if let Some(rank) = partition.replicas.iter().position(|&node| is_removed(node))
+            && partition.is_at_rest()
+            && partition.replicas.iter().filter(|&&node| self.is_up(node)).count()
+                > partition.replicas.len() / 2
+        {
+            partition.replicas.remove(rank);
+            partition.begin_configuration();
+        }
+        self.partitions.insert(id, partition);
+    }
+
+    /// Changes each partition's preferred leader, where another of its voters leads at least two partitions fewer.
+    fn balance_leaders(&mut self) -> bool {
+        let mut leads = Tally::new();
+        for partition in self.partitions.values() {
+            *leads.entry((is_bulk(partition), partition.destination()[0])).or_default() += 1;
+        }
+        let willing: Vec<_> = self.stores.keys().copied().filter(|&node| self.takes_replicas(node)).collect();
+        let mut changed = false;
+        for partition in self.partitions.values_mut().filter(|partition| partition.moving.is_none()) {
+            let (bulk, first) = (is_bulk(partition), partition.replicas[0]);
+            let count = |node| leads.get(&(bulk, node)).copied().unwrap_or(0);
+            let others =
+                partition.replicas.iter().copied().enumerate().filter(|(_, it)| willing.contains(it));
+            if let Some((rank, best)) = others.min_by_key(|&(_, node)| count(node))
+                && (!willing.contains(&first) || count(first) > count(best) + 1)
+            {
+                partition.replicas.swap(0, rank);
+                leads.entry((bulk, first)).and_modify(|count| *count -= 1);
+                *leads.entry((bulk, best)).or_default() += 1;
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    /// Evens out who is second in line after each store, so that no one store gets all that another led.
+    fn balance_transferees(&mut self) -> bool {
+        let key = |partition: &Partition, rank: usize| {
+            (is_bulk(partition), partition.replicas[0], partition.replicas[rank])
+        };
+        let has_choice = |partition: &Partition| partition.replicas.len() > 2 && partition.moving.is_none();
+        let mut transferees = BTreeMap::<_, usize>::new();
+        for partition in self.partitions.values().filter(|partition| has_choice(partition)) {
+            *transferees.entry(key(partition, 1)).or_default() += 1;
+        }
+        let mut changed = false;
+        for partition in self.partitions.values_mut().filter(|partition| has_choice(partition)) {
+            let count = |rank| transferees.get(&key(partition, rank)).copied().unwrap_or(0);
+            if let Some(rank) = (2..partition.replicas.len()).find(|&rank| count(1) > count(rank) + 1) {
+                transferees.entry(key(partition, 1)).and_modify(|count| *count -= 1);
+                *transferees.entry(key(partition, rank)).or_default() += 1;
+                partition.replicas.swap(1, rank);
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        self.stores.get(&node).is_some_and(|it| it.health == Health::Up && it.state != StoreState::Removed)
+    }
+
+    fn takes_replicas(&self, node: NodeId) -> bool {
+        self.is_up(node) && self.stores[&node].state == StoreState::Active
+    }
+}
+
+impl Partition {
+    fn begin_configuration(&mut self) {
+        (self.configuration, self.settled) = (self.configuration + 1, false);
+    }
+
+    /// Its replicas, once the move that is under way has ended.
+    fn destination(&self) -> Vec<NodeId> {
+        let Some(Move { from, to }) = self.moving else { return self.replicas.clone() };
+        let staying = self.replicas.iter().filter(|&&node| node != to);
+        let replaced = staying.map(|&node| if Some(node) == from { to } else { node });
+        replaced.chain(from.is_none().then_some(to)).collect()
+    }
+}
+
+/// What the stores will hold when all moves have ended, and how many moves each has a part in.
+struct Planner<'a> {
+    map: &'a ClusterMap,
+    load: Tally,
+    receiving: BTreeMap<NodeId, usize>,
+    sending: BTreeMap<NodeId, usize>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(map: &'a ClusterMap) -> Planner<'a> {
+        let mut planner =
+            Planner { map, load: Tally::new(), receiving: BTreeMap::new(), sending: BTreeMap::new() };
+        for partition in map.partitions.values() {
+            for node in partition.destination() {
+                *planner.load.entry((is_bulk(partition), node)).or_default() += 1;
+            }
+            if let Some(learner) = partition.learner() {
+                planner.occupy(partition, learner);
+            }
+        }
+        planner
+    }
+
+    fn needs_repair(&self, partition: &Partition) -> bool {
+        partition.replicas.len() < self.map.copies.into() || self.doomed(partition).is_some()
+    }
+
+    /// A replica that must go. A dead one goes before one that is only draining.
+    fn doomed(&self, partition: &Partition) -> Option<NodeId> {
+        let stores = partition.replicas.iter().map(|&node| (node, &self.map.stores[&node]));
+        let doomed = stores.filter(|(_, it)| it.health == Health::Dead || it.state != StoreState::Active);
+        doomed.max_by_key(|(_, store)| store.health).map(|(node, _)| node)
+    }
+
+    fn repair(&mut self, partition: &Partition) -> Option<Move> {
+        let from = self.doomed(partition).filter(|_| partition.replicas.len() >= self.map.copies.into());
+        let to = self.best_place(partition, from)?;
+        self.begin(partition, Move { from, to })
+    }
+
+    fn balance(&mut self, partition: &Partition) -> Option<Move> {
+        let worst = |&from: &NodeId| (self.crowding(partition, Some(from), from), self.load(partition, from));
+        let mut replicas = partition.replicas.clone();
+        replicas.sort_by_key(|from| Reverse(worst(from)));
+        let planned = replicas.iter().find_map(|from| {
+            let to = self.best_place(partition, Some(*from))?;
+            let afterwards = (self.crowding(partition, Some(*from), to), self.load(partition, to) + 1);
+            (afterwards < worst(from)).then_some(Move { from: Some(*from), to })
+        })?;
+        self.begin(partition, planned)
+    }
+
+    /// The best store for a new replica, even if that store is busy. A move waits for it, or the replica would move
+    /// twice.
+    fn best_place(&self, partition: &Partition, from: Option<NodeId>) -> Option<NodeId> {
+        let stores = self.map.stores.keys().copied();
+        let free = stores.filter(|node| self.map.takes_replicas(*node) && !partition.replicas.contains(node));
+        free.min_by_key(|&to| {
+            (self.crowding(partition, from, to), self.load(partition, to), self.receiving.get(&to).copied())
+        })
+    }
+
+    /// How many of the partition's replicas, other than `without`, share a zone with `node`, and how many share a host.
+    fn crowding(&self, partition: &Partition, without: Option<NodeId>, node: NodeId) -> (usize, usize) {
+        let here = &self.map.stores[&node];
+        let others =
+            || partition.replicas.iter().filter(|&&it| Some(it) != without).map(|it| &self.map.stores[it]);
+        (
+            others().filter(|it| it.zone == here.zone).count(),
+            others().filter(|it| it.host == here.host).count(),
+        )
+    }
+
+    fn load(&self, partition: &Partition, node: NodeId) -> usize {
+        self.load.get(&(is_bulk(partition), node)).copied().unwrap_or(0)
+    }
+
+    fn begin(&mut self, partition: &Partition, planned: Move) -> Option<Move> {
+        let is_busy =
+            |moves: &BTreeMap<_, usize>, node| moves.get(&node).is_some_and(|&n| n >= MOVES_AT_A_STORE);
+        let living = partition.replicas.iter().filter(|&&node| self.map.is_up(node)).count();
+        // A partition without a majority has no leader, and its move would only keep other moves waiting.
+        if living <= partition.replicas.len() / 2
+            || is_busy(&self.receiving, planned.to)
+            || is_busy(&self.sending, self.sender(partition))
+        {
+            return None;
+        }
+        self.occupy(partition, planned.to);
+        *self.load.entry((is_bulk(partition), planned.to)).or_default() += 1;
+        if let Some(from) = planned.from {
+            self.load.entry((is_bulk(partition), from)).and_modify(|load| *load -= 1);
+        }
+        Some(planned)
+    }
+
+    fn occupy(&mut self, partition: &Partition, learner: NodeId) {
+        *self.receiving.entry(learner).or_default() += 1;
+        *self.sending.entry(self.sender(partition)).or_default() += 1;
+    }
+
+    /// The likely leader.
+    fn sender(&self, partition: &Partition) -> NodeId {
+        partition.replicas.iter().copied().find(|&node| self.map.is_up(node)).unwrap_or_default()
+    }
+}

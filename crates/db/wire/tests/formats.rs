@@ -1,0 +1,37 @@
+use serde::{Deserialize, Serialize};
+use tablestack_wire::codec::Encoded;
+use tablestack_wire::format::OtherFormat;
+use tablestack_wire::{Format, Since};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Order {
+    Pay {
+        #[serde(with = "Since::<8>")]
+        reference: String,
+        amount: u8,
+    },
+}
+
+#[test]
+fn an_encoded_value_keeps_its_format() {
+    let order = |reference: &str| Order::Pay { reference: reference.into(), amount: 3 };
+    let old = Format(7).during(|| Encoded::new(&order("rent")));
+    let new = Encoded::new(&order("rent"));
+    assert_eq!(old.decode(), Ok(order("")));
+    assert_eq!(Format(7).during(|| new.decode()), Ok(order("rent")));
+    assert!(Format(Format::CURRENT.0 + 1).during(|| Encoded::new(&order(""))).decode().is_err());
+}
+
+#[test]
+fn a_panic_restores_the_format() {
+    std::panic::catch_unwind(|| Format(7).during(|| panic!("on purpose"))).unwrap_err();
+    assert_eq!(Format::in_force(), Format::CURRENT);
+}
+
+#[test]
+fn only_the_formats_from_the_oldest_to_the_current_are_read() {
+    let (older, newer) = (Format(Format::OLDEST.0 - 1), Format(Format::CURRENT.0 + 1));
+    assert_eq!(Format::OLDEST.check().and(Format::CURRENT.check()), Ok(()));
+    assert_eq!(older.check(), Err(OtherFormat::TooOld(older)));
+    assert_eq!(newer.check(), Err(OtherFormat::TooNew(newer)));
+}

@@ -1,0 +1,180 @@
+//! The planner, with leaders that report every step as done.
+
+use std::collections::BTreeSet;
+use tablestack_wire::NodeId;
+use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
+use tablestack_wire::membership::MoveReport;
+use tablestack_wire::placement::MOVES_AT_A_STORE;
+
+/// Each store is written as its zone and its host, a letter each.
+fn bootstrap(places: &str, work: u16) -> ClusterMap {
+    ClusterMap::bootstrap(places.split(' ').zip(1..).map(store).collect(), 3, work, 6)
+}
+
+fn store((place, number): (&str, u32)) -> Store {
+    Store::new(NodeId(number), &format!("{place}:{number}"), &place[..1])
+}
+
+fn join(map: &mut ClusterMap, places: &str) {
+    let numbered = places.split(' ').zip(map.stores.len() as u32 + 1..);
+    map.stores.extend(numbered.map(|(place, number)| (NodeId(number), store((place, number)))));
+}
+
+fn edit(map: &mut ClusterMap, number: u32) -> &mut Store {
+    map.stores.get_mut(&NodeId(number)).unwrap()
+}
+
+fn report(map: &mut ClusterMap) {
+    for (partition, before) in map.partitions.clone() {
+        let leader = *before.replicas.iter().find(|&node| map.stores[node].health == Health::Up).unwrap();
+        map.advance(MoveReport {
+            partition,
+            configuration: before.configuration,
+            leader,
+            caught_up: before.learner(),
+        });
+    }
+}
+
+/// Returns how many replicas were copied, and checks the rules of every step on the way.
+fn settle(map: &mut ClusterMap) -> usize {
+    let mut copies = 0;
+    for _ in 0..1000 {
+        map.plan();
+        if map.is_at_rest() {
+            return copies;
+        }
+        let learners: Vec<_> = map.partitions.values().filter_map(|partition| partition.learner()).collect();
+        assert!(
+            learners.iter().all(|one| learners.iter().filter(|&it| it == one).count() <= MOVES_AT_A_STORE)
+        );
+        copies += learners.len();
+        let before = map.clone();
+        report(map);
+        for (old, new) in before.partitions.values().zip(map.partitions.values()) {
+            let [was, is] = [old, new].map(|it| it.replicas.iter().collect::<BTreeSet<_>>());
+            assert_eq!(was.symmetric_difference(&is).count() as u64, new.configuration - old.configuration);
+            assert!(new.configuration - old.configuration <= 1);
+        }
+    }
+    panic!("it never comes to rest: {map:?}");
+}
+
+/// Each store's replicas and preferred leaderships, of all but the bulk partitions.
+fn loads(map: &ClusterMap) -> (Vec<usize>, Vec<usize>) {
+    let work = || map.partitions.values().filter(|it| it.kind != PartitionKind::Bulk);
+    let load = |node| {
+        (work().filter(|it| it.is_on(node)).count(), work().filter(|it| it.replicas[0] == node).count())
+    };
+    map.stores.keys().copied().map(load).unzip()
+}
+
+fn is_spread(map: &ClusterMap, by: impl Fn(&Store) -> &str, over: usize) -> bool {
+    let places =
+        |replicas: &[NodeId]| replicas.iter().map(|node| by(&map.stores[node])).collect::<BTreeSet<_>>();
+    map.partitions.values().all(|partition| places(&partition.replicas).len() == over)
+}
+
+#[test]
+fn a_new_cluster_is_spread_over_zones_and_then_hosts() {
+    let map = bootstrap("aa ab ba bb ca cb", 23);
+    assert!(is_spread(&map, |store| &store.zone, 3));
+    assert_eq!(loads(&map).0, [12; 6]);
+
+    let map = bootstrap("aa aa ab ab ba ba", 23);
+    assert!(is_spread(&map, |store| &store.zone, 2) && is_spread(&map, |store| &store.host, 3));
+}
+
+#[test]
+fn a_new_cluster_of_any_size_has_nothing_to_move() {
+    for stores in 1..=12 {
+        let bootstrapped = bootstrap(&vec!["aa"; stores].join(" "), 16);
+        let mut map = bootstrapped.clone();
+        map.plan();
+        assert_eq!(map, bootstrapped);
+    }
+}
+
+#[test]
+fn doubling_the_stores_moves_half_of_the_replicas_and_no_more() {
+    let mut map = bootstrap("aa ab ac", 23);
+    join(&mut map, "ad ae af");
+    assert_eq!(settle(&mut map), 30 * 3 / 2);
+    assert_eq!(loads(&map), (vec![12; 6], vec![4; 6]));
+}
+
+#[test]
+fn a_drained_store_ends_with_nothing_and_the_zones_stay_apart() {
+    let mut map = bootstrap("aa ab ba bb ca cb", 23);
+    let held = map.held_by(NodeId(1)).count();
+    edit(&mut map, 1).state = StoreState::Draining;
+    assert_eq!(settle(&mut map), held);
+    assert_eq!(loads(&map).0, [0, 24, 12, 12, 12, 12]);
+    assert!(is_spread(&map, |store| &store.zone, 3));
+}
+
+#[test]
+fn a_silent_store_is_waited_for_and_a_dead_one_is_not() {
+    let mut map = bootstrap("aa ab ac ad", 23);
+    edit(&mut map, 2).health = Health::Silent;
+    assert_eq!(settle(&mut map), 0);
+    edit(&mut map, 2).health = Health::Dead;
+    settle(&mut map);
+    assert_eq!(loads(&map), (vec![24, 0, 24, 24], vec![8, 0, 8, 8]));
+}
+
+#[test]
+fn a_dead_store_keeps_its_replicas_while_there_is_nowhere_else() {
+    let mut map = bootstrap("aa ab ac", 5);
+    edit(&mut map, 1).health = Health::Dead;
+    settle(&mut map);
+    assert_eq!(loads(&map), (vec![6, 6, 6], vec![0, 3, 3]));
+}
+
+#[test]
+fn a_move_is_turned_back_if_its_new_store_falls_silent_at_any_step() {
+    for steps in 0..2 {
+        let mut map = bootstrap("aa ab ac", 5);
+        join(&mut map, "ad");
+        map.plan();
+        (0..steps).for_each(|_| report(&mut map));
+        edit(&mut map, 4).health = Health::Silent;
+        settle(&mut map);
+        assert_eq!(loads(&map).0, [6, 6, 6, 0]);
+    }
+}
+
+#[test]
+fn a_report_on_another_configuration_changes_nothing() {
+    let mut map = bootstrap("aa ab ac", 5);
+    join(&mut map, "ad");
+    map.plan();
+    let (&partition, row) = map.partitions.iter().find(|(_, it)| it.moving.is_some()).unwrap();
+    let late = MoveReport { partition, configuration: 0, leader: NodeId(4), caught_up: row.learner() };
+    assert!(map.advance(late));
+    assert!(!map.advance(late));
+}
+
+#[test]
+fn a_report_on_a_move_that_was_given_up_does_not_advance_the_next() {
+    let mut map = bootstrap("aa ab ac", 5);
+    join(&mut map, "ad");
+    map.plan();
+    let (&partition, row) = map.partitions.iter().find(|(_, it)| it.moving.is_some()).unwrap();
+    let late = MoveReport { partition, configuration: 0, leader: NodeId(1), caught_up: row.learner() };
+    for health in [Health::Dead, Health::Up] {
+        edit(&mut map, 4).health = health;
+        map.plan();
+    }
+    assert!(!map.advance(late));
+}
+
+#[test]
+fn what_one_store_leads_is_shared_out_when_it_fails() {
+    let map = bootstrap("aa ab ac", 23);
+    let led = || map.partitions.values().filter(|it| it.replicas[0] == NodeId(1));
+    assert_eq!(
+        [2, 3].map(|transferee| led().filter(|it| it.replicas[1] == NodeId(transferee)).count()),
+        [5, 5]
+    );
+}

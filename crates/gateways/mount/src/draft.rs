@@ -1,0 +1,89 @@
+//! A file's bytes as this machine sees them: the start of a saved version, and then a local file.
+//!
+//! ```text
+//! 0                    shared                 size
+//! |  the saved version   |   the local file    |
+//! ```
+//!
+//! An append or a truncation therefore fetches nothing, and a write before `shared` fetches what lies
+//! between. The local file is sparse, has each byte at its own offset, and has no name.
+
+use crate::Volume;
+use crate::cache::{BLOCK, Version};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::{fs, io};
+use tablestack_client::Result;
+
+pub struct Draft {
+    pub base: Arc<Version>,
+    pub size: u64,
+    shared: u64,
+    local: Option<fs::File>,
+}
+
+impl Draft {
+    pub fn new(base: Arc<Version>) -> Draft {
+        Draft { size: base.size(), shared: base.size(), base, local: None }
+    }
+
+    pub async fn read(&self, volume: &Volume, offset: u64, len: u64) -> Result<Vec<u8>> {
+        let end = offset.saturating_add(len).min(self.size);
+        let mut bytes = Vec::with_capacity(end.saturating_sub(offset) as usize);
+        volume.cache.read(&self.base, offset..end.min(self.shared), &mut bytes).await?;
+        let (start, filled) = (offset.max(self.shared), bytes.len());
+        if let Some(local) = self.local.as_ref().filter(|_| start < end) {
+            bytes.resize((end - offset) as usize, 0);
+            local.read_exact_at(&mut bytes[filled..], start)?;
+        }
+        Ok(bytes)
+    }
+
+    pub fn blocks<'a>(&'a self, volume: &'a Volume) -> impl Stream<Item = Result<Bytes>> + 'a {
+        let read = move |block| async move { Ok(self.read(volume, block * BLOCK, BLOCK).await?.into()) };
+        stream::iter(0..self.size.div_ceil(BLOCK)).then(read)
+    }
+
+    pub async fn write(&mut self, volume: &Volume, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.fetch_from(volume, offset).await?;
+        self.local(volume)?.write_all_at(bytes, offset)?;
+        self.size = self.size.max(offset + bytes.len() as u64);
+        Ok(())
+    }
+
+    pub fn resize(&mut self, volume: &Volume, size: u64) -> Result<()> {
+        let (kept, local) = (self.size.min(size), self.local(volume)?);
+        // What a failed write has left beyond the end must not come to light.
+        local.set_len(kept).and_then(|()| local.set_len(size))?;
+        (self.size, self.shared) = (size, self.shared.min(size));
+        Ok(())
+    }
+
+    /// Makes all bytes from `offset` on local.
+    pub async fn fetch_from(&mut self, volume: &Volume, offset: u64) -> Result<()> {
+        let mut bytes = Vec::new();
+        for start in (offset..self.shared).step_by(BLOCK as usize) {
+            bytes.clear();
+            volume.cache.read(&self.base, start..self.shared.min(start + BLOCK), &mut bytes).await?;
+            self.local(volume)?.write_all_at(&bytes, start)?;
+        }
+        self.shared = self.shared.min(offset);
+        Ok(())
+    }
+
+    /// A new draft: the version `base`, followed by the bytes that this draft has appended to its own version.
+    pub async fn rebased(&self, volume: &Volume, base: Arc<Version>) -> Result<Draft> {
+        let mut draft = Draft::new(base);
+        for start in (self.base.size()..self.size).step_by(BLOCK as usize) {
+            draft.write(volume, draft.size, &self.read(volume, start, BLOCK).await?).await?;
+        }
+        Ok(draft)
+    }
+
+    fn local(&mut self, volume: &Volume) -> io::Result<&fs::File> {
+        let local = self.local.take().map_or_else(|| tempfile::tempfile_in(&volume.scratch), Ok)?;
+        Ok(self.local.insert(local))
+    }
+}

@@ -1,0 +1,81 @@
+//! An errno is all that a program can be told. Where that says too little, the log has the rest.
+
+use fuser::Errno;
+use tablestack_client::Error;
+use tablestack_client::files::Unreadable;
+use tablestack_protocol::Refusal;
+use tablestack_protocol::files::FileError;
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+#[derive(Debug)]
+pub enum Failure {
+    Plain(Errno),
+    Cluster(Error),
+}
+
+impl Failure {
+    /// Whether the name has gone, or leads to something else now.
+    pub fn is_stale(&self) -> bool {
+        use FileError::{Changed, IsADirectory, NotADirectory, NotFound};
+        matches!(self.refusal(), Some(Changed(_) | NotFound(_) | NotADirectory(_) | IsADirectory(_)))
+    }
+
+    pub fn refusal(&self) -> Option<FileError> {
+        let Failure::Cluster(error) = self else { return None };
+        error.named()
+    }
+
+    /// Whether another version has taken the place of the one that was being read or changed.
+    pub fn was_replaced(&self) -> bool {
+        let Failure::Cluster(error) = self else { return false };
+        matches!(error.named(), Some(FileError::Changed(_))) || has_changed_while_read(error)
+    }
+
+    pub fn report(self) -> Errno {
+        let error = match self {
+            Failure::Plain(errno) => return errno,
+            Failure::Cluster(error) => error,
+        };
+        if let Some(error) = error.named() {
+            return of_file(&error);
+        }
+        tracing::warn!("{error}");
+        match error {
+            Error::Refused(Refusal::Full(_)) => Errno::ENOSPC,
+            Error::Refused(Refusal::Forbidden { .. }) | Error::Rejected(_) => Errno::EACCES,
+            error if has_changed_while_read(&error) => Errno::ESTALE,
+            Error::Local(error) => error.into(),
+            _ => Errno::EIO,
+        }
+    }
+}
+
+fn has_changed_while_read(error: &Error) -> bool {
+    matches!(error.named(), Some(Unreadable::Changed(_)))
+}
+
+fn of_file(error: &FileError) -> Errno {
+    match error {
+        FileError::NotFound(_) => Errno::ENOENT,
+        FileError::Exists(_) => Errno::EEXIST,
+        FileError::NotADirectory(_) => Errno::ENOTDIR,
+        FileError::IsADirectory(_) => Errno::EISDIR,
+        FileError::IntoItself { .. } => Errno::EINVAL,
+        FileError::Root => Errno::EPERM,
+        FileError::Changed(_) => Errno::ESTALE,
+        FileError::NotEmpty(_) => Errno::ENOTEMPTY,
+    }
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Failure {
+        Failure::Plain(errno)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Cluster(error)
+    }
+}

@@ -1,0 +1,78 @@
+//! The cluster's files as a folder, for tools that know nothing of it.
+//!
+//! The cluster's files never change; they are only replaced, atomically. So a file that is being written here is a
+//! *draft* on the local disk, and `close` or `fsync` saves it as the file's next version. A file's name is looked
+//! up in the cluster at every open, so whoever opens it next gets that version. This is close-to-open consistency,
+//! as in NFS.
+//!
+//! - `requests` takes what Linux asks, and answers.
+//! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows.
+//! - `file` is one file: opening, writing and saving it. Its bytes are in its `draft`, or in the `cache`.
+//! - `attributes` are what `stat` says, and `errors` chooses each errno.
+
+mod attributes;
+mod cache;
+mod draft;
+mod entries;
+mod errors;
+mod file;
+mod names;
+mod requests;
+
+use cache::Cache;
+use entries::Entries;
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use parking_lot::Mutex;
+use requests::Requests;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tablestack_client::Client;
+use tokio::sync::RwLock;
+
+pub struct Settings {
+    /// Where drafts are kept.
+    pub scratch: PathBuf,
+    /// For blocks that have been read, or soon will be.
+    pub cache_bytes: usize,
+    pub read_only: bool,
+    /// Lets every user of the machine use it, with the rights of whoever mounted it.
+    pub allow_other: bool,
+}
+
+/// What all requests share.
+struct Volume {
+    client: Client,
+    scratch: PathBuf,
+    cache: Cache,
+    entries: Mutex<Entries>,
+    /// Shared by whoever sends a path to the cluster, so that no rename from here changes it on the way.
+    /// A file's own lock is taken first.
+    paths: RwLock<()>,
+}
+
+/// A folder that is mounted. Requests wait until it is [served](Mount::serve).
+pub struct Mount(Session<Requests>);
+
+impl Mount {
+    /// Requests will be answered on the present runtime.
+    pub fn new(client: Client, folder: &Path, settings: Settings) -> io::Result<Mount> {
+        let Settings { scratch, cache_bytes, read_only, allow_other } = settings;
+        let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
+        let volume = Arc::new(Volume { client, scratch, cache, entries, paths: RwLock::new(()) });
+        let mut config = Config::default();
+        config.mount_options = vec![MountOption::FSName("tablestack".into()), MountOption::NoAtime];
+        config.mount_options.extend(read_only.then_some(MountOption::RO));
+        config.acl = if allow_other { SessionACL::All } else { SessionACL::Owner };
+        Session::new(Requests::new(volume), folder, &config).map(Mount)
+    }
+
+    pub fn unmounter(&mut self) -> SessionUnmounter {
+        self.0.unmount_callable()
+    }
+
+    /// Blocks until the folder has been unmounted, and its last file closed.
+    pub fn serve(self) -> io::Result<()> {
+        self.0.run()
+    }
+}

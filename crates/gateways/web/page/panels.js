@@ -1,0 +1,174 @@
+// The panels that follow the cluster by themselves. Each is a query, and a way to draw its rows.
+//
+// None of these queries reads a task's row, so they cost the same however many tasks there are.
+
+import { Chart } from "./chart.js";
+import { Panel, clock, count, duration, empty, make, moment, total, whole } from "./kit.js";
+
+/** Partitions close a second at their next tick, so the last ones are not yet whole. */
+const UNFINISHED_SECONDS = 2;
+/** A job's time left is judged by its progress in this long. */
+const PACE_SECONDS = 30;
+const MAX_JOBS = 50;
+const MAX_CELLS = 2500;
+const MAX_STORES_LISTED = 24;
+/** Stores are asked one after another, so a replica that keeps up may still seem a few entries behind. */
+const LAGGING = 100;
+
+export const NOW = "select now() as now";
+
+export const WORKERS = `select state, slots, busy, count(*) as workers
+from workers group by state, slots, busy`;
+
+export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped,
+  submitted_at, finished_at
+from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
+
+export const EVENTS = `select at, kind, subject, detail, partition_id
+from events where kind <> 'directory_spread' order by at desc limit 30`;
+
+export const PARTITIONS = `select p.partition_id, p.kind, p.leader,
+  string_agg(r.node || ' ' || r.role, ',' order by r.node) as replicas,
+  count(*) filter (where r.voter and r.role in ('leader', 'follower', 'candidate')) as voting,
+  p.voters, p.lacks_copies, p.moving_to, max(r.missing) as lag,
+  min(r.node || ' is short of ' || r.short_of) as shortage
+from partitions p join replicas r on r.partition_id = p.partition_id
+group by p.partition_id, p.kind, p.leader, p.voters, p.lacks_copies, p.moving_to
+order by p.partition_id`;
+
+export const activityQuery = (seconds) => `select at, sum(done) as done, sum(messages) as messages, sum(busy) as busy
+from activity where at > now() - interval '${seconds + 5} seconds'
+group by at order by at`;
+
+export const panels = Object.fromEntries(
+  ["tasks", "messages", "slots", "jobs", "workers", "partitions", "events"].map((id) => [id, new Panel(id)]),
+);
+panels.jobs.query = JOBS;
+panels.workers.query = WORKERS;
+panels.partitions.query = PARTITIONS;
+panels.events.query = EVENTS;
+
+const charts = { done: new Chart(panels.tasks), messages: new Chart(panels.messages), busy: new Chart(panels.slots) };
+const isPresent = ({ state }) => ["active", "set aside", "draining"].includes(state);
+
+export function drawActivity(rows, now, seconds, workers) {
+  const first = Math.floor(now) - UNFINISHED_SECONDS - seconds;
+  const bySecond = new Map(rows.map((row) => [moment(row.at), row]));
+  const slots = total(workers.filter(isPresent), (row) => row.workers * row.slots);
+  const share = (busy) => (slots ? `${Math.min(Math.round((100 * busy) / slots), 100)}% of ${whole(slots)}` : "no workers");
+  for (const [column, chart] of Object.entries(charts)) {
+    const values = Array.from({ length: seconds + 1 }, (_, at) => bySecond.get(first + at)?.[column] ?? 0);
+    chart.panel.query = activityQuery(seconds);
+    chart.draw(first, values, column === "busy" && share);
+  }
+}
+
+/** For each running job, how many of its tasks had ended at some recent moments. */
+let paces = new Map();
+/** Marks what rests on the submitter's estimate. */
+const about = (job) => (!job.sealed && job.expected_tasks !== null ? "about " : "");
+
+export function drawJobs(jobs, now) {
+  const earlier = paces;
+  paces = new Map();
+  const timing = (job) => {
+    const [began, ended] = [moment(job.submitted_at), job.done + job.failed + job.skipped];
+    if (job.state !== "running") return job.finished_at ? `took ${duration(moment(job.finished_at) - began)}` : "";
+    const recent = (earlier.get(job.job + began) ?? []).filter(({ at }) => at > now - PACE_SECONDS);
+    paces.set(job.job + began, [...recent, { at: now, ended }]);
+    const since = recent[0]?.at < now - 5 ? recent[0] : { at: began, ended: 0 };
+    const pace = (ended - since.ended) / (now - since.at);
+    if (job.expected_tasks === null) return make("span.quiet", "still growing");
+    return pace > 0 ? `${about(job)}${duration((job.expected_tasks - ended) / pace)} left` : "none ended lately";
+  };
+  const row = (job) => {
+    const all = job.expected_tasks ?? job.tasks;
+    const part = (name) => job[name] > 0 && make(`i.${name}`, { style: { width: `${(100 * job[name]) / all}%` } });
+    const names = ["done", "running", "failed", "skipped"];
+    const title = [`${whole(job.tasks)} saved`, ...names.map((name) => `${whole(job[name])} ${name}`)].join(", ");
+    return make("tr",
+      make("td.name", { title: job.job }, job.job),
+      make("td", make(`span.pill.${job.state}`, job.state)),
+      make("td.fill", make("div.bar", { title }, names.map(part))),
+      make("td.number.counts", whole(job.done), make("span.quiet", ` / ${about(job)}${whole(all)}`)),
+      make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),
+      make("td.number.timing", timing(job)));
+  };
+  const running = jobs.filter((job) => job.state === "running").length;
+  const note = `${running} running` + (jobs.length === MAX_JOBS ? `, of the latest ${MAX_JOBS}` : "");
+  panels.jobs.show(note, jobs.length ? make("table", jobs.map(row)) : empty("No jobs yet. Start one with tablestack run."));
+}
+
+/** A square for each worker, the busiest first. With very many, each stands for several. */
+export function drawWorkers(groups) {
+  const load = (group) => (isPresent(group) ? group.busy / group.slots : -1);
+  const shown = groups.filter(({ state }) => state !== "left").sort((a, b) => load(b) - load(a));
+  const all = total(shown, (group) => group.workers);
+  const each = Math.ceil(all / MAX_CELLS);
+  const cells = shown.flatMap((group) => {
+    const title = `${count(group.workers, "worker")}, ${group.state}, with ${group.busy} of ${group.slots} slots busy`;
+    const cell = () => make(`i.${group.state}`, { title, style: { "--load": `${Math.round(100 * Math.max(load(group), 0))}%` } });
+    return Array.from({ length: Math.ceil(group.workers / each) }, cell);
+  });
+  const side = Math.min(Math.max(Math.floor(Math.sqrt(44_000 / cells.length)), 4), 30);
+  const tally = (state) => total(shown.filter((group) => group.state === state), (group) => group.workers);
+  const note = ["active", "set aside", "draining", "lost"].filter(tally).map((state) => `${whole(tally(state))} ${state}`).join(", ");
+  const legend = make("p.legend", "idle", make("i.ramp"), "full", each > 1 && make("span", `a square is ${each} workers`));
+  const grid = make("div.cells", { style: { "--side": `${side}px` } }, cells);
+  panels.workers.show(note, all ? [grid, legend] : empty("No workers. Start one with tablestack worker."));
+}
+
+export function drawEvents(events) {
+  const row = ({ at, kind, subject, detail, partition_id }) => {
+    const words = kind === "election" ? `${subject} leads partition ${partition_id}` : [subject, detail].filter(Boolean).join(": ");
+    return make("tr", { title: words },
+      make("td.quiet", clock(moment(at))),
+      make(`td.kind.${kind}`, kind.replaceAll("_", " ")),
+      make("td.fill.clip", words));
+  };
+  panels.events.show("", events.length ? make("table", events.map(row)) : empty("Nothing has happened yet."));
+}
+
+/** The stores' names, in order. */
+let ranks = [];
+
+/** Returns the numbers of the partitions that are down, those that lack a replica or a leader, and any shortage. */
+export function drawPartitions(partitions) {
+  const stores = new Map();
+  for (const partition of partitions) {
+    partition.replicas = partition.replicas.split(",").map((replica) => replica.split(" "));
+    partition.health = 2 * partition.voting <= partition.voters ? "down"
+      : !partition.leader || partition.voting < partition.voters || partition.lacks_copies ? "weak" : "well";
+    for (const [node, role] of partition.replicas) {
+      const store = stores.get(node) ?? stores.set(node, { node, leads: 0, isUp: false }).get(node);
+      store.leads += node === partition.leader;
+      store.isUp ||= role !== "down";
+    }
+  }
+  ranks = [...stores.keys()].sort((a, b) => numberOf(a) - numberOf(b));
+  const listed = [...stores.values()].sort((a, b) => a.isUp - b.isUp || numberOf(a.node) - numberOf(b.node));
+  const chips = listed.slice(0, MAX_STORES_LISTED).map(({ node, leads, isUp }) =>
+    make("span.chip", dot(node, isUp ? "leader" : "down"), node, isUp ? make("span.quiet", `leads ${leads}`) : make("span.bad", "down")));
+  const more = listed.length > chips.length && make("span.quiet", `and ${listed.length - chips.length} more`);
+  const key = make("span.key", dot("", "leader"), "leader", dot("", "follower"), "follower", dot("", "recovering"), "catching up");
+  const note = `${whole(partitions.length)} on ${count(stores.size, "store")}`;
+  panels.partitions.show(note, make("div.chips", chips, more, key), make("div.tiles", partitions.map(tile)));
+  const that = (health) => partitions.filter((it) => it.health === health).map((it) => it.partition_id);
+  return { down: that("down"), weak: that("weak"), shortage: partitions.find((it) => it.shortage)?.shortage };
+}
+
+function tile({ partition_id, kind, leader, replicas, lag, health, moving_to }) {
+  const title = [...replicas.map((replica) => replica.join(": ")), moving_to && `moving to ${moving_to}`].filter(Boolean).join("\n");
+  return make(`div.tile.${health}`, { title },
+    make("div", make("span", make("b", `${partition_id}`), make("span.quiet", ` ${kind}`)), make("span.dots", replicas.map(([node, role]) => dot(node, role)))),
+    make("div", make("span.clip", health === "down" ? "no majority" : (leader ?? "electing")),
+      health !== "down" && make(lag > LAGGING ? "span.lagging" : "span.quiet", moving_to ? "moving" : `lag ${whole(lag ?? 0)}`)));
+}
+
+const numberOf = (node) => Number(node.match(/\d+$/)?.[0] ?? 0);
+
+/** Each store has a hue of its own, and none has red, which means trouble. */
+function dot(node, role) {
+  const hue = 130 + ((125 + (205 * ranks.indexOf(node)) / ranks.length) % 205);
+  return make(`i.dot.${role}`, { style: node ? { "--store": `oklch(0.66 0.15 ${hue})` } : {} });
+}

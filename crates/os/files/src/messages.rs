@@ -1,0 +1,76 @@
+//! What partitions tell each other about names.
+
+use crate::tables::{Asker, Demand, Key, Need, TxnTimestamp};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tablestack_engine::Message;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{Node, Spread};
+use tablestack_protocol::procedure::ServiceId;
+use tablestack_protocol::procedures::FILES;
+use tablestack_protocol::{Inode, PartitionId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FileMessage {
+    Borrow(Key, Demand),
+    /// An exclusive loan moves the node; a shared one copies it.
+    Lend {
+        key: Key,
+        exclusive: bool,
+        node: Option<Node>,
+    },
+    Recall(Key, TxnTimestamp),
+    /// Brings the node back, if the loan was exclusive.
+    Return(Key, Option<Node>),
+    /// Asks a name's home to lend it to these partitions.
+    Offer(Key, Vec<PartitionId>),
+
+    /// Asks a name's home for a copy.
+    LookUp(Key, Asker),
+    Found {
+        asker: Asker,
+        directory: Inode,
+        file: Option<(Inode, Content)>,
+    },
+    /// Gives the receiver a read lock on a directory. It comes before the first copy of a name from that directory.
+    ReadLock(Inode),
+    RecallReadLock(Inode),
+    ReturnReadLock(Inode),
+
+    /// Asks a name's home for an intent.
+    Prepare(Key, Need, Asker),
+    /// Grants it, and moves the node. A `Return` ends it.
+    Prepared {
+        asker: Asker,
+        key: Key,
+        node: Option<Node>,
+    },
+    /// A loan will follow instead.
+    Denied(Asker),
+    /// Makes an intent an ordinary exclusive loan.
+    KeepAsLoan(Key),
+
+    Spread(Inode, Arc<Spread>),
+    /// The directory has been deleted: free what it held.
+    Purge(Inode),
+    /// The next step of a purge, which a partition sends to itself.
+    ContinuePurge(Inode),
+    /// Answers an unsafe recovery: the sender has given back all that it had borrowed from the receiver.
+    Recounted,
+}
+
+impl FileMessage {
+    /// The name and node, if this message has the only copy of one.
+    pub fn into_moving_node(self) -> Option<(Key, Node)> {
+        match self {
+            FileMessage::Lend { key, exclusive: true, node }
+            | FileMessage::Prepared { key, node, .. }
+            | FileMessage::Return(key, node) => Some((key, node?)),
+            _ => None,
+        }
+    }
+}
+
+impl Message for FileMessage {
+    const TO: ServiceId = FILES;
+}

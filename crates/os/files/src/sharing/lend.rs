@@ -1,0 +1,143 @@
+//! The home's side of a loan.
+//!
+//! Conflicts are settled by wound-wait (Rosenkrantz, Stearns and Lewis, 1978). Requests are served in the order of
+//! their timestamps, and the home's own lock requests rank among them. An older request takes the row from a younger
+//! holder, and a younger request waits. Unlike in the paper, the wounded transaction is not restarted: it has written
+//! nothing yet, so it only gives up that row and asks for it again.
+
+use super::purge::destroy;
+use crate::messages::FileMessage;
+use crate::tables::{Demand, Files, Key, Lent, Need, TxnTimestamp};
+use tablestack_engine::{OrBroken, Txn};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::files::Node;
+
+impl Lent {
+    fn conflicts_with(&self, exclusive: bool) -> bool {
+        !self.holders.is_empty() && (self.exclusive || exclusive)
+    }
+}
+
+impl Files {
+    /// Whether anybody holds or awaits a name that is at home here.
+    pub(super) fn is_contested(&self, key: &Key) -> bool {
+        self.lent.contains(key) || self.demand(key).is_some()
+    }
+
+    pub(crate) fn on_borrow(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, demand: Demand) {
+        if self.recounting.contains(&borrower) || self.redirect_borrower(txn, borrower, &key) {
+            return;
+        }
+        // The common case: nobody else wants the row, so there are no requests to rank.
+        if !self.is_contested(&key) {
+            let node = self.names.entries().get(&key);
+            let exclusive = demand.need.is_exclusive(node.is_some());
+            if !(exclusive && self.is_read_locked(key.directory, node)) {
+                return self.lend(txn, key, node.cloned(), borrower, exclusive);
+            }
+        }
+        let lent = self.lent.get_or_insert_with(&key, Lent::default);
+        // A request from a holder has crossed with its loan, and is dropped. The holder asks again if it needs more.
+        // An intent serves only its own commit.
+        if lent.is_intent || !lent.holders.contains(&borrower) {
+            lent.requests.retain(|&(asker, _)| asker != borrower);
+            let position = lent.requests.partition_point(|(_, other)| other.timestamp < demand.timestamp);
+            lent.requests.insert(position, (borrower, demand));
+            self.touched.push(key);
+        }
+    }
+
+    pub(crate) fn on_return(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, node: Option<Node>) {
+        let Some(lent) = self.lent.get_mut(&key).filter(|lent| lent.holders.contains(&borrower)) else {
+            return self.salvage(borrower, key, node);
+        };
+        lent.holders.retain(|holder| *holder != borrower);
+        lent.exclusive = false;
+        lent.is_intent = false;
+        let (is_asked_for, is_back, purged) =
+            (!lent.requests.is_empty(), lent.holders.is_empty(), lent.purged);
+        if is_asked_for || self.demand(&key).is_some() {
+            self.touched.push(key.clone());
+        } else if is_back {
+            self.lent.remove(&key);
+        }
+        match node {
+            Some(node) if purged => destroy(txn, node),
+            Some(node) => _ = self.names.write(&key, Some(node)),
+            None => {}
+        }
+    }
+
+    /// Takes back a name that is not on record as lent to `borrower`, as happens after an unsafe recovery, unless others
+    /// are using it. If both sides have the row, the one that had no unsafe recovery has the later copy.
+    fn salvage(&mut self, borrower: PartitionId, key: Key, node: Option<Node>) {
+        let is_free = self.lent.get(&key).is_none_or(|lent| lent.holders.is_empty() && !lent.purged);
+        let is_later = self.recounting.contains(&borrower) || !self.names.entries().contains(&key);
+        if node.is_some() && is_free && is_later {
+            self.names.write(&key, node);
+            self.touched.push(key);
+        }
+    }
+
+    /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
+    pub(crate) fn settle_lending(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
+        if own.is_some_and(|own| own.need == Need::Write)
+            && self.is_read_locked(key.directory, self.names.entries().get(key))
+        {
+            self.recall_read_lock(txn, key.directory);
+        }
+        while let Some(lent) = self.lent.get(key) {
+            let next = lent.requests.first().copied();
+            if next.is_none() && lent.holders.is_empty() {
+                self.lent.remove(key);
+                return;
+            }
+            let node = self.names.entries().get(key);
+            let exists = node.is_some();
+            let own_is_first =
+                own.filter(|own| next.is_none_or(|(_, theirs)| own.timestamp < theirs.timestamp));
+            if let Some(own) = own_is_first.filter(|own| lent.conflicts_with(own.need.is_exclusive(exists))) {
+                return self.recall(txn, key, own.timestamp);
+            }
+            let Some((borrower, demand)) = next else { return };
+            let exclusive = demand.need.is_exclusive(exists);
+            if own_is_first.is_some_and(|own| exclusive || own.need.is_exclusive(exists)) {
+                return;
+            }
+            if lent.conflicts_with(exclusive) {
+                return self.recall(txn, key, demand.timestamp);
+            }
+            if exclusive && self.is_read_locked(key.directory, node) {
+                return self.recall_read_lock(txn, key.directory);
+            }
+            self.lend(txn, key.clone(), node.cloned(), borrower, exclusive);
+        }
+    }
+
+    fn lend(&mut self, txn: &mut Txn, key: Key, node: Option<Node>, borrower: PartitionId, exclusive: bool) {
+        let lent = self.lent.get_or_insert_with(&key, Lent::default);
+        lent.requests.retain(|&(asker, _)| asker != borrower);
+        lent.requests.shrink_to_fit();
+        lent.holders.push(borrower);
+        lent.exclusive = exclusive;
+        lent.recalled = None;
+        let (directory, is_new_name) = (key.directory, exclusive && node.is_none());
+        if exclusive && node.is_some() {
+            self.names.write(&key, None);
+        }
+        txn.send(borrower, &FileMessage::Lend { key, exclusive, node });
+        if is_new_name {
+            self.count_visit(txn, directory);
+        }
+    }
+
+    fn recall(&mut self, txn: &mut Txn, key: &Key, timestamp: TxnTimestamp) {
+        let Some(lent) = self.lent.get_mut(key).or_broken("a name that is recalled is lent") else { return };
+        if !lent.is_intent && lent.recalled.is_none_or(|earlier| timestamp < earlier) {
+            lent.recalled = Some(timestamp);
+            for holder in lent.holders.clone() {
+                txn.send(holder, &FileMessage::Recall(key.clone(), timestamp));
+            }
+        }
+    }
+}

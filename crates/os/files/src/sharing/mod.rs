@@ -1,0 +1,72 @@
+//! How partitions share names.
+//!
+//! A row is at any moment either readable on several partitions or writable on one, like a cache line. A partition
+//! [borrows](borrow) the rows that its transactions miss, and their homes [lend](lend) them. When two transactions want
+//! one row the older gets it, and the younger has nothing to undo.
+//!
+//! A loan is too costly for a name that one task uses once. To read the file, that task gets a [copy](copies) instead,
+//! and a [read lock](read_locks) on the whole directory keeps the copy valid. To change the name, its commit has an
+//! [intent](intents) at the home. If either fails, the task borrows. Names that many tasks are about to read are lent
+//! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge).
+
+mod ahead;
+mod borrow;
+mod copies;
+mod intents;
+mod lend;
+mod purge;
+mod read_locks;
+mod recount;
+mod spread;
+
+pub(crate) use ahead::likely_readers;
+pub(crate) use intents::release;
+pub(crate) use purge::destroy;
+
+use crate::messages::FileMessage;
+use crate::tables::{Files, take_distinct};
+use tablestack_engine::{Handle, Sender, Txn};
+
+impl Handle<Files> for FileMessage {
+    fn handle(self, files: &mut Files, txn: &mut Txn, Sender { partition: from, .. }: Sender) {
+        match self {
+            FileMessage::Borrow(key, demand) => files.on_borrow(txn, from, key, demand),
+            FileMessage::Lend { key, exclusive, node } => files.on_lend(txn, from, key, exclusive, node),
+            FileMessage::Recall(key, timestamp) => files.on_recall(key, timestamp),
+            FileMessage::Return(key, node) => files.on_return(txn, from, key, node),
+            FileMessage::Offer(key, readers) => files.offer(txn, key, &readers),
+
+            FileMessage::LookUp(key, asker) => files.on_look_up(txn, from, key, asker),
+            FileMessage::Found { asker, directory, file } => {
+                files.on_found(txn, from, asker, directory, file)
+            }
+            FileMessage::ReadLock(directory) => files.on_read_lock(from, directory, txn.ticks()),
+            FileMessage::RecallReadLock(directory) => files.return_read_lock(txn, from, directory),
+            FileMessage::ReturnReadLock(directory) => files.on_read_lock_return(from, directory),
+
+            FileMessage::Prepare(key, need, asker) => files.on_prepare(txn, from, key, need, asker),
+            FileMessage::Prepared { asker, key, node } => files.on_prepared(txn, from, asker, key, node),
+            FileMessage::Denied(asker) => files.on_denied(asker),
+            FileMessage::KeepAsLoan(key) => files.on_keep_as_loan(from, key),
+
+            FileMessage::Spread(directory, spread) => files.on_spread(directory, spread),
+            FileMessage::Purge(directory) => files.begin_purge(txn, directory),
+            FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
+            FileMessage::Recounted => files.end_recount(txn, from),
+        }
+    }
+}
+
+impl Files {
+    /// Asks for, lends, recalls and returns what this entry's changes call for. It comes last, so that
+    /// a row which has just arrived is used before it can leave again.
+    pub(crate) fn settle_loans(&mut self, txn: &mut Txn) {
+        self.unsettled.append(&mut self.touched);
+        for key in take_distinct(&mut self.unsettled) {
+            let (home, demand) = (self.home(&key), self.demand(&key));
+            let is_at_home = home == txn.here();
+            self.settle_lending(txn, &key, demand.filter(|_| is_at_home));
+            self.settle_borrowing(txn, &key, home, demand.filter(|_| !is_at_home));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Freeing what a deleted directory held.
+//!
+//! Deleting a directory removes one row, after which no path reaches the rest. The rows below it are freed a few at a
+//! time, on whichever partitions have them.
+
+use crate::messages::FileMessage;
+use crate::tables::{Files, Key, in_directory};
+use tablestack_engine::Txn;
+use tablestack_protocol::Inode;
+use tablestack_protocol::files::Node;
+
+const NAMES_A_STEP: usize = 1024;
+
+/// Frees a node that no longer has a name.
+pub(crate) fn destroy(txn: &mut Txn, node: Node) {
+    match node.content {
+        Some(content) => txn.free([content]),
+        None => txn.send(node.inode.maker(), &FileMessage::Purge(node.inode)),
+    }
+}
+
+impl Files {
+    pub(crate) fn begin_purge(&mut self, txn: &mut Txn, directory: Inode) {
+        let here = txn.here();
+        self.visits.remove(&directory);
+        if let Some(spread) = self.spreads.remove(&directory) {
+            for &partition in spread.over.iter().filter(|&&other| directory.maker() == here && other != here)
+            {
+                txn.send(partition, &FileMessage::Purge(directory));
+            }
+            // The directory's names now have their home at its maker. If that is this partition, no loan will come to
+            // wake the transactions that wait for them.
+            self.touch_lock_requests_in(directory);
+        }
+        txn.send(here, &FileMessage::ContinuePurge(directory));
+    }
+
+    pub(crate) fn continue_purge(&mut self, txn: &mut Txn, directory: Inode) {
+        let first = Key::first_in(directory);
+        let nodes = self.names.remove_some(directory, NAMES_A_STEP);
+        txn.spend(nodes.len());
+        nodes.into_iter().for_each(|node| destroy(txn, node));
+
+        if in_directory(self.names.entries(), &first).next().is_some() {
+            return txn.send(txn.here(), &FileMessage::ContinuePurge(directory));
+        }
+        for key in in_directory(&self.lent, &first).map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            if let Some(lent) = self.lent.get_mut(&key) {
+                lent.purged = true;
+            }
+        }
+        self.forget_read_lock(directory);
+    }
+}

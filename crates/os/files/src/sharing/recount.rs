@@ -1,0 +1,71 @@
+//! Starting afresh with loans after an unsafe recovery, in which a partition may have forgotten some.
+//!
+//! The recovered partition and each other one give back all that they have borrowed from each other, and say so. Each
+//! then writes off whatever it still thinks the other holds. Until the other's answer comes, the recovered partition
+//! takes no request and no loan from the other, since those may belong to the past that it has lost. Nor does it ask
+//! for any, since the return of an old loan would be taken for that of the new one.
+//!
+//! A name whose only copy was lost is gone. One whose last change was lost is back as it was before.
+
+use crate::messages::FileMessage;
+use crate::tables::{Files, Key, Lent, Loan, LoanState};
+use tablestack_engine::Txn;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::planted::Bug;
+
+impl Files {
+    pub(crate) fn begin_recount(&mut self, txn: &mut Txn) {
+        self.inodes_made = self.inodes_made.max(txn.serials_skipped());
+        self.recounting.extend(txn.other_partitions());
+        self.give_up_loans(txn, |_| true);
+        self.give_up_intents(txn, |_| true);
+        self.drop_read_locks(|_| true);
+        self.revise_lent(|lent| lent.requests.clear());
+    }
+
+    /// The other partition has had an unsafe recovery, and has given back all the loans that it remembers.
+    pub(crate) fn answer_recount(&mut self, txn: &mut Txn, recovered: PartitionId) {
+        self.recounting.insert(recovered);
+        self.end_recount(txn, recovered);
+        txn.send(recovered, &FileMessage::Recounted);
+    }
+
+    pub(crate) fn end_recount(&mut self, txn: &mut Txn, other: PartitionId) {
+        if !self.recounting.remove(&other) {
+            return;
+        }
+        self.give_up_loans(txn, |loan| loan.lender == other);
+        self.give_up_intents(txn, |home| home == other);
+        self.drop_read_locks(|home| home == other);
+        self.stop_all_looking();
+        if Bug::SkipRecount.is_planted() {
+            return;
+        }
+        self.write_off_read_locks(other);
+        self.revise_lent(|lent| {
+            lent.holders.retain(|holder| *holder != other);
+            lent.requests.retain(|(asker, _)| *asker != other);
+            lent.exclusive &= !lent.holders.is_empty();
+            lent.is_intent &= lent.exclusive;
+        });
+    }
+
+    fn revise_lent(&mut self, revise: impl Fn(&mut Lent)) {
+        let keys: Vec<Key> = self.lent.iter().map(|(key, _)| key.clone()).collect();
+        keys.iter().for_each(|key| self.lent.get_mut(key).into_iter().for_each(&revise));
+        self.touched.extend(keys);
+    }
+
+    /// Returns or cancels the loans that `which` picks. Rows that are still needed are asked for again as the entry
+    /// ends.
+    fn give_up_loans(&mut self, txn: &mut Txn, which: impl Fn(&Loan) -> bool) {
+        let loans = self.names.loans().iter().filter(|(_, loan)| which(loan));
+        for (key, loan) in loans.cloned().collect::<Vec<_>>() {
+            match loan.state {
+                LoanState::Held(_) => self.give_back(txn, &key),
+                LoanState::Asked(_) => _ = self.names.write_loan(&key, None),
+            }
+            self.touched.push(key);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Spreading a directory. When other partitions make most of its names, new names get their homes by hash, over all the
+//! work partitions.
+//!
+//! No row moves. The names in use stay where they are, listed by hash, and every other name gets its home from its
+//! hash. The partition that made the directory drops requests for names that are no longer its own: news of the spread
+//! is already on the stream to each asker, which then asks again.
+
+use crate::messages::FileMessage;
+use crate::tables::{Files, Key, in_directory};
+use smol_str::ToSmolStr;
+use std::sync::Arc;
+use tablestack_engine::Txn;
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::files::Spread;
+use tablestack_protocol::ids::stable_hash;
+use tablestack_protocol::{Inode, PartitionId};
+
+/// A directory with more names than this does not spread, since every partition keeps four bytes for each that stays.
+const MAX_STAYING: usize = 64 << 10;
+
+impl Files {
+    /// Notes that another partition has borrowed a name that does not exist yet.
+    pub(crate) fn count_visit(&mut self, txn: &mut Txn, directory: Inode) {
+        if directory.maker() != txn.here() || self.spreads.contains(&directory) {
+            return;
+        }
+        if directory == Inode::ROOT {
+            self.visits.get_or_insert_with(&directory, || 0);
+        }
+        // A request may arrive after its directory has been purged, and nothing would undo a spread then.
+        let Some(visits) = self.visits.get_mut(&directory) else { return };
+        *visits = visits.saturating_add(1);
+        let visits = *visits;
+        if visits < Spread::AFTER_VISITS || !visits.is_power_of_two() {
+            return;
+        }
+        let first = Key::first_in(directory);
+        let names = in_directory(self.names.entries(), &first).map(|(key, _)| key);
+        let names = names.chain(in_directory(&self.lent, &first).map(|(key, _)| key));
+        let limit = MAX_STAYING.min(2 * visits as usize);
+        let staying: Vec<u32> = names.take(limit + 1).map(|key| stable_hash(&key.name) as u32).collect();
+        if staying.len() <= limit {
+            self.spread(txn, directory, staying);
+        }
+    }
+
+    fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
+        staying.sort_unstable();
+        let spread = Arc::new(Spread { over: txn.map().of_kind(PartitionKind::Work).collect(), staying });
+        let here = txn.here();
+        for &partition in spread.over.iter().filter(|&&partition| partition != here) {
+            txn.send(partition, &FileMessage::Spread(directory, spread.clone()));
+        }
+        txn.log_event(
+            "directory_spread",
+            directory.to_smolstr(),
+            format!("over {} partitions", spread.over.len()),
+        );
+        self.visits.remove(&directory);
+        self.spreads.insert(directory, spread);
+    }
+
+    /// Whether a request has come to the directory's maker for a name that lives elsewhere.
+    pub(crate) fn redirect_borrower(&mut self, txn: &mut Txn, borrower: PartitionId, key: &Key) -> bool {
+        if key.directory.maker() != txn.here() || self.home(key) == txn.here() {
+            return false;
+        }
+        if let Some(spread) =
+            self.spreads.get(&key.directory).filter(|spread| !spread.over.contains(&borrower))
+        {
+            txn.send(borrower, &FileMessage::Spread(key.directory, spread.clone()));
+        }
+        true
+    }
+
+    pub(crate) fn on_spread(&mut self, directory: Inode, spread: Arc<Spread>) {
+        let misdirected = in_directory(self.names.loans(), &Key::first_in(directory))
+            .filter(|(key, loan)| loan.held().is_none() && loan.lender != spread.home(directory, &key.name));
+        for key in misdirected.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.names.write_loan(&key, None);
+            self.touched.push(key);
+        }
+        self.spreads.insert(directory, spread);
+        self.touch_lock_requests_in(directory);
+    }
+}

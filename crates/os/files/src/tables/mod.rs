@@ -1,0 +1,167 @@
+//! The file service's tables, and the questions that every part of it asks of them.
+
+mod key;
+mod loans;
+mod names;
+mod path_cache;
+mod recent;
+mod waiting;
+
+pub(crate) use key::take_distinct;
+pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
+pub(crate) use loans::IDLE_DIRECTORY_TICKS;
+pub use loans::{Held, Lent, Loan, LoanState, ReadLock, Readers};
+pub use names::Names;
+pub(crate) use path_cache::{PathCache, ReadSet};
+pub(crate) use waiting::ParkedCalls;
+pub use waiting::{Asker, FileCopy, Input, Intent, IntentState, LockRequest, Parked, Purpose, Woken};
+
+use recent::Recent;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tablestack_protocol::files::{Node, Spread};
+use tablestack_protocol::planted::Bug;
+use tablestack_protocol::{Inode, PartitionId};
+use tablestack_tables::{Tables, Tree};
+
+/// The file service's counters.
+#[derive(Clone, Default, Tables)]
+#[variables(name = "namespace")]
+pub struct Files {
+    #[tables]
+    pub names: Names,
+    /// The names whose home the partition is, and that others hold or have asked for.
+    #[table(name = "lent_names", key(..))]
+    pub lent: Tree<Key, Lent>,
+    /// The directories on which other partitions hold read locks, and those whose read locks were recalled.
+    #[table(name = "read_locked_directories", key(directory))]
+    pub read_locked: Tree<Inode, Readers>,
+    /// The transactions that wait for names.
+    #[table(name = "parked_transactions", key(..))]
+    pub parked: Tree<TxnTimestamp, Parked>,
+    /// The names that each parked transaction has missed. A request keeps its name from younger transactions.
+    #[table(key(.., ..))]
+    pub lock_requests: Tree<(Key, TxnTimestamp), LockRequest>,
+    /// The directories whose new names have their homes by hash.
+    #[table(name = "spread_directories", key(directory))]
+    pub spreads: Tree<Inode, Arc<Spread>>,
+    /// Each directory that the partition made, until it spreads or is purged, with how many new names other partitions
+    /// have borrowed in it.
+    #[table(name = "directory_visits", key(directory), value(visits))]
+    pub visits: Tree<Inode, u32>,
+    #[column(flatten)]
+    pub(crate) parked_calls: ParkedCalls,
+    /// The partitions whose answer is awaited after an unsafe recovery.
+    pub(crate) recounting: BTreeSet<PartitionId>,
+    /// The serial number of the partition's latest inode.
+    pub(crate) inodes_made: u64,
+    /// How often a transaction has had to wait for names.
+    pub(crate) transactions_parked: u64,
+    /// The serial number of the partition's latest read lock.
+    pub(crate) read_locks_received: u64,
+    /// Hashes of the names that were looked up lately.
+    pub(crate) looked_up: Recent,
+    /// Hashes of the directories that were lent ahead lately, with their readers.
+    pub(crate) lent_ahead: Recent,
+    /// Where the search for idle loans goes on.
+    pub(crate) next_to_review: Key,
+    /// The keys whose loans changed in this entry, which may have brought their rows to hand.
+    #[scratch]
+    pub(crate) touched: Vec<Key>,
+    /// The other keys whose loans must be settled when this entry ends.
+    #[scratch]
+    pub(crate) unsettled: Vec<Key>,
+    /// The commits whose intents have had answers in this entry.
+    #[scratch]
+    pub(crate) answered: Vec<TxnTimestamp>,
+    #[scratch]
+    pub(crate) woken: Vec<Woken>,
+}
+
+/// A row that is at hand.
+pub(crate) struct AtHand<'a> {
+    pub node: Option<&'a Node>,
+    /// From this tick on, a use of it must be noted in its loan.
+    pub fresh_until: u64,
+}
+
+impl Files {
+    pub fn home(&self, key: &Key) -> PartitionId {
+        match self.spreads.get(&key.directory) {
+            Some(spread) => spread.home(key.directory, &key.name),
+            None => key.directory.maker(),
+        }
+    }
+
+    /// The nodes of other homes' names, of which this partition has the only copy.
+    pub fn foreign_nodes(&self) -> impl Iterator<Item = (&Key, &Node)> {
+        let loans = self.names.loans().iter();
+        let borrowed = loans.filter_map(|(key, loan)| Some((key, loan.held()?.only_copy()?)));
+        borrowed.chain(self.prepared_nodes())
+    }
+
+    /// One of those.
+    pub fn foreign_node(&self, key: &Key) -> Option<&Node> {
+        let borrowed = self.names.loans().get(key).and_then(|loan| loan.held()?.only_copy());
+        borrowed.or_else(|| Some(self.prepared_nodes().find(|row| row.0 == key)?.1))
+    }
+
+    fn prepared_nodes(&self) -> impl Iterator<Item = (&Key, &Node)> {
+        let intents = self.parked.iter().flat_map(|(_, parked)| &parked.intents);
+        intents.filter_map(|intent| Some((&intent.key, intent.held()?.as_ref()?)))
+    }
+
+    /// The row, if partition `here` may use it as `need` says.
+    pub(crate) fn at_hand(&self, here: PartitionId, key: &Key, need: Need) -> Option<AtHand<'_>> {
+        let (row, writable) = if self.home(key) == here {
+            let lent = self.lent.get(key).filter(|lent| !lent.holders.is_empty());
+            if lent.is_some_and(|lent| lent.exclusive) {
+                return None;
+            }
+            let node = self.names.entries().get(key);
+            let is_shared = lent.is_some() && !Bug::WriteSharedName.is_planted()
+                || need == Need::Write && self.is_read_locked(key.directory, node);
+            (AtHand { node, fresh_until: u64::MAX }, !is_shared)
+        } else {
+            let held = self.names.loans().get(key)?.held()?;
+            (AtHand { node: held.node.as_ref(), fresh_until: held.fresh_until() }, held.exclusive)
+        };
+        (writable || !need.is_exclusive(row.node.is_some())).then_some(row)
+    }
+
+    /// Whether others may have copies of `node`, whose name is at home here in `directory`.
+    pub(crate) fn is_read_locked(&self, directory: Inode, node: Option<&Node>) -> bool {
+        node.is_some_and(|node| !node.is_directory())
+            && self.read_locked.get(&directory).is_some_and(|read_locked| !read_locked.readers.is_empty())
+            && !Bug::WriteLockedName.is_planted()
+    }
+
+    /// Whether the read lock under which a copy came is still held.
+    pub(crate) fn is_good(&self, copy: &FileCopy, directory: Inode) -> bool {
+        self.names.read_locks().get(&(directory, copy.home)).is_some_and(|lock| lock.serial == copy.read_lock)
+    }
+
+    /// The lock requests for a row, oldest first.
+    pub(crate) fn lock_requests_on<'a>(
+        &'a self,
+        key: &'a Key,
+    ) -> impl Iterator<Item = (TxnTimestamp, LockRequest)> {
+        let requests = self.lock_requests.iter_from(&(key.clone(), TxnTimestamp::default()));
+        requests.map_while(move |((wanted, timestamp), request)| {
+            (wanted == key).then_some((*timestamp, *request))
+        })
+    }
+
+    pub(crate) fn demand(&self, key: &Key) -> Option<Demand> {
+        let demands =
+            self.lock_requests_on(key).map(|(timestamp, request)| Demand { timestamp, need: request.need });
+        demands.reduce(|oldest, other| Demand { need: oldest.need.max(other.need), ..oldest })
+    }
+
+    /// Has this entry look again at every name in a directory that has a lock request.
+    pub(crate) fn touch_lock_requests_in(&mut self, directory: Inode) {
+        let requests = self.lock_requests.iter_from(&(Key::first_in(directory), TxnTimestamp::default()));
+        let keys = requests.map(|((key, _), _)| key).take_while(|key| key.directory == directory);
+        self.touched.extend(keys.cloned());
+    }
+}

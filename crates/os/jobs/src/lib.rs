@@ -1,0 +1,88 @@
+//! The job service, on the map partition.
+//!
+//! The map partition holds no tasks. A job is opened here, and announced to its work partitions. Whoever runs tasks
+//! there takes [`PartOrder`]s, and sends back how its part of the job stands, in [`PartReport`]s. The job ends when it
+//! is sealed and the reports add up.
+//!
+//! From the bottom up: `messages`, `tables`, and the procedures for a job's `ending` and its `opening`.
+
+mod ending;
+mod messages;
+mod opening;
+mod tables;
+
+pub use messages::{PartOrder, PartReport, Progressed, Tally};
+pub use tables::{JobRow, Jobs};
+
+use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::growing::{BeginJob, CloseJob};
+use tablestack_protocol::jobs::{
+    GetJob, Job, JobRefusal, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob,
+};
+use tablestack_protocol::procedure::ServiceId;
+use tablestack_protocol::procedures::JOBS;
+use tablestack_protocol::{Refusal, ensure};
+
+const JOBS_A_PAGE: usize = 256;
+/// An unsafe recovery skips this many job numbers, in case the map partition has forgotten some.
+const JOBS_SKIPPED: u32 = 1 << 16;
+
+impl Service for Jobs {
+    const ID: ServiceId = JOBS;
+    const PROCEDURES: &[Stored<Jobs>] = &[
+        Stored::call::<OpenJob>(),
+        Stored::call::<PinBlocks>(),
+        Stored::call::<SealJob>(),
+        Stored::call::<BeginJob>(),
+        Stored::call::<CloseJob>(),
+        Stored::call::<StopJob>(),
+        Stored::call::<RetryJob>(),
+        Stored::call::<RemoveJob>(),
+        Stored::read::<GetJob>(),
+        Stored::read::<ListJobs>(),
+        Stored::message::<Progressed>(),
+    ];
+    type Context<'a> = &'a mut Txn;
+
+    /// After any partition's unsafe recovery, the running jobs are cancelled. If they ran on, they would wait for
+    /// messages that are gone, and count others twice.
+    fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
+        match occasion {
+            Occasion::Loss if txn.is_kind(txn.here(), PartitionKind::Map) => {
+                self.newest.0 = self.newest.0.saturating_add(JOBS_SKIPPED);
+                self.cancel_all_after_loss(txn);
+            }
+            Occasion::PeerLoss(_) => self.cancel_all_after_loss(txn),
+            _ => {}
+        }
+    }
+
+    fn check(&self, _: &System) -> Result<(), String> {
+        check!(self.by_name.len() == self.rows.len(), "jobs and their names differ in number");
+        for (id, JobRow { job, .. }) in self.rows.iter() {
+            check!(self.by_name.get(&job.name) == Some(id), "job {id} is not found by its name");
+        }
+        Ok(())
+    }
+
+    fn census(&self) -> Vec<(&'static str, usize)> {
+        vec![("jobs", self.rows.len())]
+    }
+}
+
+impl Query<Jobs> for GetJob {
+    fn answer(&self, jobs: &Jobs, _: &System) -> Result<Job, Refusal> {
+        let row = jobs.named(&self.name).ok_or(JobRefusal::NoSuchJob)?;
+        ensure(row.job.settled || !self.settled, Refusal::NotYet)?;
+        Ok(jobs.report(row))
+    }
+}
+
+impl Query<Jobs> for ListJobs {
+    fn answer(&self, jobs: &Jobs, _: &System) -> Result<Vec<Job>, Refusal> {
+        let rows =
+            jobs.rows.iter_from(&self.after.unwrap_or_default()).filter(|(id, _)| Some(*id) != self.after);
+        Ok(rows.take(JOBS_A_PAGE).map(|(_, row)| jobs.report(row)).collect())
+    }
+}

@@ -1,0 +1,48 @@
+//! The operating system: five services, put together as one application of the database.
+//!
+//! This is the one place that says what each service can reach. The scheduler gets the [`Namespace`] and the [`Post`],
+//! which are ways to call the file and mail services. Every other service gets only its own tables and the transaction.
+//!
+//! [`Namespace`]: tablestack_files::Namespace
+//! [`Post`]: tablestack_mail::Post
+
+use std::sync::LazyLock;
+use tablestack_cluster::Cluster;
+use tablestack_engine::Application;
+use tablestack_files::Files;
+use tablestack_jobs::Jobs;
+use tablestack_mail::Mail;
+use tablestack_scheduler::{Context, Scheduler};
+use tablestack_tables::Tables;
+
+/// The services' tables on one partition: `database.tables::<Os>()`.
+#[derive(Clone, Default, Tables)]
+pub struct Os {
+    /// Its one table is the map, which the database keeps.
+    #[scratch]
+    cluster: Cluster,
+    #[tables]
+    pub files: Files,
+    #[tables]
+    pub mail: Mail,
+    #[tables]
+    pub jobs: Jobs,
+    #[tables]
+    pub scheduler: Scheduler,
+}
+
+/// The services, from the bottom up.
+pub static OS: LazyLock<Application> = LazyLock::new(|| {
+    Application::of::<Os>("tablestack")
+        .service(|os| &os.cluster, |os, txn| (&mut os.cluster, txn))
+        .service(|os| &os.files, |os, txn| (&mut os.files, txn))
+        .service(|os| &os.mail, |os, txn| (&mut os.mail, txn))
+        .service(|os| &os.jobs, |os, txn| (&mut os.jobs, txn))
+        .service(
+            |os| &os.scheduler,
+            |Os { scheduler, files, mail, .. }, txn| {
+                (scheduler, Context { txn, files: files.into(), mail: (&*mail).into() })
+            },
+        )
+        .build()
+});

@@ -1,0 +1,99 @@
+//! Tasks do not start while what they would send has nowhere to go.
+
+use crate::puppet::{DONE, Puppet};
+use crate::scenario::{Call, JOB, Kernel, Scenario};
+use crate::sizes::{HERE, THERE, growing_job, named};
+use tablestack_engine::Header;
+use tablestack_protocol::exchange::Effects;
+use tablestack_protocol::growing::Grow;
+use tablestack_protocol::limits::{CALL_BYTES, MAILBOX_MESSAGES};
+use tablestack_protocol::mail::{Body, Outgoing, Receiver, RemoveMailbox};
+use tablestack_protocol::streams::Trim;
+use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit};
+use tablestack_protocol::{PartitionId, Refusal, TaskRef};
+
+fn pass(scenario: &mut Scenario, at: usize, ticks: u8, held: bool) {
+    scenario.entry_with(at, Header { ticks, held, ..Header::default() }, None::<Call>);
+}
+
+fn obstacle(scenario: &Scenario, number: u32) -> Option<Obstacle> {
+    scenario.databases[HERE].os().scheduler.obstacle(JOB, number)
+}
+
+#[test]
+fn a_full_partition_holds_back_its_senders_for_as_long_as_it_says_so() {
+    let mut scenario = Scenario::new(2);
+    pass(&mut scenario, THERE, 0, true);
+    scenario.deliver(THERE, HERE);
+    let task = |number, partition| {
+        let receivers =
+            [TaskRef { partition: PartitionId(partition as u16), number: 9 }].into_iter().collect();
+        NewTask {
+            number,
+            id: format!("{number}").into(),
+            slots: 1,
+            spec: Spec { receivers, ..Spec::default() },
+        }
+    };
+    let tasks = vec![task(0, THERE), task(1, HERE)];
+    scenario.call(HERE, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    for _ in 0..2 {
+        pass(&mut scenario, HERE, 20, false);
+        pass(&mut scenario, THERE, 20, true);
+        scenario.deliver(THERE, HERE);
+    }
+    pass(&mut scenario, HERE, 25, false);
+    let worker = Puppet::hire(&mut scenario, HERE, 2);
+    assert_eq!((worker.leases(&scenario).len(), obstacle(&scenario, 0)), (1, Some(Obstacle::Congestion)));
+    pass(&mut scenario, HERE, 5, false);
+    assert_eq!(worker.leases(&scenario).len(), 2);
+}
+
+#[test]
+fn a_job_does_not_grow_towards_a_full_partition() {
+    let mut scenario = growing_job();
+    pass(&mut scenario, THERE, 0, true);
+    scenario.deliver(THERE, HERE);
+    let refused = scenario.call(HERE, Grow { job: JOB, additions: named(THERE, "task", &[0]) });
+    assert!(matches!(refused, Err(Refusal::Full(_))));
+}
+
+#[test]
+fn functions_wait_while_a_partition_of_their_job_takes_no_batches() {
+    let mut scenario = growing_job();
+    scenario.call(HERE, Grow { job: JOB, additions: named(HERE, "parent", &[0]) }).unwrap();
+    scenario.call(HERE, Grow { job: JOB, additions: named(THERE, "child", &[CALL_BYTES; 17]) }).unwrap();
+    let worker = Puppet::hire(&mut scenario, HERE, 1);
+    assert_eq!((worker.leases(&scenario).len(), obstacle(&scenario, 0)), (0, Some(Obstacle::Congestion)));
+    scenario.call(HERE, Trim { delivered: vec![(PartitionId(THERE as u16), u64::MAX)] }).unwrap();
+    assert_eq!(worker.leases(&scenario).len(), 1);
+}
+
+#[test]
+fn functions_wait_while_a_mailbox_that_their_job_sends_to_is_full() {
+    let mut scenario = growing_job();
+    let is_here = |name: &String| scenario.databases[HERE].map().home_of(name) == PartitionId(HERE as u16);
+    let mailbox = (0..).map(|number| format!("box{number}")).find(is_here).unwrap();
+    scenario.call(HERE, Grow { job: JOB, additions: named(HERE, "sender", &[0; 3]) }).unwrap();
+    let worker = Puppet::hire(&mut scenario, HERE, 1);
+    for count in [MAILBOX_MESSAGES as usize, 1] {
+        let send = Outgoing {
+            to: Receiver::Mailbox(mailbox.as_str().into()),
+            body: Body::Inline(Default::default()),
+        };
+        let lease = worker.leases(&scenario).remove(0);
+        worker.report(
+            &mut scenario,
+            &lease,
+            0,
+            Effects { sends: vec![send; count], ..Effects::default() },
+            DONE,
+        );
+        while scenario.databases[HERE].has_chores() {
+            pass(&mut scenario, HERE, 0, false);
+        }
+    }
+    assert_eq!((worker.leases(&scenario).len(), obstacle(&scenario, 2)), (0, Some(Obstacle::Congestion)));
+    scenario.call(HERE, RemoveMailbox { mailbox: mailbox.into() }).unwrap();
+    assert_eq!(worker.leases(&scenario).len(), 1);
+}

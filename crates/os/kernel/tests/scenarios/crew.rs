@@ -1,0 +1,162 @@
+//! Two partitions, and workers that go where they are sent. Their tasks end only when the test says so.
+
+use crate::scenario::{JOB, Kernel, Scenario};
+use tablestack_engine::Header;
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worked, Worker};
+use tablestack_protocol::limits::TICK;
+use tablestack_protocol::streams::Trim;
+use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
+use tablestack_protocol::{PartitionId, SessionId, TaskNumber, Time, WorkerId, codec};
+use tablestack_scheduler::{Session, Task};
+
+pub const HERE: usize = 1;
+pub const THERE: usize = 2;
+pub const DONE: Outcome = Outcome::Done { result: [0; 32] };
+
+pub struct Crew {
+    scenario: Scenario,
+    hands: Vec<Hand>,
+    /// The partition of each task, by its number.
+    homes: Vec<usize>,
+}
+
+struct Hand {
+    slots: u32,
+    reserve: u32,
+    /// The partition of each stay so far.
+    stays: Vec<usize>,
+    is_alive: bool,
+}
+
+impl Crew {
+    pub fn new() -> Crew {
+        let mut crew = Crew { scenario: Scenario::new(2), hands: Vec::new(), homes: Vec::new() };
+        // The start of 1970 stands for never.
+        crew.wait(1);
+        crew
+    }
+
+    /// Submits tasks that are alike, and returns their numbers.
+    pub fn submit<const N: usize>(&mut self, at: usize, slots: u32, priority: i8) -> [TaskNumber; N] {
+        let numbers = std::array::from_fn(|index| (self.homes.len() + index) as TaskNumber);
+        self.homes.extend([at; N]);
+        let spec = Spec { priority, ..Spec::default() };
+        let tasks = numbers.map(|number| NewTask {
+            number,
+            id: number.to_string().into(),
+            slots,
+            spec: spec.clone(),
+        });
+        let submit = Submit { job: JOB, chunk: numbers[0], tasks: tasks.into(), edges: Vec::new() };
+        self.scenario.call(at, submit).unwrap();
+        numbers
+    }
+
+    /// Returns the new worker's number.
+    pub fn hire(&mut self, at: usize, slots: u32, reserve: u32) -> usize {
+        self.hands.push(Hand { slots, reserve, stays: vec![at], is_alive: true });
+        self.follow_orders(self.hands.len() - 1);
+        self.hands.len() - 1
+    }
+
+    pub fn kill(&mut self, hand: usize) {
+        self.hands[hand].is_alive = false;
+    }
+
+    pub fn report(&mut self, number: TaskNumber, outcome: Outcome, worked: Option<Worked>) {
+        let at = self.homes[number as usize];
+        let sessions = &self.scenario.databases[at].os().scheduler.sessions;
+        let held = sessions
+            .iter()
+            .find_map(|(id, session)| Some((*id, session.leases.iter().find(|it| it.task == number)?)));
+        let (id, lease) = held.expect("the task has a lease");
+        let effects = Effects::default();
+        let report = Report { lease_id: lease.lease_id, part: 0, effects, outcome: Some(outcome), worked };
+        self.exchange(at, id, 0, vec![report]);
+    }
+
+    pub fn finish(&mut self, number: TaskNumber) {
+        self.report(number, DONE, None);
+    }
+
+    /// Lets so many ticks pass, in each of which everybody is heard.
+    pub fn wait(&mut self, ticks: u64) {
+        for _ in 0..ticks {
+            (0..self.hands.len()).for_each(|hand| self.move_if_sent_on(hand));
+            for at in [HERE, THERE] {
+                let mut header = Header { ticks: 1, ..*self.scenario.databases[at].header() };
+                header.stamp.time = header.stamp.time.after(TICK);
+                self.scenario.entry_with(at, header, Vec::<Exchange>::new());
+            }
+            self.carry(HERE, THERE);
+            self.carry(THERE, HERE);
+            (0..self.hands.len()).for_each(|hand| self.follow_orders(hand));
+        }
+    }
+
+    pub fn task(&self, number: TaskNumber) -> &Task {
+        self.scenario.databases[self.homes[number as usize]].os().scheduler.task(JOB, number).unwrap()
+    }
+
+    pub fn states<const N: usize>(&self, numbers: [TaskNumber; N]) -> [TaskState; N] {
+        numbers.map(|number| self.task(number).state)
+    }
+
+    /// Moves on if the worker has been sent on, lends what has been released, and renews its sessions.
+    fn follow_orders(&mut self, hand: usize) {
+        if !self.hands[hand].is_alive {
+            return;
+        }
+        self.move_if_sent_on(hand);
+        let Hand { slots, ref stays, .. } = self.hands[hand];
+        let stays = stays.clone();
+        let sessions = (0..stays.len()).filter_map(|stay| self.session(hand, stay));
+        let held: u64 = sessions.map(|session| session.lent - session.released).sum();
+        for (stay, &at) in stays.iter().enumerate() {
+            let lent = self.session(hand, stay).map(|session| session.lent);
+            let current = (stay + 1 == stays.len()).then(|| lent.unwrap_or(0) + u64::from(slots) - held);
+            if let Some(lent) = current.or(lent) {
+                self.exchange(at, id(hand, stay), lent, Vec::new());
+            }
+        }
+    }
+
+    fn move_if_sent_on(&mut self, hand: usize) {
+        let last = self.hands[hand].stays.len() - 1;
+        if let Some(to) = self.session(hand, last).and_then(|session| session.move_to) {
+            self.hands[hand].stays.push(to.0.into());
+        }
+    }
+
+    fn session(&self, hand: usize, stay: usize) -> Option<&Session> {
+        self.scenario.databases[self.hands[hand].stays[stay]].os().scheduler.sessions.get(&id(hand, stay))
+    }
+
+    fn exchange(&mut self, at: usize, session: SessionId, lent: u64, reports: Vec<Report>) {
+        let Hand { slots, reserve, .. } = self.hands[session.worker.0 as usize];
+        let worker = Worker { name: session.worker.to_string().into(), node: "node".into(), slots };
+        let opening = Some(Opening { worker, at: Time(0) });
+        let exchange = Exchange {
+            session,
+            opening,
+            lent,
+            reserve,
+            leaving: false,
+            resend_from: None,
+            renewals: 0,
+            reports,
+        };
+        self.scenario.call(at, exchange).unwrap();
+        self.scenario.databases[at].check().unwrap();
+    }
+
+    /// A stream that is not trimmed looks stalled.
+    fn carry(&mut self, from: usize, to: usize) {
+        let next = codec::decode(&self.scenario.call(to, self.scenario.delivery(from, to)).unwrap()).unwrap();
+        self.scenario.call(from, Trim { delivered: vec![(PartitionId(to as u16), next)] }).unwrap();
+    }
+}
+
+fn id(hand: usize, stay: usize) -> SessionId {
+    SessionId { worker: WorkerId(hand as u64), stay: stay as u64 + 1 }
+}

@@ -1,0 +1,33 @@
+//! Scenario tests of a few partitions. Each test decides what every entry holds, and when batches arrive.
+
+mod answers;
+mod attempts;
+mod backpressure;
+mod copies;
+mod costs;
+mod crew;
+mod directories_ahead;
+mod file_turns;
+mod fuzzed;
+mod growing;
+mod guards;
+mod intents;
+mod late_requests;
+mod lending_ahead;
+mod opinions;
+mod priorities;
+mod proofs;
+mod puppet;
+mod recount;
+mod reserves;
+mod restores;
+mod retries;
+mod runaways;
+mod scenario;
+mod shuffled_copies;
+mod sizes;
+mod stored_tables;
+mod strangers;
+mod submissions;
+mod uploads;
+mod watches;

@@ -1,0 +1,72 @@
+//! An urgent task gets the first slot that fits it, also on a partition that has a backlog of its own.
+
+use crate::crew::{Crew, HERE, THERE};
+use tablestack_protocol::tasks::TaskState::{Ready, Running};
+
+const URGENT: i8 = 100;
+
+/// Each of so many workers, with each time that the urgent task has waited: just long enough to be heard of, or long.
+fn cases(workers: usize) -> impl Iterator<Item = (usize, u64)> {
+    (0..workers).flat_map(|worker| [(worker, 1), (worker, 10)])
+}
+
+#[test]
+fn an_urgent_task_gets_the_first_slot_that_comes_free_anywhere() {
+    for (freed, ticks) in cases(8) {
+        let mut crew = Crew::new();
+        let running: [_; 8] = crew.submit(HERE, 1, 0);
+        (0..8).for_each(|_| _ = crew.hire(HERE, 1, 0));
+        let backlog: [_; 2] = crew.submit(HERE, 1, 0);
+        let [urgent] = crew.submit(THERE, 1, URGENT);
+        crew.wait(ticks);
+        crew.finish(running[freed]);
+        crew.wait(2);
+        assert_eq!((crew.states([urgent]), crew.states(backlog)), ([Running], [Ready; 2]));
+    }
+}
+
+#[test]
+fn a_wide_urgent_task_gets_the_slots_of_a_worker_as_they_come_free_one_by_one() {
+    for (worker, ticks) in cases(4) {
+        let mut crew = Crew::new();
+        let running: [_; 12] = crew.submit(HERE, 1, 0);
+        (0..4).for_each(|_| _ = crew.hire(HERE, 3, 0));
+        let backlog: [_; 2] = crew.submit(HERE, 1, 0);
+        let backlog_there: [_; 2] = crew.submit(THERE, 1, 0);
+        let [urgent] = crew.submit(THERE, 3, URGENT);
+        crew.wait(ticks);
+        for &task in &running[3 * worker..][..3] {
+            crew.finish(task);
+            crew.wait(2);
+        }
+        assert_eq!(crew.states([urgent]), [Running]);
+        assert_eq!([crew.states(backlog), crew.states(backlog_there)], [[Ready; 2]; 2]);
+    }
+}
+
+#[test]
+fn slots_go_by_priority_whichever_partition_has_the_task() {
+    let mut crew = Crew::new();
+    let [mut running] = crew.submit(HERE, 1, 0);
+    crew.hire(HERE, 1, 0);
+    let places = [(THERE, 9), (HERE, 7), (THERE, 5), (THERE, 4), (HERE, 0), (THERE, -3)];
+    let ranked = places.map(|(at, priority)| crew.submit::<1>(at, 1, priority)[0]);
+    for next in ranked {
+        crew.wait(5);
+        crew.finish(running);
+        crew.wait(5);
+        assert_eq!(crew.states([next]), [Running], "task {next}");
+        running = next;
+    }
+}
+
+#[test]
+fn an_urgent_task_that_fits_no_worker_keeps_none_from_its_work() {
+    let mut crew = Crew::new();
+    let [first, second] = crew.submit(HERE, 1, 0);
+    crew.hire(HERE, 1, 0);
+    crew.submit::<1>(THERE, 2, URGENT);
+    crew.wait(10);
+    crew.finish(first);
+    assert_eq!(crew.states([second]), [Running]);
+}

@@ -1,0 +1,111 @@
+//! A watched directory can be deleted until a name is added to it, by whatever way.
+
+use crate::scenario::{Kernel, Scenario, write};
+use tablestack_files::Key;
+use tablestack_protocol::files::{FileOp, Node, Transact};
+use tablestack_protocol::{Inode, Path};
+
+const ALL: [usize; 3] = [1, 2, 3];
+
+fn path(text: &str) -> Path {
+    text.parse().unwrap()
+}
+
+fn rename(from: &str, to: &str) -> FileOp {
+    FileOp::Rename { from: path(from), to: path(to), replace: false }
+}
+
+fn stat(name: &str) -> FileOp {
+    FileOp::Stat { path: path(name) }
+}
+
+fn watch() -> FileOp {
+    FileOp::Watch { path: path("/d") }
+}
+
+impl Scenario {
+    /// It has `/other` and `/d/old`, and every partition has `/d` in its path cache.
+    fn with_directory() -> Scenario {
+        let mut scenario = Scenario::new(3);
+        scenario.run(2, [write("/d/old", false), write("/other", false)]);
+        ALL.iter().for_each(|&at| scenario.run(at, [stat("/d/old")]));
+        scenario
+    }
+
+    fn run(&mut self, at: usize, ops: impl Into<Vec<FileOp>>) {
+        let _ = self.call(at, Transact { ops: ops.into() });
+        self.settle(&ALL);
+        for database in &self.databases {
+            assert!(database.os().files.parked.is_empty());
+            database.check().unwrap();
+        }
+    }
+
+    /// The node of `/d`, wherever that is.
+    fn directory(&self) -> Option<&Node> {
+        let key = Key { directory: Inode::ROOT, name: "d".into() };
+        let mut files = self.databases.iter().map(|database| &database.os().files);
+        files.find_map(|files| {
+            files.names.entries().get(&key).or_else(|| files.names.loans().get(&key)?.held()?.node.as_ref())
+        })
+    }
+}
+
+/// Whether `/d` is deleted if these transactions run during its watch. All partitions must agree on that.
+fn is_deleted_after(transactions: &[&[FileOp]]) -> bool {
+    let outcomes = [(1, 1), (1, 2), (2, 2), (3, 1), (3, 2), (3, 3)].map(|(remover, other)| {
+        let mut scenario = Scenario::with_directory();
+        scenario.run(remover, [watch()]);
+        let watch = scenario.directory().unwrap().watch().unwrap();
+        transactions.iter().for_each(|&ops| scenario.run(other, ops));
+        scenario.run(remover, [FileOp::DeleteWatched { path: path("/d"), watch }]);
+        scenario.directory().is_none()
+    });
+    assert_eq!(outcomes, [outcomes[0]; 6]);
+    outcomes[0]
+}
+
+#[test]
+fn every_way_to_add_a_name_ends_a_watch() {
+    let make = FileOp::MakeDirectory { path: path("/d/new"), existing_ok: false };
+    for op in [
+        write("/d/new", false),
+        write("/d/deep/new", false),
+        make,
+        rename("/other", "/d/new"),
+        rename("/d/old", "/d/new"),
+    ] {
+        let (alone, after_a_look) = ([op.clone()], [stat("/d/old"), op]);
+        assert!(!is_deleted_after(&[&alone]), "{alone:?}");
+        assert!(!is_deleted_after(&[&after_a_look]), "{after_a_look:?}");
+        assert!(!is_deleted_after(&[&[stat("/d/old")], &alone]), "{alone:?} took a shortcut");
+    }
+    assert!(!is_deleted_after(&[&[rename("/d", "/e")], &[write("/e/new", false)], &[rename("/e", "/d")]]));
+}
+
+#[test]
+fn nothing_else_ends_a_watch() {
+    let set_time = FileOp::SetTime { path: path("/d"), at: None };
+    assert!(is_deleted_after(&[&[stat("/d/old"), write("/beside", false)], &[set_time], &[watch()]]));
+    assert!(is_deleted_after(&[&[write("/d/new", false), stat("/missing")], &[rename("/d/old", "/out")]]));
+}
+
+#[test]
+fn a_later_watch_does_not_revive_one_that_has_ended() {
+    assert!(!is_deleted_after(&[&[write("/d/new", false)], &[watch()]]));
+}
+
+#[test]
+fn a_transaction_ends_its_own_watch() {
+    for at in ALL {
+        let mut scenario = Scenario::with_directory();
+        scenario.run(at, [FileOp::SetTime { path: path("/d"), at: None }]);
+        scenario.run(at, [stat("/d/old"), watch(), write("/d/new", false)]);
+        assert_eq!(scenario.directory().unwrap().watch(), None);
+    }
+}
+
+#[test]
+fn a_watch_takes_no_room() {
+    assert_eq!(size_of::<Node>(), 56);
+}

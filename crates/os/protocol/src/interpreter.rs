@@ -1,0 +1,86 @@
+//! How a worker and one of its Python interpreters talk, over a socket that is the latter's standard input.
+//!
+//! The interpreter has no credentials. It runs one task at a time, and asks the worker for all that the
+//! task reads or does. Each frame is its length, in four bytes little-endian, and an encoded message.
+//! Bytes of any size follow their message raw.
+
+use crate::growing::{ConstantId, NamedTask, ValueName};
+use crate::limits::MAX_NAMED_TASK_BYTES;
+use crate::{Name, Path, codec};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Raise this whenever these messages change.
+pub const INTERPRETER_VERSION: u32 = 1;
+/// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
+pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
+
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(256);
+    frame.extend([0; 4]);
+    codec::encode_into(message, &mut frame);
+    let len = frame.len() as u32 - 4;
+    frame[..4].copy_from_slice(&len.to_le_bytes());
+    frame
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToInterpreter {
+    Run {
+        id: Name,
+        attempt: u32,
+        slots: u32,
+        call: Bytes,
+        /// The size of each file in the task's `reads`.
+        sizes: Vec<u64>,
+    },
+    /// So many bytes follow.
+    Bytes(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// The first message. It stays first in this list, whatever the version.
+    Hello {
+        version: u32,
+    },
+    /// Is answered with the bytes of each, in order.
+    Get(Vec<ValueName>),
+    /// Is answered with this range of one of the task's reads, cut off at the file's end.
+    Read {
+        input: u32,
+        offset: u64,
+        len: u64,
+    },
+
+    /// `size` bytes follow.
+    Write {
+        path: Path,
+        size: u64,
+        replace: bool,
+    },
+    Rename {
+        from: Path,
+        to: Path,
+    },
+    Delete {
+        path: Path,
+    },
+    Send {
+        mailbox: Name,
+        body: Bytes,
+    },
+    /// `size` bytes follow.
+    Constant {
+        id: ConstantId,
+        size: u64,
+    },
+    Spawn(NamedTask),
+    /// For standard output and standard error: how many bytes the task printed, and those that are kept.
+    Printed([(u64, Bytes); 2]),
+    /// The task has ended, and `size` bytes of its value follow.
+    End {
+        error: Option<String>,
+        size: u64,
+    },
+}

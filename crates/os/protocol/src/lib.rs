@@ -1,0 +1,40 @@
+//! The operating system's vocabulary: what its clients and workers send and get back.
+//!
+//! [`procedures`] lists each service's stored procedures, with their costs. The other modules hold their arguments,
+//! answers and refusals. The database's own vocabulary is re-exported, so that a client needs only this crate. Nothing
+//! here does any I/O.
+//!
+//! The modules, from the bottom up:
+//!
+//! - [`limits`], [`ids`], [`path`], [`planted`] and `workers` are the words that services share.
+//! - [`admin`], [`files`], [`jobs`], [`programs`], [`mail`] and [`tasks`] each have one subject.
+//! - [`command_line`], [`growing`] and [`interpreter`] build on tasks.
+//! - [`exchange`] is how a worker and a partition talk, and [`sections`] cuts up what is too long for that.
+//! - [`procedures`] numbers them all.
+
+pub mod admin;
+pub mod command_line;
+pub mod encrypted;
+pub mod exchange;
+pub mod files;
+pub mod growing;
+pub mod ids;
+pub mod interpreter;
+pub mod jobs;
+pub mod limits;
+pub mod mail;
+pub mod path;
+pub mod planted;
+pub mod procedures;
+pub mod programs;
+pub mod sections;
+pub mod tasks;
+mod workers;
+
+pub use ids::{Inode, JobId, LeaseId, SessionId, TaskNumber, TaskRef, WorkerId};
+pub use path::Path;
+pub use tablestack_wire::{
+    Clock, Epoch, FORMAT_VERSION, Format, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since, Stamp,
+    Time, UploadId, builtin, cluster, codec, content, cost, ensure, frames, histogram, membership, placement,
+    procedure, refusal, refusals, roles, streams,
+};

@@ -1,0 +1,14 @@
+//! The operating system's [planted bugs](tablestack_wire::planted).
+
+tablestack_wire::planted_bugs! {
+    WriteSharedName,
+    WriteLockedName,
+    PrepareContestedName,
+    AcceptStaleAttempt,
+    SkipFence,
+    ExpireLate,
+    ExpireAtElection,
+    SkipRecount,
+    StartWithoutSlots,
+    KeepReservations,
+}

@@ -1,0 +1,83 @@
+use super::FILES;
+use crate::cost::{BYTE_WEIGHT, Class, ROW_WEIGHT, Tally};
+use crate::files::{FileOp, List, Listing, Node, Transact};
+use crate::procedure::{Call, Read};
+use crate::roles::Right;
+use crate::{Name, Path, Refusal, limits};
+
+tablestack_wire::procedures! {
+    service FILES;
+    0: Transact -> Vec<Option<Node>>, needs Write to "write files";
+    1: List -> Listing, needs Read to "read files";
+}
+
+impl Call for Transact {
+    /// A path is looked up by a call, since its names may have to be borrowed. Anybody may do that.
+    const LOOKUP_RIGHT: Right = Right::Read;
+
+    /// A transaction that makes no names is vital if it is short. A long one keeps its loans for a while.
+    fn class(&self) -> Class {
+        if self.ops.iter().all(FileOp::only_looks) {
+            Class::Lookup
+        } else if !self.ops.iter().any(FileOp::makes_names) && rows_of_ops(&self.ops) <= limits::PAGE_ROWS {
+            Class::Vital
+        } else {
+            Class::Growth
+        }
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.ops.iter().try_for_each(FileOp::check)?;
+        limits::LOOKUPS.check(self.ops.iter().filter(|op| op.answers()).count())?;
+        Ok(Tally::rows(rows_of_ops(&self.ops)))
+    }
+}
+
+impl Read for List {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        limits::PATH_PART.check(self.after.as_ref().map_or(0, Name::len))?;
+        Ok(0)
+    }
+}
+
+/// What these steps weigh while they wait for names.
+pub fn weight_of_ops<C>(ops: &[FileOp<C>]) -> usize {
+    let bytes = ops.iter().map(|op| match op {
+        FileOp::Peek { name, .. } => name.len(),
+        _ => op.paths().map(|path| path.as_str().len()).sum(),
+    });
+    bytes.sum::<usize>() * BYTE_WEIGHT + rows_of_ops(ops) * ROW_WEIGHT
+}
+
+/// The most names that these steps can make or borrow.
+pub fn rows_of_ops<C>(ops: &[FileOp<C>]) -> usize {
+    let peeks = ops.iter().filter(|op| matches!(op, FileOp::Peek { .. })).count();
+    peeks + rows_of_paths(ops.iter().flat_map(FileOp::paths))
+}
+
+/// Counts one row for each part of each path, except the directories that a path shares with the one before it.
+pub fn rows_of_paths<'a>(paths: impl IntoIterator<Item = &'a Path>) -> usize {
+    let (mut before, mut rows) = (&b""[..], 0);
+    for path in paths.into_iter().map(Path::as_str).map(str::as_bytes) {
+        let shared = path.iter().zip(before).take_while(|(ours, theirs)| ours == theirs).count();
+        rows += 1 + path[shared.max(1)..].iter().filter(|&&byte| byte == b'/').count();
+        before = path;
+    }
+    rows
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_counts_the_parts_that_the_one_before_has_not_made() {
+        let rows = |paths: &[&str]| {
+            let make = |path: &&str| FileOp::MakeDirectory { path: path.parse().unwrap(), existing_ok: true };
+            rows_of_ops::<()>(&paths.iter().map(make).collect::<Vec<_>>())
+        };
+        assert_eq!(rows(&["/a/b/c"]), 3);
+        assert_eq!(rows(&["/a/b/c", "/a/b/d", "/a/b/d"]), 5);
+        assert_eq!(rows(&["/a/b/c", "/a/bb/c", "/z/b/c"]), 8);
+    }
+}

@@ -1,0 +1,85 @@
+use super::JOBS;
+use crate::cost::{Class, Tally};
+use crate::growing::{BeginJob, CloseJob};
+use crate::jobs::{Advice, GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
+use crate::procedure::{Call, Read};
+use crate::{Refusal, limits};
+
+tablestack_wire::procedures! {
+    service JOBS;
+    0: OpenJob -> Job, needs Submit to "submit or steer jobs";
+    1: PinBlocks -> Vec<Advice>, needs Submit to "submit or steer jobs";
+    2: SealJob -> (), needs Submit to "submit or steer jobs";
+    3: BeginJob -> Job, needs Submit to "submit or steer jobs";
+    4: CloseJob -> (), needs Submit to "submit or steer jobs";
+    5: StopJob -> (), needs Submit to "submit or steer jobs";
+    6: RetryJob -> u32, needs Submit to "submit or steer jobs";
+    7: RemoveJob -> (), needs Submit to "submit or steer jobs";
+    8: GetJob -> Job, needs Watch to "look at jobs";
+    9: ListJobs -> Vec<Job>, needs Watch to "look at jobs";
+}
+
+impl Call for OpenJob {
+    fn tally(&self) -> Result<Tally, Refusal> {
+        limits::NAME.check(self.name.len())?;
+        Ok(Tally::default())
+    }
+}
+
+impl Call for PinBlocks {
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        Ok(Tally::rows(self.hashes.len()))
+    }
+}
+
+impl Call for SealJob {
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Call for BeginJob {
+    fn tally(&self) -> Result<Tally, Refusal> {
+        limits::NAME.check(self.name.len())?;
+        Ok(Tally::default())
+    }
+}
+
+impl Call for CloseJob {
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Call for StopJob {
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Call for RetryJob {
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Call for RemoveJob {
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Read for GetJob {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        limits::NAME.check(self.name.len())?;
+        Ok(0)
+    }
+}
+
+impl Read for ListJobs {}

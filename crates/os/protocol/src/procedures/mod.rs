@@ -1,0 +1,11 @@
+//! The stored procedures of each service: their numbers, outputs and rights, and what each costs.
+
+mod cluster;
+mod files;
+mod jobs;
+mod mail;
+mod scheduler;
+mod services;
+
+pub use files::{rows_of_ops, rows_of_paths, weight_of_ops};
+pub use services::{CLUSTER, FILES, JOBS, MAIL, SCHEDULER};

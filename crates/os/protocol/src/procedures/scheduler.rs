@@ -1,0 +1,138 @@
+use super::{SCHEDULER, rows_of_ops};
+use crate::cost::{Class, Tally};
+use crate::exchange::{DrainWorker, Exchange, SessionRefusal, WorkerKey};
+use crate::growing::{
+    Additions, Ending, Endings, FindEnding, Grow, ReadEndings, ReadValues, ValueName, Withdraw,
+};
+use crate::jobs::AwaitRound;
+use crate::mail::{Body, Message, ReadMail};
+use crate::procedure::{Call, Read};
+use crate::programs::{Log, ReadLog};
+use crate::sections::{Continuation, ReadSection};
+use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
+use crate::{Limit, Refusal, codec, ensure, limits};
+
+tablestack_wire::procedures! {
+    service SCHEDULER;
+    0: Exchange -> u64, needs Work to "run tasks";
+    1: Submit -> Backlog, needs Submit to "submit or steer jobs";
+    2: Grow -> (), needs Submit to "submit or steer jobs";
+    3: Withdraw -> (), needs Submit to "submit or steer jobs";
+    4: DrainWorker -> (), needs Administer to "change the cluster";
+    5: ReadMail -> Vec<Message>, needs Work to "run tasks";
+    6: ReadSection -> Continuation, needs Work to "run tasks";
+    7: ReadValues -> Vec<Body>, needs Work to "run tasks";
+    8: ListTasks -> TaskPage, needs Watch to "look at jobs";
+    9: ExplainTask -> Option<Explanation>, needs Watch to "look at jobs";
+    10: ReadLog -> Option<Log>, needs Watch to "look at jobs";
+    11: ReadEndings -> Endings, needs Watch to "look at jobs";
+    12: FindEnding -> Option<Ending>, needs Watch to "look at jobs";
+    13: AwaitRound -> (), needs Watch to "look at jobs";
+}
+
+impl Call for Exchange {
+    const IDEMPOTENT: bool = true;
+    /// It may carry the tasks of growing jobs, which have a limit of their own.
+    const SIZE: Limit = limits::CALL;
+    const CLASS_WITH_BLOB: Class = Class::Vital;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    /// This checks no report. A flawed one fails only its own task, whereas a refusal would end all the worker's.
+    fn tally(&self) -> Result<Tally, Refusal> {
+        let mut tally = Tally::default();
+        for effects in self.reports.iter().map(|report| &report.effects) {
+            tally.rows += 1 + rows_of_ops(&effects.files) + effects.sends.len();
+            effects.yields.iter().for_each(|yields| count(&yields.additions, &mut tally));
+        }
+        Ok(tally)
+    }
+
+    /// The proof is the key of the worker whose session the exchange names.
+    fn subscriber(&self, proof: &[u8]) -> Result<Option<u128>, Refusal> {
+        let is_own = codec::decode(proof).is_ok_and(|key: WorkerKey| key.worker() == self.session.worker);
+        ensure(is_own, SessionRefusal::NotYours)?;
+        Ok(Some(self.session.to_bits()))
+    }
+}
+
+impl Call for Submit {
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.tasks.iter().try_for_each(|task| limits::NAME.check(task.id.len()))?;
+        let mentions = self.tasks.iter().map(|task| task.spec.receivers.len()).sum();
+        Ok(Tally { rows: self.tasks.len() + self.edges.len(), mentions })
+    }
+
+    /// The job must have been announced, or its rows could never be removed.
+    fn prerequisite(&self) -> Option<u64> {
+        Some(self.job.0.into())
+    }
+}
+
+impl Call for Grow {
+    /// It carries the tasks of a growing job, which have a limit of their own.
+    const SIZE: Limit = limits::CALL;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        let mut tally = Tally::default();
+        count(&self.additions, &mut tally);
+        Ok(tally)
+    }
+}
+
+fn count(Additions { constants, tasks }: &Additions, tally: &mut Tally) {
+    tally.rows += constants.len() + tasks.len();
+    tally.mentions += tasks.iter().map(|task| task.after.len()).sum::<usize>();
+}
+
+impl Call for Withdraw {
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.ids.iter().try_for_each(|id| limits::NAME.check(id.len()))?;
+        Ok(Tally::rows(self.ids.len()))
+    }
+}
+
+impl Call for DrainWorker {
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Read for ReadValues {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        limits::LOOKUPS.check(self.names.len())?;
+        let weigh = |name: &ValueName| {
+            let bytes = if let ValueName::Task(id) = name { id.len() } else { 0 };
+            limits::NAME.check(bytes)?;
+            Ok(size_of::<ValueName>() + bytes)
+        };
+        self.names.iter().map(weigh).sum()
+    }
+}
+
+impl Read for ExplainTask {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        limits::NAME.check(self.id.len())?;
+        Ok(0)
+    }
+}
+
+impl Read for FindEnding {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        limits::NAME.check(self.id.len())?;
+        Ok(0)
+    }
+}
+
+impl Read for ReadMail {}
+impl Read for ReadSection {}
+impl Read for ListTasks {}
+impl Read for ReadLog {}
+impl Read for ReadEndings {}
+impl Read for AwaitRound {}

@@ -1,0 +1,60 @@
+//! Who a worker is, and how it proves that.
+
+use crate::{LeaseId, Name, SessionId, WorkerId};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use tablestack_schema::{Row, masked};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Row)]
+pub struct Worker {
+    /// Its name, which is unique to this incarnation of the worker.
+    pub name: Name,
+    /// The process that hosts it.
+    pub node: Name,
+    /// How many slots it has.
+    pub slots: u32,
+}
+
+/// The secret of one incarnation of a worker. The worker's id is a hash of this key. So workers that share a credential
+/// still cannot speak for each other, and a store has nothing to remember.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct WorkerKey(#[serde(serialize_with = "masked")] pub u64);
+
+impl WorkerKey {
+    pub fn worker(self) -> WorkerId {
+        let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&self.0.to_le_bytes()).as_bytes();
+        WorkerId(u64::from_le_bytes([a, b, c, d, e, f, g, h]))
+    }
+}
+
+impl fmt::Debug for WorkerKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "<the key of worker {}>", self.worker())
+    }
+}
+
+/// Shows that a session is the sender's own. An exchange names its session, so only the key travels beside it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionProof {
+    pub session: SessionId,
+    pub key: WorkerKey,
+}
+
+/// Shows that the sender of a read holds a lease. Reads are never logged either.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaseProof {
+    pub session_proof: SessionProof,
+    pub lease_id: LeaseId,
+}
+
+/// A worker that is given next to no tasks, because it seems to be broken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    pub worker: Name,
+    pub why: Name,
+}
+
+impl SetAside {
+    /// The kind of the [alert](crate::cluster::Alert) that names such a worker, and says why.
+    pub const ALERT: &str = "worker_set_aside";
+}

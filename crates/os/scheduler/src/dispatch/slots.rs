@@ -1,0 +1,177 @@
+//! Giving free slots to ready tasks, at the end of every entry.
+//!
+//! Tasks take [turns](super::turns). Each goes to the fullest worker that it fits, so that reports arrive in batches
+//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, the emptiest worker is kept for it.
+//! Tasks that have failed and are referred elsewhere go before others of their priority. When no slot is left, tasks
+//! go on into [reserves](super::reserves).
+
+use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
+use super::turns::{Queue, Turns};
+use crate::context::Context;
+use crate::tables::{Need, QueueKey, Scheduler, SearchId, Session, Until};
+use tablestack_engine::{System, Txn};
+use tablestack_protocol::{JobId, PartitionId, TaskNumber};
+
+/// How many tasks one entry takes from each search that it looks at.
+const TASKS_A_SEARCH: usize = 256;
+/// For how many searches the other partitions are asked for workers.
+const SEARCHES_ASKED_FOR: usize = 4;
+
+impl Scheduler {
+    pub(crate) fn dispatch(&mut self, cx: &mut Context) -> Shortage {
+        self.release_deferred(cx.txn);
+        if cx.txn.has_ticked() {
+            self.staging = 0;
+        }
+        let congested = cx.txn.streams.congested();
+        self.hold_back_growth(cx, &congested);
+        let turns = Turns::new(self);
+        if turns.is_empty() && self.referrals.is_empty() || cx.txn.header().held {
+            return Shortage::default();
+        }
+
+        let mut dispatch = Dispatch::new(self.pool(cx.txn.ticks(), Session::on_offer), congested);
+        let top_priority = turns.first().map_or(i8::MIN, |queue| queue.priority());
+        let searches = self.referrals.in_turn().into_iter();
+        let (before, after): (Vec<_>, Vec<_>) = searches.partition(|(_, need)| need.priority >= top_priority);
+        before.iter().for_each(|search| self.dispatch_search(cx, &mut dispatch, search));
+        self.dispatch_queues(cx, &mut dispatch, turns);
+        after.iter().for_each(|search| self.dispatch_search(cx, &mut dispatch, search));
+        self.review_searches(cx.txn, &mut dispatch.shortage);
+        dispatch.shortage
+    }
+
+    fn dispatch_queues(&mut self, cx: &mut Context, dispatch: &mut Dispatch, mut turns: Turns) {
+        let staging_limit = dispatch.staging_limit();
+        for _ in 0..TASKS_AN_ENTRY {
+            if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
+                break;
+            }
+            let Some(queue @ Queue { job, head }) = turns.first() else { break };
+            self.yield_to_urgent(cx.txn, dispatch, queue.priority());
+            if dispatch.pool.is_empty() {
+                break;
+            } else if let Some(fullest) = dispatch.pool.iter().rposition(|offer| offer.free >= head.slots) {
+                let chosen = self.choose_offer(job, head.number, fullest);
+                let has_started = self.start_on(cx, dispatch, chosen, job, head);
+                turns.advance(self, has_started);
+            } else if let Some(emptiest) = dispatch.pool.iter().position(|offer| offer.capacity >= head.slots)
+            {
+                dispatch.keep(emptiest, queue.priority());
+                dispatch.shortage.queues.push(queue);
+                turns.advance(self, true);
+            } else {
+                dispatch.shortage.queues.push(queue);
+                turns.leave_out();
+            }
+        }
+        if dispatch.pool.is_empty() {
+            self.fill_reserves(cx, dispatch, &mut turns);
+            dispatch.shortage.queues.extend(turns.into_queues());
+        } else {
+            dispatch.shortage.staging = turns.first().is_some();
+        }
+    }
+
+    fn dispatch_search(&mut self, cx: &mut Context, dispatch: &mut Dispatch, (id, need): &(SearchId, Need)) {
+        for _ in 0..TASKS_A_SEARCH {
+            let Some((job, number)) = self.first_open_task(*id) else { break };
+            let suits = |offer: &Offer| self.meets(offer.session, need);
+            let fits = |offer: &Offer| offer.free >= need.slots && suits(offer);
+            let Some(fullest) = dispatch.pool.iter().rposition(fits) else {
+                if let Some(emptiest) = dispatch.pool.iter().position(suits) {
+                    dispatch.keep(emptiest, need.priority);
+                }
+                break;
+            };
+            self.referrals.remove_task(*id, job, number);
+            self.start_on(cx, dispatch, fullest, job, QueueKey::new(need.priority, need.slots, number));
+            self.referrals.note_start(*id, cx.txn.ticks());
+        }
+    }
+
+    /// Starts a task with the slots of the `chosen` offer. Returns whether it got a lease, rather than being put aside.
+    fn start_on(
+        &mut self,
+        cx: &mut Context,
+        dispatch: &mut Dispatch,
+        chosen: usize,
+        job: JobId,
+        place: QueueKey,
+    ) -> bool {
+        let Offer { session, is_trial, .. } = dispatch.pool[chosen];
+        let has_started = self.start(cx, job, place, session, false, &dispatch.congested).is_some();
+        if has_started && is_trial {
+            dispatch.pool.remove(chosen);
+            let runs_earlier = self.sessions.get(&session).is_some_and(|session| session.leases.len() > 1);
+            self.health.begin_trial(session.worker, runs_earlier, cx.txn.ticks());
+        } else if has_started {
+            dispatch.take_slots(chosen, place.slots);
+        }
+        has_started
+    }
+
+    /// Ends the searches that are in vain, and notes some of the others for the balancer.
+    fn review_searches(&mut self, txn: &mut Txn, shortage: &mut Shortage) {
+        for (id, need) in self.referrals.in_turn() {
+            self.review_search(txn, id, &need);
+        }
+        shortage.searches = self.referrals.in_turn();
+        shortage.searches.truncate(SEARCHES_ASKED_FOR);
+        if let Some(&(last, _)) = shortage.searches.last().filter(|_| txn.has_ticked()) {
+            self.referrals.pass_turn(last);
+        }
+    }
+
+    /// A process runs one poison task at a time, so poison tasks are spread over all the offers that fit them. Any
+    /// other task takes the `fullest`.
+    fn choose_offer(&self, job: JobId, number: TaskNumber, fullest: usize) -> usize {
+        match self.task(job, number) {
+            Some(task) if task.is_poison() => {
+                (u64::from(number) + u64::from(task.attempts)) as usize % (fullest + 1)
+            }
+            _ => fullest,
+        }
+    }
+
+    fn release_deferred(&mut self, system: &System) {
+        let mut from = Until::Tick(0);
+        let mut released = 0;
+        while released < TASKS_AN_ENTRY
+            && let Some(&(key @ (until, job, number), ())) =
+                { self.deferred.iter_from(&(from, JobId(0), 0)).next() }
+        {
+            match until {
+                Until::Tick(tick) if tick > system.ticks() => from = Until::Room(PartitionId(0)),
+                Until::Room(to) if system.streams.is_congested(to) => {
+                    from = Until::Room(PartitionId(to.0 + 1))
+                }
+                _ => {
+                    self.deferred.remove(&key);
+                    if let Some(mut part) = self.part_if_open(job) {
+                        part.requeue(number);
+                    }
+                    released += 1;
+                }
+            }
+        }
+    }
+
+    /// Decides for each active growing job whether its tasks may start. They do not name their receivers, so the job
+    /// starts nothing while any of its partitions is congested, or while the last jammed mailbox that it sent to stays
+    /// jammed.
+    fn hold_back_growth(&mut self, cx: &Context, congested: &[PartitionId]) {
+        for job in &self.active {
+            // A job that was removed in this entry stays listed until the entry ends.
+            let Some(part) = self.parts.get_mut(job) else { continue };
+            let is_jammed =
+                part.growth.jammed.as_ref().is_some_and(|mailbox| cx.mail.is_jammed(cx.txn, mailbox));
+            let held_back =
+                is_jammed || congested.iter().any(|partition| part.growth.homes.contains(partition));
+            // A write would copy a part that a snapshot shares.
+            if held_back != part.growth.held_back {
+                part.growth.held_back = held_back;
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Whose turn it is, during one dispatch.
+//!
+//! The highest priority goes first; within it the job that holds the fewest slots; within that the
+//! task that comes first in its file, which finishes what has been started before starting more.
+//! There may be thousands of jobs, or of queues in one job, so both are kept in heaps.
+
+use crate::tables::{QueueKey, Scheduler};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::{iter, mem};
+use tablestack_protocol::{JobId, TaskNumber};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Queue {
+    pub job: JobId,
+    pub head: QueueKey,
+}
+
+impl Queue {
+    pub fn priority(&self) -> i8 {
+        self.head.priority.0
+    }
+
+    pub fn width(&self) -> u32 {
+        self.head.slots
+    }
+}
+
+/// The first task of a queue. The greatest goes first.
+type Head = (i8, Reverse<TaskNumber>, u32);
+
+fn head(place: QueueKey) -> Head {
+    (place.priority.0, Reverse(place.number), place.slots)
+}
+
+fn queue(job: JobId, (priority, Reverse(number), slots): Head) -> Queue {
+    Queue { job, head: QueueKey::new(priority, slots, number) }
+}
+
+/// A job that has a queue. The least goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    priority: Reverse<i8>,
+    /// Includes its reservations, and the slots that are kept for the job's wide tasks.
+    busy_slots: u64,
+    last_lease: u64,
+    job: JobId,
+    /// Its position in [`Turns::heads`].
+    heads: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Turns {
+    jobs: BinaryHeap<Reverse<Rank>>,
+    heads: Vec<BinaryHeap<Head>>,
+}
+
+impl Turns {
+    pub fn new(scheduler: &Scheduler) -> Turns {
+        let mut turns = Turns::default();
+        for (&job, part) in scheduler.active.iter().filter_map(|job| Some((job, scheduler.parts.get(job)?))) {
+            let next_head =
+                |head: &QueueKey| part.first_ready_from(QueueKey { number: TaskNumber::MAX, ..*head });
+            let Some(&(first, ())) = part.ready.first().filter(|_| !part.growth.held_back) else { continue };
+            let priority = first.priority;
+            let busy_slots = part.busy_slots + part.reserved_slots;
+            let last_lease = part.last_lease;
+            turns.jobs.push(Reverse(Rank {
+                priority,
+                busy_slots,
+                last_lease,
+                job,
+                heads: turns.heads.len(),
+            }));
+            turns.heads.push(iter::successors(Some(first), next_head).map(head).collect());
+        }
+        turns
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    pub fn first(&self) -> Option<Queue> {
+        let Reverse(rank) = self.jobs.peek()?;
+        Some(queue(rank.job, *self.heads[rank.heads].peek()?))
+    }
+
+    /// Moves the first queue past its head, which has started, been put aside, or had a worker kept for it.
+    pub fn advance(&mut self, scheduler: &Scheduler, holds_slots: bool) {
+        let Some(Queue { job, head }) = self.first() else { return };
+        let after = QueueKey { number: head.number + 1, ..head };
+        let next = scheduler.parts.get(&job).and_then(|part| part.first_ready_from(after));
+        let lease = holds_slots.then_some((head.slots, scheduler.leases_granted));
+        self.replace_first(next.filter(|next| next.is_in_queue_of(&head)), lease);
+    }
+
+    /// The first queue gets no further turn.
+    pub fn leave_out(&mut self) {
+        self.replace_first(None, None);
+    }
+
+    pub fn into_queues(self) -> impl Iterator<Item = Queue> {
+        let Turns { jobs, mut heads } = self;
+        jobs.into_iter().flat_map(move |Reverse(rank)| {
+            mem::take(&mut heads[rank.heads]).into_iter().map(move |head| queue(rank.job, head))
+        })
+    }
+
+    fn replace_first(&mut self, next: Option<QueueKey>, lease: Option<(u32, u64)>) {
+        let Some(mut first) = self.jobs.peek_mut() else { return };
+        let Reverse(rank) = &mut *first;
+        let heads = &mut self.heads[rank.heads];
+        heads.pop();
+        heads.extend(next.map(head));
+        if let Some((slots, serial)) = lease {
+            rank.busy_slots += u64::from(slots);
+            rank.last_lease = serial;
+        }
+        match heads.peek() {
+            Some(&(priority, ..)) => rank.priority = Reverse(priority),
+            None => _ = PeekMut::pop(first),
+        }
+    }
+}

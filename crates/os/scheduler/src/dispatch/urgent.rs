@@ -1,0 +1,52 @@
+//! Priority across partitions.
+//!
+//! Before a task here takes a slot, the wants of a higher priority that other partitions have sent go first. The worker
+//! that has the slot is sent on to the asker, however briefly it has stayed. So an urgent task gets whichever fitting slot
+//! comes free first, anywhere. Room in a reserve counts like a free slot, since that worker's tasks end often.
+//!
+//! A wide task needs several slots of one worker, and those seldom come free together. So a worker is also sent on if it
+//! has more free slots than the asker has gathered so far. The asker keeps it until the task fits.
+
+use super::pool::{Dispatch, Offer};
+use crate::messages::notify;
+use crate::tables::{Request, Scheduler};
+use std::mem;
+use tablestack_engine::Txn;
+use tablestack_protocol::{PartitionId, SessionId};
+
+impl Scheduler {
+    /// Takes out of the pool the workers that are wanted elsewhere for tasks above this `priority`.
+    pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, priority: i8) {
+        if dispatch.yielded_above.replace(priority) == Some(priority) {
+            return;
+        }
+        let mut requests = mem::take(&mut self.balancer.requests);
+        requests.retain_mut(|request| {
+            if request.outranks(priority) && request.is_live(txn.ticks()) {
+                self.yield_to(txn, dispatch, request);
+            }
+            request.want.slots > 0
+        });
+        self.balancer.requests = requests;
+    }
+
+    fn yield_to(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, Request { from, want, .. }: &mut Request) {
+        while want.slots > 0 {
+            let helps =
+                |offer: &Offer| offer.capacity >= want.width && offer.free > want.gathered && !offer.is_trial;
+            let Some(emptiest) = dispatch.pool.iter().position(helps) else { break };
+            let offer = dispatch.pool.remove(emptiest);
+            want.slots = want.slots.saturating_sub(offer.free.max(want.width).into());
+            self.send_on(txn, offer.session, *from);
+        }
+    }
+
+    pub(super) fn send_on(&mut self, txn: &mut Txn, id: SessionId, to: PartitionId) {
+        if let Some(session) = self.open_session_mut(id) {
+            session.draining = true;
+            session.move_to = Some(to);
+            session.release_free_slots();
+            notify(txn, id, session.next_lease_id);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! The scheduler as clients and workers call it.
+//!
+//! `guards`, `adoption` and `proofs` serve several procedures. Each other module has one procedure, or a few that read
+//! the same rows.
+
+mod adoption;
+mod assignments;
+mod drain;
+mod exchange;
+mod grow;
+mod guards;
+mod inputs;
+mod inspect;
+mod proofs;
+mod submit;
+mod values;
+mod withdraw;

@@ -1,0 +1,76 @@
+//! Reading back what the tasks of a growing job have returned.
+
+use crate::tables::{Kept, Part, Scheduler};
+use bytes::Bytes;
+use tablestack_engine::{Query, System};
+use tablestack_protocol::content::Content;
+use tablestack_protocol::growing::{Ending, Endings, FindEnding, ReadEndings, ReadValues, ValueName};
+use tablestack_protocol::jobs::JobRefusal;
+use tablestack_protocol::limits::{PAGE_BYTES, PAGE_ROWS};
+use tablestack_protocol::mail::Body;
+use tablestack_protocol::{Refusal, TaskNumber, ensure};
+
+impl Part {
+    fn ending(&self, number: TaskNumber) -> Option<Ending> {
+        let task = self.tasks.get(number).filter(|task| task.has_ended() && !self.will_revive(task))?;
+        Some(Ending {
+            id: task.id.clone(),
+            state: task.state,
+            error: task.history().and_then(|history| history.error.clone()),
+            value: self.growth.values.get(&Kept::Task(number)).cloned(),
+        })
+    }
+
+    fn value(&self, name: &ValueName) -> Option<Body> {
+        match name {
+            ValueName::Constant(id) => self.growth.values.get(&Kept::Constant(*id)).cloned(),
+            ValueName::Task(id) => {
+                let ending = self.ending(*self.growth.numbers.get(id)?)?;
+                Some(ending.value.unwrap_or(Body::Inline(Bytes::new())))
+            }
+        }
+    }
+}
+
+/// The bytes that a reader takes in with an ending. A large value does not count, since it is fetched only on demand.
+fn weight(ending: &Ending) -> u64 {
+    let small = ending.value.as_ref().filter(|body| !matches!(body.stored(), Some(Content::Large(_))));
+    small.map_or(0, Body::size) + ending.error.as_ref().map_or(0, |error| error.len() as u64)
+}
+
+impl Query<Scheduler> for ReadValues {
+    fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Vec<Body>, Refusal> {
+        let part = scheduler.unlocked_part(self.job, self.key)?;
+        let page: Vec<_> = self.names.iter().take(PAGE_ROWS).map_while(|name| part.value(name)).collect();
+        match part.stopped {
+            _ if !page.is_empty() || self.names.is_empty() => Ok(page),
+            Some(state) => Err(JobRefusal::Is(state).into()),
+            None => Err(Refusal::NotYet),
+        }
+    }
+}
+
+impl Query<Scheduler> for ReadEndings {
+    fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Endings, Refusal> {
+        let part = scheduler.growing_part(self.job)?;
+        let mut page = Endings { endings: Vec::new(), next: self.from };
+        let mut bytes = 0;
+        for &(position, number) in part.growth.endings.iter_from(&self.from).take(PAGE_ROWS) {
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+            // A task that is being retried has no ending for now.
+            page.endings.extend(part.ending(number).inspect(|ending| bytes += weight(ending)));
+            page.next = position + 1;
+        }
+        ensure(!self.wait || page.next != self.from, Refusal::NotYet)?;
+        Ok(page)
+    }
+}
+
+impl Query<Scheduler> for FindEnding {
+    fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Option<Ending>, Refusal> {
+        let part = scheduler.growing_part(self.job)?;
+        Ok(part.growth.numbers.get(&self.id).and_then(|&number| part.ending(number)))
+    }
+}

@@ -1,0 +1,182 @@
+//! A job's part on one partition.
+
+use super::bag::Bag;
+use super::growth::Growth;
+use super::queue::QueueKey;
+use super::roster::Roster;
+use super::sections::Sections;
+use super::task::{History, Pending, Task};
+use super::task_rows::TaskRows;
+use tablestack_engine::OrBroken;
+use tablestack_protocol::TaskNumber;
+use tablestack_protocol::command_line::command_line;
+use tablestack_protocol::jobs::{JobState, Progress};
+use tablestack_protocol::programs::Log;
+use tablestack_protocol::tasks::TaskState;
+use tablestack_tables::{Fold, Tables, Tree};
+
+/// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.
+const MAX_FOLDED_TASKS: TaskNumber = 64;
+
+/// Each job's part on the partition: its progress, and the slots that it holds.
+#[derive(Clone, Default, Tables)]
+#[variables(name = "parts")]
+pub struct Part {
+    #[tables]
+    pub tasks: TaskRows,
+    /// The full bags of tasks' unconsumed messages. The bag that is being filled is in its task's row.
+    #[table(name = "mailbags", key(number, first_message))]
+    pub(crate) bags: Tree<(TaskNumber, u32), Bag>,
+    /// How many messages have arrived, and have not been consumed.
+    pub unconsumed: u64,
+    #[tables]
+    pub sections: Sections,
+    /// The log of each program's last attempt.
+    #[table(name = "task_logs", key(number))]
+    pub logs: Tree<TaskNumber, Log>,
+    /// The command line of each program that is done. Other tasks pay nothing for it.
+    #[table(name = "task_commands", key(number), value(command))]
+    pub(crate) commands: Tree<TaskNumber, String>,
+    #[tables]
+    pub workers: Roster,
+    /// An index of the tasks by id. An entry packs the hash of the id with the task's number.
+    #[table(name = "task_ids", key(entry))]
+    pub(crate) ids: Tree<u64, ()>,
+    /// The ready tasks that are queued for slots.
+    #[table(name = "ready_tasks", key(..))]
+    pub(crate) ready: Tree<QueueKey, ()>,
+    /// The chunks of the job's file that have been saved.
+    #[table(name = "saved_chunks", key(chunk))]
+    pub(crate) chunks: Tree<u32, ()>,
+    #[tables]
+    pub(crate) growth: Growth,
+    #[column(flatten)]
+    pub progress: Progress,
+    /// The slots that its running tasks hold.
+    pub busy_slots: u64,
+    /// The slots that its reserved tasks will hold.
+    pub reserved_slots: u64,
+    /// How many of its tasks are running or reserved.
+    pub leases: u32,
+    /// How many of those are reserved.
+    pub reservations: u32,
+    /// How the job ended, if it was stopped.
+    pub stopped: Option<JobState>,
+    /// Whether the job has been removed, and its rows are being freed.
+    pub removed: bool,
+    /// How many retries of the job the partition has heard of.
+    pub(crate) round: u32,
+    /// The serial number of its latest lease, so that jobs take turns.
+    pub(crate) last_lease: u64,
+    /// Whether one of its tasks was done at its first attempt.
+    pub(crate) has_passed_at_once: bool,
+    /// Whether it has changed since its last report to partition 0.
+    pub(crate) unreported: bool,
+}
+
+impl Fold for Part {
+    type Summary = Progress;
+
+    fn summary(&self) -> &Progress {
+        &self.progress
+    }
+}
+
+impl Part {
+    /// How many of its tasks are queued for slots.
+    pub fn queued(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub fn running(&self) -> u32 {
+        self.leases - self.reservations
+    }
+
+    pub(crate) fn count_lease(&mut self, slots: u32, is_reserved: bool) {
+        self.leases += 1;
+        self.reservations += u32::from(is_reserved);
+        *self.slots_mut(is_reserved) += u64::from(slots);
+    }
+
+    pub(crate) fn uncount_lease(&mut self, slots: u32, is_reserved: bool) {
+        self.leases -= 1;
+        self.reservations -= u32::from(is_reserved);
+        *self.slots_mut(is_reserved) -= u64::from(slots);
+    }
+
+    fn slots_mut(&mut self, is_reserved: bool) -> &mut u64 {
+        if is_reserved { &mut self.reserved_slots } else { &mut self.busy_slots }
+    }
+
+    /// A task's command line, if it is a program.
+    pub fn command(&self, number: TaskNumber, task: &Task) -> Option<String> {
+        match task.pending() {
+            Some(pending) => command_line(&pending.spec.work),
+            None => self.commands.get(&number).cloned(),
+        }
+    }
+
+    /// Whether any task's row may say that it failed. A retry resets the count of failures before it revives their
+    /// rows.
+    pub fn may_have_failures(&self) -> bool {
+        self.progress.failed > 0 || self.round > 0
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.stopped.is_none() && !self.removed
+    }
+
+    /// Whether a task failed or was skipped before the latest retry, which has yet to revive it.
+    pub(crate) fn will_revive(&self, task: &Task) -> bool {
+        task.given_up_in().is_some_and(|round| round < self.round)
+    }
+
+    pub(crate) fn is_halted(&self) -> bool {
+        self.stopped.is_some() && self.leases == 0
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.tasks.end() == 0 && self.chunks.is_empty() && self.growth.values.is_empty()
+    }
+
+    /// Whether the part is small, and will hardly change again. Code that adds up leases, queues or messages relies on
+    /// a folded part having none.
+    pub(crate) fn is_worth_folding(&self) -> bool {
+        let has_ended = self.progress.ended() == self.progress.tasks && !self.growth.is_open_to_programs();
+        let is_idle = self.leases == 0 && self.ready.is_empty() && self.unconsumed == 0;
+        let is_small = self.progress.tasks > 0 && self.tasks.end() <= MAX_FOLDED_TASKS;
+        (has_ended || self.stopped.is_some()) && is_idle && is_small
+    }
+
+    pub fn state_of(&self, task: &Task) -> TaskState {
+        match task.state {
+            TaskState::Waiting | TaskState::Ready if self.stopped.is_some() => TaskState::Cancelled,
+            state => state,
+        }
+    }
+
+    /// The row of a task that is queued, parked or leased.
+    #[track_caller]
+    pub(crate) fn unfinished(&self, number: TaskNumber) -> Option<(&Task, &Pending)> {
+        let row = self.tasks.get(number).and_then(|task| Some((task, task.pending()?)));
+        row.or_broken("a task that is queued, parked or leased is not done")
+    }
+
+    /// The history of a task that is queued, parked or leased, or was until this step.
+    #[track_caller]
+    pub(crate) fn history_mut(&mut self, number: TaskNumber) -> Option<&mut History> {
+        self.tasks.edit(number).history_mut().or_broken("a task that is queued, parked or leased is not done")
+    }
+
+    pub(crate) fn enqueue(&mut self, number: TaskNumber) {
+        let task = self.tasks.edit(number);
+        if let Some(pending) = task.pending().or_broken("a task that becomes ready is not done") {
+            self.ready.insert(QueueKey::new(pending.spec.priority, task.slots, number), ());
+            task.state = TaskState::Ready;
+        }
+    }
+
+    pub(crate) fn first_ready_from(&self, from: QueueKey) -> Option<QueueKey> {
+        self.ready.iter_from(&from).next().map(|&(place, ())| place)
+    }
+}

@@ -1,0 +1,29 @@
+//! A worker, as one partition knows it.
+
+use serde::{Deserialize, Serialize};
+use tablestack_protocol::Time;
+use tablestack_protocol::exchange::Worker;
+use tablestack_tables::Row;
+
+/// A worker as this partition last saw it. Of all partitions' rows, the one with the latest stay is true.
+#[derive(Clone, Debug, Serialize, Deserialize, Row)]
+pub struct WorkerRow {
+    #[column(flatten)]
+    pub worker: Worker,
+    /// The number of its latest stay at the partition.
+    pub stay: u64,
+    /// When that stay began, by the worker's account.
+    pub since: Time,
+    /// Whether it is active, has left, or was lost.
+    pub presence: Presence,
+    /// When it last opened or closed a session here.
+    pub seen_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// Here, or sent on to another partition.
+    Active,
+    Left,
+    Lost,
+}

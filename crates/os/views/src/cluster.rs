@@ -1,0 +1,102 @@
+//! The cluster's nodes, and the load on its partitions. The database has views of its own for partitions and replicas.
+
+use crate::scheduler::workers;
+use crate::services::Services;
+use std::collections::BTreeMap;
+use tablestack_engine::Database;
+use tablestack_protocol::Name;
+use tablestack_protocol::cluster::Store;
+use tablestack_scheduler::Part;
+use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
+use tablestack_sql::{Result, Stores, view};
+
+view! {
+    /// One row for each store, and for each process that hosts workers. With `role = 'store'` it needs no
+    /// partition to be up.
+    NODES = "nodes", gathered(nodes) |row: Node| {
+        /// Its name.
+        node: Text = &row.name,
+        /// `store` or `worker`.
+        role: Text = if row.store.is_some() { "store" } else { "worker" },
+        /// `up`, or `down` for a process with no worker left and (live) for a store that does not answer.
+        state: Text = if row.is_up { "up" } else { "down" },
+        /// A store's `host:port`. Workers listen on none.
+        address: Text = &row.store.as_ref()?.address,
+        /// A store's zone.
+        zone: Text = Some(&row.store.as_ref()?.zone).filter(|zone| !zone.is_empty())?,
+        /// What the map says of a store: `up`, `draining`, `silent` or `dead`.
+        condition: Text = row.store.as_ref()?.condition(),
+        /// Whether the row is outside the snapshot, because partition 0 has no majority.
+        stale: Boolean = row.stale,
+    }
+}
+
+view! {
+    /// One row for each partition, with how much it has and does.
+    PARTITION_LOAD = "partition_load", scanned(every_partition, itself) |snapshot: &Database| {
+        /// The partition.
+        partition_id: Integer = snapshot.here().0,
+        /// The tasks that it stores.
+        tasks: Integer = snapshot.scheduler().progress_of_parts().map(|it| it.tasks).sum::<u64>(),
+        /// Those that are queued for slots.
+        ready: Integer = over_parts(snapshot, |part| part.queued() as u64),
+        /// Those that have a lease.
+        running: Integer = over_parts(snapshot, |part| part.running().into()),
+        /// Those that are done.
+        done: Integer = snapshot.scheduler().progress_of_parts().map(|it| it.done).sum::<u64>(),
+        /// The workers that take tasks from it.
+        workers: Integer = snapshot.scheduler().sessions.iter().filter(|(_, session)| !session.draining).count(),
+        /// The messages that wait there.
+        messages: Integer = over_parts(snapshot, |part| part.unconsumed) + snapshot.mail().messages.len() as u64,
+        /// The names of files and directories that it has at home.
+        names: Integer = snapshot.files().names.entries().len(),
+        /// Transactions that wait for names from other partitions.
+        parked: Integer = snapshot.files().parked.len(),
+        /// The bytes of files and large messages on each of its replicas' disks.
+        stored_bytes: Integer = snapshot.content.extents().map(|extent| u64::from(extent.len)).sum::<u64>(),
+    }
+}
+
+struct Node {
+    name: Name,
+    is_up: bool,
+    store: Option<Store>,
+    stale: bool,
+}
+
+async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
+    let mut nodes = Vec::new();
+    if wanted.keys.allow("role", "worker") {
+        let mut processes: BTreeMap<Name, bool> = BTreeMap::new();
+        for worker in workers::named(&wanted.snapshot, None).await? {
+            *processes.entry(worker.worker_row.worker.node.clone()).or_default() |=
+                matches!(worker.state(), "active" | "set aside" | "draining");
+        }
+        nodes.extend(processes.into_iter().map(|(name, is_up)| Node {
+            name,
+            is_up,
+            store: None,
+            stale: false,
+        }));
+    }
+    let Stores { map, stale, statuses } = Stores::survey(wanted).await?;
+    let stores = map.members().map(|(id, store)| Node {
+        name: store.name.clone(),
+        is_up: statuses.contains_key(&id),
+        store: Some(store.clone()),
+        stale,
+    });
+    Ok(stores.chain(nodes).collect())
+}
+
+async fn every_partition(wanted: &Wanted) -> Result<Vec<Piece>> {
+    Ok(pieces(wanted.all_partitions().await?, (), Size::Some))
+}
+
+fn itself(source: &Source) -> impl Iterator<Item = &Database> {
+    std::iter::once(&*source.snapshot)
+}
+
+fn over_parts(snapshot: &Database, count: impl Fn(&Part) -> u64) -> u64 {
+    snapshot.scheduler().unfolded_parts().map(count).sum()
+}

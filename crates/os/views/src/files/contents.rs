@@ -1,0 +1,240 @@
+//! Directories, files and blocks. All are reached by their paths, so one that has no path is not shown.
+
+use super::namespace::{self, Named, Path, Share};
+use crate::jobs;
+use crate::scheduler::ids::{self, Known};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use tablestack_engine::Database;
+use tablestack_protocol::content::{Content, Extent, Striped};
+use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskRef, UploadId};
+use tablestack_sql::view::{Piece, Size, Source, Wanted, collect_in_portions, pieces};
+use tablestack_sql::{Question, Result, view};
+
+view! {
+    /// One row for each directory, the root included. Filters on `path` and `directory` work as they do
+    /// for `files`.
+    DIRECTORIES = "directories", gathered(directories) |row: (Path, Node)| {
+        /// Its number, which stays when it is renamed.
+        inode: Integer = row.1.inode.0,
+        /// Its absolute path. Null if moves have made that longer than 4,096 bytes.
+        path: Text = or_root(row.0.text()?),
+        /// The path of the directory that it is in.
+        directory: Text = or_root(row.0.directory()?),
+        /// When it was made.
+        created_at: Timestamp = Some(row.1.created_at).filter(|_| row.1.inode != Inode::ROOT)?,
+    }
+}
+
+view! {
+    /// One row for each file. A filter on `path` reads only the names on that path; one on `directory`,
+    /// or `path LIKE '/some/directory/%'`, only what is there.
+    FILES = "files", scanned(plan_files, files, is_long) |row: (&Source<Given>, Named)| {
+        /// Its number, which stays when it is renamed.
+        inode: Integer = row.1.node.inode.0,
+        /// Its absolute path. Null if moves have made that longer than 4,096 bytes.
+        path: Text = row.1.path().into_text()?,
+        /// The path of the directory that it is in.
+        directory: Text = or_root(row.1.directory.text()?),
+        /// In bytes.
+        size: Integer = row.1.node.content.as_ref()?.size(),
+        /// When it was written.
+        created_at: Timestamp = row.1.node.created_at,
+        /// The job of the task that wrote it, if a task did and its job has not been removed.
+        job: Text = row.0.given.known.jobs.get(&row.1.node.writer()?.0)?,
+        /// The id of that task.
+        writer: Text = writer_id(row.0, row.1.node)?,
+    }
+}
+
+view! {
+    /// One row for each block of each file. A small file is one block, and an empty one has none. Filters
+    /// on `path` work as they do for `files`.
+    BLOCKS = "blocks", scanned(plan_blocks, blocks, is_long) |row: Block| {
+        /// Its file's number.
+        inode: Integer = row.inode.0,
+        /// Its file's path.
+        path: Text = row.path()?,
+        /// Its position in the file, from 0.
+        block: Integer = row.number,
+        /// In bytes.
+        size: Integer = row.extent.len,
+        /// The CRC-32 of its bytes.
+        checksum: Integer = row.extent.checksum,
+        /// The partition whose replicas have its bytes.
+        partition_id: Integer = row.partition.0,
+    }
+}
+
+/// What a partition is given to show its files and blocks.
+#[derive(Default, Serialize, Deserialize)]
+struct Given {
+    known: Known,
+    names: Share,
+    /// The files whose blocks are here: each one's upload, inode and path.
+    uploads: Vec<(UploadId, Inode, Path)>,
+}
+
+fn writer_id<'a>(source: &'a Source<Given>, node: &Node) -> Option<&'a Name> {
+    let known = &source.given.known;
+    let (job, task) = node.writer().filter(|(job, _)| known.jobs.contains_key(job))?;
+    known.id_of(&source.snapshot, job, task)
+}
+
+fn or_root(path: &str) -> &str {
+    if path.is_empty() { "/" } else { path }
+}
+
+async fn directories(wanted: &Wanted) -> Result<Vec<(Path, Node)>> {
+    Ok(namespace::survey(wanted).await?.directories)
+}
+
+async fn share_out(wanted: &Wanted) -> Result<BTreeMap<PartitionId, Given>> {
+    let shares = namespace::survey(wanted).await?.shares.into_iter();
+    Ok(shares.map(|(partition, names)| (partition, Given { names, ..Given::default() })).collect())
+}
+
+fn into_pieces(givens: BTreeMap<PartitionId, Given>) -> Vec<Piece<Given>> {
+    let piece = |(partition, given): (_, Given)| {
+        let size = if given.names.is_single() { Size::Few } else { Size::Many };
+        pieces([partition], given, size)
+    };
+    givens.into_iter().flat_map(piece).collect()
+}
+
+fn ask_of_shares<Q>(
+    givens: &BTreeMap<PartitionId, Given>,
+    question: fn(Share) -> Q,
+) -> Vec<(PartitionId, Q)> {
+    givens.iter().map(|(&partition, given)| (partition, question(given.names.clone()))).collect()
+}
+
+async fn plan_files(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
+    let jobs = if wanted.any_of(&["job", "writer"]) {
+        jobs::names(&wanted.snapshot, None).await?
+    } else {
+        Arc::default()
+    };
+    let mut givens = share_out(wanted).await?;
+    givens.values_mut().for_each(|given| given.known.jobs = jobs.clone());
+    if wanted.any_of(&["writer"]) {
+        let mentions = wanted.snapshot.ask_each(ask_of_shares(&givens, ForeignWriters)).await?;
+        for (partition, ids) in ids::look_up(wanted, mentions).await? {
+            givens.entry(partition).or_default().known.ids = ids;
+        }
+    }
+    Ok(into_pieces(givens))
+}
+
+fn is_long(Source { snapshot, given, .. }: &Source<Given>) -> bool {
+    given.names.is_long(snapshot) || given.uploads.len() > 1
+}
+
+fn files(source: &Source<Given>) -> impl Iterator<Item = (&Source<Given>, Named<'_>)> {
+    source.given.names.files(&source.snapshot, source.portion).map(move |file| (source, file))
+}
+
+/// The tasks on other partitions that wrote these files.
+#[derive(Serialize, Deserialize)]
+pub struct ForeignWriters(Share);
+
+impl Question for ForeignWriters {
+    const NAME: &str = "ForeignWriters";
+    type Answer = Vec<(JobId, TaskRef)>;
+
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        let foreign: BTreeSet<_> = collect_in_portions(snapshot, |snapshot, portion| {
+            let writers = self.0.files(snapshot, portion).filter_map(|file| file.node.writer());
+            writers.filter(|(_, task)| task.partition != snapshot.here()).collect()
+        });
+        Vec::from_iter(foreign)
+    }
+}
+
+struct Block<'a> {
+    inode: Inode,
+    file: File<'a>,
+    number: u64,
+    extent: Extent,
+    partition: PartitionId,
+}
+
+enum File<'a> {
+    Small(Named<'a>),
+    Large(&'a Path),
+}
+
+impl Block<'_> {
+    fn path(&self) -> Option<Cow<'_, str>> {
+        match &self.file {
+            File::Small(named) => named.path().into_text().map(Cow::from),
+            File::Large(path) => path.text().map(Cow::from),
+        }
+    }
+}
+
+/// A bulk partition knows uploads, and not files. It is told which of its uploads have a path.
+async fn plan_blocks(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
+    let mut givens = share_out(wanted).await?;
+    let answers = wanted.snapshot.ask_each(ask_of_shares(&givens, Uploads)).await?;
+    for (inode, path, striped) in answers.into_iter().flat_map(|(_, uploads)| uploads) {
+        for &stripe in BTreeSet::from_iter(&striped.stripes) {
+            wanted.charge(1, path.bytes())?;
+            givens.entry(stripe).or_default().uploads.push((striped.upload, inode, path.clone()));
+        }
+    }
+    Ok(into_pieces(givens))
+}
+
+fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
+    let small = source.given.names.files(&source.snapshot, source.portion).filter_map(|named| {
+        match named.node.content {
+            Some(Content::Small { partition, extent }) => Some(Block {
+                inode: named.node.inode,
+                file: File::Small(named),
+                number: 0,
+                extent,
+                partition,
+            }),
+            _ => None,
+        }
+    });
+    let uploads = &source.given.uploads;
+    let large =
+        uploads[source.portion.of(uploads.len())].iter().flat_map(move |&(upload, inode, ref path)| {
+            source.snapshot.content.blocks.iter_from(&(upload, 0)).map_while(
+                move |&((owner, number), extent)| {
+                    (owner == upload).then(|| Block {
+                        inode,
+                        file: File::Large(path),
+                        number,
+                        extent,
+                        partition: source.here(),
+                    })
+                },
+            )
+        });
+    small.chain(large)
+}
+
+/// The large ones among these files.
+#[derive(Serialize, Deserialize)]
+pub struct Uploads(Share);
+
+impl Question for Uploads {
+    const NAME: &str = "Uploads";
+    type Answer = Vec<(Inode, Path, Arc<Striped>)>;
+
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        let upload = |file: Named| match &file.node.content {
+            Some(Content::Large(striped)) => Some((file.node.inode, file.path(), striped.clone())),
+            _ => None,
+        };
+        collect_in_portions(snapshot, |snapshot, portion| {
+            self.0.files(snapshot, portion).filter_map(upload).collect()
+        })
+    }
+}

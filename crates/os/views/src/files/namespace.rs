@@ -1,0 +1,405 @@
+//! From rows keyed by (directory, name) to paths.
+//!
+//! Paths are found from the root down, so whatever a deleted directory still holds is not shown. A name's node is
+//! in exactly one place: at its home, on exclusive loan or under an intent, or in transit between the two. Those away from home are
+//! few, and the coordinator gathers them as *strays*.
+//!
+//! Moves can nest directories without end, so a [`Path`] is built only up to a limit, and
+//! [`Subdirectories`] answers for many levels at once.
+
+use crate::services::Services;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tablestack_engine::Database;
+use tablestack_engine::streams::RawMessage;
+use tablestack_files::{FileMessage, Key};
+use tablestack_protocol::files::Node;
+use tablestack_protocol::limits::MAX_PATH_BYTES;
+use tablestack_protocol::{Inode, Name, PartitionId};
+use tablestack_sql::view::transit::{self, Sieve};
+use tablestack_sql::view::{Wanted, collect_in_portions};
+use tablestack_sql::{Question, Result};
+use tablestack_tables::{Portion, Window};
+
+/// So many leaves of names take a few megabytes unpacked.
+const FEW_LEAVES: usize = 512;
+
+/// A path has no `/` at its end, so the root's is empty. It is not built if the query has no use for it,
+/// or if that of its directory is too long already.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Path(Option<String>);
+
+impl Path {
+    /// `None` if it is longer than any that could be named.
+    pub fn text(&self) -> Option<&str> {
+        nameable(self.0.as_deref()?)
+    }
+
+    pub fn into_text(self) -> Option<String> {
+        self.0.filter(|path| nameable(path).is_some())
+    }
+
+    pub fn directory(&self) -> Option<&str> {
+        nameable(self.0.as_deref()?.rsplit_once('/')?.0)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, String::len)
+    }
+
+    fn join(&self, name: &str) -> Path {
+        Path(self.text().map(|directory| [directory, "/", name].concat()))
+    }
+}
+
+fn nameable(path: &str) -> Option<&str> {
+    (path.len() <= MAX_PATH_BYTES).then_some(path)
+}
+
+/// The names that one partition is to show.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Share {
+    /// All that it has at home in these directories.
+    directories: Vec<(Inode, Path)>,
+    strays: Vec<(Path, Name, Node)>,
+}
+
+pub struct Named<'a> {
+    pub directory: &'a Path,
+    pub name: &'a str,
+    pub node: &'a Node,
+}
+
+/// The part of the namespace in which the wanted paths lie.
+#[derive(Default)]
+pub struct Survey {
+    pub directories: Vec<(Path, Node)>,
+    pub shares: BTreeMap<PartitionId, Share>,
+}
+
+impl Share {
+    pub fn is_single(&self) -> bool {
+        self.directories.is_empty()
+    }
+
+    pub fn is_long(&self, snapshot: &Database) -> bool {
+        are_long(snapshot, self.directories.iter().map(|(inode, _)| *inode))
+    }
+
+    pub fn files<'a>(&'a self, snapshot: &'a Database, portion: Portion) -> impl Iterator<Item = Named<'a>> {
+        let entries = snapshot.files().names.entries().window(portion);
+        let at_home = self.directories.iter().flat_map(move |(inode, directory)| {
+            in_directory(&entries, *inode).map(|(key, node)| Named { directory, name: &key.name, node })
+        });
+        let strays = self.strays[portion.of(self.strays.len())].iter().map(|(directory, name, node)| Named {
+            directory,
+            name,
+            node,
+        });
+        at_home.chain(strays).filter(|named| !named.node.is_directory())
+    }
+}
+
+/// Whether these directories have so many names that they must be read in portions.
+fn are_long(snapshot: &Database, directories: impl Iterator<Item = Inode>) -> bool {
+    directories.take(FEW_LEAVES + 1).map(|inode| leaves(snapshot, inode)).sum::<usize>() > FEW_LEAVES
+}
+
+fn leaves(snapshot: &Database, directory: Inode) -> usize {
+    let next = Inode(directory.0.saturating_add(1));
+    snapshot.files().names.entries().leaves_between(&Key::first_in(directory), &Key::first_in(next))
+}
+
+fn in_directory<'a>(
+    entries: &Window<'a, Key, Node>,
+    directory: Inode,
+) -> impl Iterator<Item = &'a (Key, Node)> + use<'a> {
+    entries.iter_from(&Key::first_in(directory)).take_while(move |(key, _)| key.directory == directory)
+}
+
+impl Named<'_> {
+    pub fn path(&self) -> Path {
+        self.directory.join(self.name)
+    }
+}
+
+pub async fn survey(wanted: &Wanted) -> Result<Survey> {
+    let (keys, mut survey) = (&wanted.keys, Survey::default());
+    let parent = |path| split(path).0;
+    let (top, depth) = match (keys.text("path"), keys.text("directory"), keys.prefix("path")) {
+        (Some(path), ..) => (path, 0),
+        (_, Some(directory), _) => (directory, 1),
+        (.., prefix) => (prefix.map_or("", parent), usize::MAX),
+    };
+    let top = top.trim_end_matches('/');
+    // No path is relative, and a lookup would take the first name of one for the root.
+    if !top.is_empty() && !top.starts_with('/') {
+        return Ok(survey);
+    }
+    let path = |text: &str| Path(wanted.any_of(&["path", "directory"]).then(|| text.into()));
+    match look_up(wanted, top).await? {
+        Some((_, node)) if node.is_directory() => {
+            survey.directories.push((path(top), node));
+            survey.descend(wanted, depth).await?;
+        }
+        Some((partition, node)) if depth == 0 => {
+            let (directory, name) = split(top);
+            survey.shares.entry(partition).or_default().strays.push((path(directory), name.into(), node));
+        }
+        _ => {}
+    }
+    Ok(survey)
+}
+
+fn split(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+impl Survey {
+    /// Adds what is below the one directory so far, a level at a time.
+    async fn descend(&mut self, wanted: &Wanted, depth: usize) -> Result<()> {
+        if depth == 0 {
+            return Ok(());
+        }
+        let mut away = Away::gather(wanted).await?;
+        let (mut level, mut heard) = (0..1, Heard::default());
+        for _ in 0..depth {
+            let parents =
+                self.directories[level.clone()].iter().map(|(path, node)| (node.inode, path.clone()));
+            let below = self.share_out(wanted, parents.collect(), &mut away, &mut heard).await?;
+            if below.is_empty() {
+                break;
+            }
+            wanted.charge(2 * below.len(), below.iter().map(|(path, _)| 2 * path.bytes()).sum())?;
+            level = level.end..level.end + below.len();
+            self.directories.extend(below);
+        }
+        Ok(())
+    }
+
+    /// Gives these directories to the partitions that have their names, and returns their subdirectories.
+    async fn share_out(
+        &mut self,
+        wanted: &Wanted,
+        parents: BTreeMap<Inode, Path>,
+        away: &mut Away,
+        heard: &mut Heard,
+    ) -> Result<Vec<(Path, Node)>> {
+        let (mut below, mut places) = (Vec::new(), Vec::new());
+        for (&inode, path) in &parents {
+            for home in away.spreads.remove(&inode).unwrap_or_else(|| vec![inode.maker()]) {
+                self.shares.entry(home).or_default().directories.push((inode, path.clone()));
+                places.push((home, inode));
+            }
+            for (name, node) in away.strays.remove(&inode).unwrap_or_default() {
+                match node.is_directory() {
+                    true => below.push((path.join(&name), node)),
+                    false => {
+                        self.shares.entry(inode.maker()).or_default().strays.push((path.clone(), name, node))
+                    }
+                }
+            }
+        }
+        let found = heard.subdirectories(wanted, places).await?.into_iter();
+        below.extend(
+            found.filter_map(|(key, node)| Some((parents.get(&key.directory)?.join(&key.name), node))),
+        );
+        Ok(below)
+    }
+}
+
+/// The subdirectories that partitions have told of ahead of time, by partition and directory.
+#[derive(Default)]
+struct Heard(BTreeMap<(PartitionId, Inode), Vec<(Key, Node)>>);
+
+impl Heard {
+    /// Asks for those that it has not heard.
+    async fn subdirectories(
+        &mut self,
+        wanted: &Wanted,
+        places: Vec<(PartitionId, Inode)>,
+    ) -> Result<Vec<(Key, Node)>> {
+        let (mut found, mut questions) = (Vec::new(), BTreeMap::<_, Subdirectories>::new());
+        for (home, inode) in places {
+            match self.0.remove(&(home, inode)) {
+                Some(heard) => found.extend(heard),
+                None => questions.entry(home).or_default().0.push(inode),
+            }
+        }
+        for (home, (asked, ahead)) in wanted.snapshot.ask_each(questions).await? {
+            found.extend(asked);
+            self.0.extend(ahead.into_iter().map(|(inode, below)| ((home, inode), below)));
+        }
+        Ok(found)
+    }
+}
+
+/// Whatever is not with the partition that made its directory.
+#[derive(Default)]
+struct Away {
+    strays: BTreeMap<Inode, Vec<(Name, Node)>>,
+    spreads: BTreeMap<Inode, Vec<PartitionId>>,
+}
+
+impl Away {
+    async fn gather(wanted: &Wanted) -> Result<Away> {
+        let everywhere = wanted.snapshot.work_partitions().await?;
+        let mut strays = nodes_in_transit(wanted, everywhere, None).await?;
+        let mut away = Away::default();
+        for (_, (held, spreads)) in wanted.snapshot.ask_work_partitions(Borrowed).await? {
+            wanted.charge(held.len(), 0)?;
+            strays.extend(held);
+            away.spreads.extend(spreads);
+        }
+        for (key, node) in strays {
+            away.strays.entry(key.directory).or_default().push((key.name, node));
+        }
+        Ok(away)
+    }
+}
+
+async fn nodes_in_transit(
+    wanted: &Wanted,
+    among: Vec<PartitionId>,
+    only: Option<Key>,
+) -> Result<Vec<(Key, Node)>> {
+    let nodes = transit::among(wanted, among, NodesOf(only)).await?;
+    Ok(nodes.into_iter().map(|(_, node)| node).collect())
+}
+
+/// Keeps what partition messages carry as the only copy of this name's node, or of any name's.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NodesOf(Option<Key>);
+
+impl Sieve for NodesOf {
+    const NAME: &str = "NodesOf";
+    type Kept = (Key, Node);
+
+    fn keep(&self, raw: RawMessage) -> Option<(Key, Node)> {
+        let (key, node) = raw.decode::<FileMessage>()?.into_moving_node()?;
+        self.0.as_ref().is_none_or(|only| *only == key).then_some((key, node))
+    }
+}
+
+/// Walks a path, asking only the partitions that have its names. Returns the last one asked, too.
+async fn look_up(wanted: &Wanted, path: &str) -> Result<Option<(PartitionId, Node)>> {
+    let mut found = (Inode::ROOT.maker(), Node::ROOT);
+    for name in path.split('/').skip(1) {
+        let key = Key { directory: found.1.inode, name: name.into() };
+        match find(wanted, key).await? {
+            Some(next) => found = next,
+            None => return Ok(None),
+        }
+    }
+    Ok(Some(found))
+}
+
+async fn find(wanted: &Wanted, key: Key) -> Result<Option<(PartitionId, Node)>> {
+    let ask = |partition| wanted.snapshot.ask(partition, Entry(key.clone()));
+    let mut home = key.directory.maker();
+    let mut place = ask(home).await?;
+    if let Whereabouts::SpreadTo(partition) = place {
+        (home, place) = (partition, ask(partition).await?);
+    }
+    let node = match place {
+        Whereabouts::Here(node) => Some(node),
+        Whereabouts::LentTo(holder) => match ask(holder).await? {
+            Whereabouts::Here(node) => Some(node),
+            _ => nodes_in_transit(wanted, vec![home, holder], Some(key.clone()))
+                .await?
+                .pop()
+                .map(|(_, node)| node),
+        },
+        Whereabouts::SpreadTo(_) | Whereabouts::Nowhere => None,
+    };
+    Ok(node.map(|node| (home, node)))
+}
+
+/// Where one name's node is, as far as a partition knows.
+#[derive(Serialize, Deserialize)]
+pub struct Entry(Key);
+
+#[derive(Serialize, Deserialize)]
+pub enum Whereabouts {
+    Here(Node),
+    LentTo(PartitionId),
+    SpreadTo(PartitionId),
+    Nowhere,
+}
+
+impl Question for Entry {
+    const NAME: &str = "Entry";
+    type Answer = Whereabouts;
+
+    fn answer(self, snapshot: &Database) -> Whereabouts {
+        let (files, key) = (snapshot.files(), &self.0);
+        let borrowed = || files.foreign_node(key);
+        let holder = files.lent.get(key).filter(|lent| lent.exclusive).and_then(|lent| lent.holders.first());
+        match (files.names.entries().get(key).or_else(borrowed), holder) {
+            (Some(node), _) => Whereabouts::Here(node.clone()),
+            (None, Some(&holder)) => Whereabouts::LentTo(holder),
+            (None, None) if files.home(key) != snapshot.here() => Whereabouts::SpreadTo(files.home(key)),
+            (None, None) => Whereabouts::Nowhere,
+        }
+    }
+}
+
+/// The nodes that a partition has of other homes, and how the directories that it made have spread.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Borrowed;
+
+impl Question for Borrowed {
+    const NAME: &str = "Borrowed";
+    type Answer = (Vec<(Key, Node)>, Vec<(Inode, Vec<PartitionId>)>);
+
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        let held = snapshot.files().foreign_nodes().map(|(key, node)| (key.clone(), node.clone()));
+        let spreads =
+            snapshot.files().spreads.iter().filter(|(directory, _)| directory.maker() == snapshot.here());
+        (held.collect(), spreads.map(|(directory, spread)| (*directory, spread.over.clone())).collect())
+    }
+}
+
+/// The directories that a partition has at home in these. It also tells some of what is further down,
+/// so that a deep tree does not take a round trip for each level.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Subdirectories(Vec<Inode>);
+
+impl Question for Subdirectories {
+    const NAME: &str = "Subdirectories";
+    type Answer = (Vec<(Key, Node)>, Vec<(Inode, Vec<(Key, Node)>)>);
+
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        // It is asked once for each level of a tree, and most levels are small.
+        if are_long(snapshot, self.0.iter().copied()) {
+            let read = |snapshot: &Database, portion| subdirectories(snapshot, portion, &self.0);
+            return (collect_in_portions(snapshot, read), Vec::new());
+        }
+        let asked = subdirectories(snapshot, Portion::WHOLE, &self.0);
+        let ahead = read_ahead(snapshot, &asked);
+        (asked, ahead)
+    }
+}
+
+fn subdirectories(snapshot: &Database, portion: Portion, directories: &[Inode]) -> Vec<(Key, Node)> {
+    let entries = snapshot.files().names.entries().window(portion);
+    let entries = directories.iter().flat_map(|&inode| in_directory(&entries, inode));
+    entries.filter(|(_, node)| node.is_directory()).cloned().collect()
+}
+
+/// The subdirectories of these, and of theirs, as far as this partition made them and they take few leaves.
+fn read_ahead(snapshot: &Database, from: &[(Key, Node)]) -> Vec<(Inode, Vec<(Key, Node)>)> {
+    let made_here = |(_, node): &(Key, Node)| (node.inode.maker() == snapshot.here()).then_some(node.inode);
+    let mut waiting: Vec<_> = from.iter().filter_map(made_here).collect();
+    let (mut ahead, mut spent) = (Vec::new(), 0);
+    while let Some(inode) = waiting.pop() {
+        spent += leaves(snapshot, inode).max(1);
+        if spent > FEW_LEAVES {
+            break;
+        }
+        let below = subdirectories(snapshot, Portion::WHOLE, &[inode]);
+        waiting.extend(below.iter().filter_map(made_here));
+        ahead.push((inode, below));
+    }
+    ahead
+}

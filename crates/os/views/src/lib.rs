@@ -1,0 +1,55 @@
+//! The operating system's views: its stored tables, as an operator wants to see them in SQL.
+//!
+//! To add one, [declare](tablestack_sql::view!) it in its service's module, and list it here with its questions.
+//!
+//! The modules, from the bottom up: `services` opens a snapshot, and then `jobs`, `scheduler`, `mail`, `files` and
+//! `cluster` have the views of one service each.
+
+mod cluster;
+mod files;
+mod jobs;
+mod mail;
+mod scheduler;
+mod services;
+
+use files::{contents, namespace, parked};
+use scheduler::{activity, dependencies, drain, ids, logs, tasks, workers};
+use tablestack_kernel::OS;
+use tablestack_sql::Catalog;
+use tablestack_sql::view::transit::Sent;
+
+/// The operating system's stored tables and views.
+pub fn catalog() -> Catalog {
+    Catalog::new(&OS)
+        .view(&jobs::JOBS)
+        .question::<jobs::JobsNamed>()
+        .question::<jobs::ProgressOf>()
+        .view(&tasks::TASKS)
+        .question::<tasks::HasRun>()
+        .question::<ids::FindTask>()
+        .question::<ids::IdsOf>()
+        .view(&logs::LOGS)
+        .view(&dependencies::DEPENDENCIES)
+        .question::<dependencies::ForeignDependants>()
+        .view(&workers::LEASES)
+        .view(&workers::RESERVATIONS)
+        .view(&workers::WORKERS)
+        .question::<workers::WorkerRows>()
+        .procedure(drain::DRAIN_WORKER)
+        .view(&activity::ACTIVITY)
+        .view(&mail::MESSAGES)
+        .view(&mail::MAILBOXES)
+        .question::<Sent<mail::AllMail>>()
+        .view(&contents::DIRECTORIES)
+        .view(&contents::FILES)
+        .view(&contents::BLOCKS)
+        .question::<contents::ForeignWriters>()
+        .question::<contents::Uploads>()
+        .question::<namespace::Entry>()
+        .question::<namespace::Borrowed>()
+        .question::<namespace::Subdirectories>()
+        .question::<Sent<namespace::NodesOf>>()
+        .view(&parked::PARKED)
+        .view(&cluster::NODES)
+        .view(&cluster::PARTITION_LOAD)
+}

@@ -1,0 +1,215 @@
+//! Tasks, and the indexes by which a query can skip most of them.
+
+use super::ids::{self, Known};
+use crate::services::Services;
+use serde::{Deserialize, Serialize};
+use std::iter::empty;
+use tablestack_engine::Database;
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::tasks::{Obstacle, TaskState};
+use tablestack_protocol::{JobId, Name, TaskNumber, Time};
+use tablestack_scheduler::{Part, Session, Task};
+use tablestack_sql::view::{Keys, Piece, Size, Source, Wanted, pieces};
+use tablestack_sql::{Question, Result, view};
+use tablestack_tables::Portion;
+
+view! {
+    /// One row for each task that has been saved. A filter on `job` and `id` reads only that row, and one
+    /// on `job` or `partition_id` only theirs. One on `worker` reads only the tasks that it has been given, and
+    /// `state = 'running'` or `'reserved'` only those that have a lease.
+    TASKS = "tasks", scanned(plan, rows, is_long) |row: Row| {
+        /// Its job's name.
+        job: Text = row.of.name,
+        /// Its name within the job.
+        id: Text = &row.task.id,
+        /// Where its row is.
+        partition_id: Integer = row.of.snapshot.here().0,
+        /// `waiting`, `ready`, `reserved`, `running`, `done`, `failed`, `skipped` or `cancelled`.
+        state: Text = row.of.part.state_of(row.task).as_str(),
+        /// The slots that it occupies while it runs.
+        slots: Integer = row.task.slots,
+        /// A higher priority goes first.
+        priority: Integer = row.task.priority(),
+        /// How often it is run again if it fails.
+        retries: Integer = row.task.retries(),
+        /// A program's arguments, as a shell would take them, cut off at 4,096 bytes. It is null for other tasks.
+        command: Text = row.of.part.command(row.number, row.task)?,
+        /// How often it has been started.
+        attempts: Integer = row.task.attempts,
+        /// The worker of its last lease.
+        worker: Text = &set(row.task.leased_at).and(row.of.part.workers.get(&row.task.worker))?.name,
+        /// When its last prerequisite was recorded.
+        ready_at: Timestamp = row.ready_at()?,
+        /// When it was last given to a worker.
+        leased_at: Timestamp = set(row.task.leased_at)?,
+        /// When its work began there, as the worker reports with the outcome. Until then, when it got its slots.
+        started_at: Timestamp = row.task.started_at()?,
+        /// When that work ended, and left its slots.
+        ended_at: Timestamp = row.task.ended_at()?,
+        /// When its result or its failure was recorded.
+        finished_at: Timestamp = set(row.task.finished_at)?,
+        /// From `ready_at` to `started_at`.
+        wait_ms: Real = milliseconds(row.ready_at()?, row.task.started_at()?)?,
+        /// From `started_at` to `finished_at`.
+        run_ms: Real = milliseconds(row.task.started_at()?, set(row.task.finished_at)?)?,
+        /// In hex.
+        result: Text = row.result()?.to_hex(),
+        /// Why its last attempt failed, or why it was skipped.
+        error: Text = row.task.pending()?.history.as_ref()?.error.as_ref()?,
+        /// What keeps it from starting: `tasks`, `messages`, `slots`, `a wider worker`, `another worker` than
+        /// those on which it has failed, `a sound worker` if all are set aside, `names` that
+        /// another partition holds, `congestion` on the way to a partition that it sends to, or `room` for its effects.
+        waits_for: Text = describe(&row.obstacle()?),
+        /// How many of the tasks that it comes after are not yet known to be done.
+        missing_tasks: Integer = row.task.pending().map(|task| task.spec.after.saturating_sub(task.satisfied))?,
+        /// How many of its messages have not arrived.
+        missing_messages: Integer = row.task.pending().map(|task| task.spec.messages.saturating_sub(task.arrived))?,
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Owner<'a> {
+    snapshot: &'a Database,
+    job: JobId,
+    name: &'a Name,
+    part: &'a Part,
+}
+
+struct Row<'a> {
+    of: Owner<'a>,
+    number: TaskNumber,
+    task: &'a Task,
+}
+
+impl Row<'_> {
+    fn ready_at(&self) -> Option<Time> {
+        set(self.task.ready_at)
+            .filter(|_| !matches!(self.task.state, TaskState::Waiting | TaskState::Skipped))
+    }
+
+    fn result(&self) -> Option<blake3::Hash> {
+        self.task.result().map(Into::into)
+    }
+
+    fn obstacle(&self) -> Option<Obstacle> {
+        self.task.pending().and_then(|_| self.of.snapshot.scheduler().obstacle(self.of.job, self.number))
+    }
+}
+
+fn set(time: Time) -> Option<Time> {
+    (time != Time::default()).then_some(time)
+}
+
+fn milliseconds(from: Time, to: Time) -> Option<f64> {
+    Some(to.0.checked_sub(from.0)? as f64 / 1e3)
+}
+
+fn describe(obstacle: &Obstacle) -> &'static str {
+    match obstacle {
+        Obstacle::Prerequisites { tasks: 0, .. } => "messages",
+        Obstacle::Prerequisites { .. } => "tasks",
+        Obstacle::Slots => "slots",
+        Obstacle::TooWide { .. } => "a wider worker",
+        Obstacle::AnotherWorker => "another worker",
+        Obstacle::SoundWorker(_) => "a sound worker",
+        Obstacle::Names => "names",
+        Obstacle::Congestion => "congestion",
+        Obstacle::Room => "room",
+    }
+}
+
+pub(super) async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Known>>> {
+    let given = Known::wanted_jobs(wanted).await?;
+    Ok(match (wanted.keys.text("job"), wanted.keys.text("id")) {
+        _ if given.jobs.is_empty() => Vec::new(),
+        (Some(_), Some(id)) => {
+            pieces(ids::find(wanted, &given, id).await?.map(|(_, task)| task.partition), given, Size::Few)
+        }
+        (None, Some(_)) => pieces(wanted.partitions(&[PartitionKind::Work]).await?, given, Size::Few),
+        (_, None) => {
+            let partitions = wanted.partitions(&[PartitionKind::Work]).await?;
+            let Some(worker) = wanted.keys.text("worker") else {
+                return Ok(pieces(partitions, given, Size::Many));
+            };
+            let question = HasRun(worker.into(), given.jobs.keys().copied().collect());
+            let questions: Vec<_> =
+                partitions.into_iter().map(|partition| (partition, question.clone())).collect();
+            let answers = wanted.snapshot.ask_each(questions).await?;
+            let served = answers.into_iter().filter_map(|(partition, has)| has.then_some(partition));
+            pieces(served, given, Size::Some)
+        }
+    })
+}
+
+/// Whether there is no index for what is wanted.
+fn is_long(source: &Source<Known>) -> bool {
+    let keys = &source.keys;
+    keys.text("id").is_none() && keys.text("worker").is_none() && !wants_leased(keys)
+}
+
+fn wants_leased(keys: &Keys) -> bool {
+    matches!(keys.text("state"), Some("running" | "reserved"))
+}
+
+fn rows(Source { snapshot, keys, given, portion }: &Source<Known>) -> impl Iterator<Item = Row<'_>> {
+    let state = keys.text("state");
+    // A folded part has no leases, so the operator's query unfolds none.
+    let parts = given.parts(snapshot, *portion);
+    let parts = parts.filter(move |(_, _, part, _)| !wants_leased(keys) || part.open().is_some());
+    parts.flat_map(move |(job, name, part, portion)| {
+        let of = Owner { snapshot, job, name, part };
+        let is_wanted = move |task: &Task| {
+            task.is_defined() && state.is_none_or(|state| part.state_of(task).as_str() == state)
+        };
+        let tasks = candidates(of, keys, portion);
+        tasks.filter(move |(_, task)| is_wanted(task)).map(move |(number, task)| Row { of, number, task })
+    })
+}
+
+/// The rows to read. They include all that match these keys, and as few others as can be ruled out cheaply.
+fn candidates<'a>(
+    Owner { snapshot, job, part, .. }: Owner<'a>,
+    keys: &'a Keys,
+    portion: Portion,
+) -> Box<dyn Iterator<Item = (TaskNumber, &'a Task)> + Send + 'a> {
+    let leased = move |session: &'a Session| {
+        let leases = session.leases.iter().filter(move |lease| lease.job == job);
+        leases.filter_map(|lease| Some((lease.task, part.tasks.get(lease.task)?)))
+    };
+    let workers = keys.text("worker").map(|name| part.workers.named(name));
+    match (keys.text("id"), keys.text("state"), workers) {
+        (Some(id), ..) => Box::new(part.find(id).into_iter()),
+        (_, Some(state), _) if state != "done" && part.progress.done == part.progress.tasks => {
+            Box::new(empty())
+        }
+        (_, Some("failed"), _) if !part.may_have_failures() => Box::new(empty()),
+        (_, Some("running" | "reserved"), Some(workers)) => {
+            Box::new(workers.flat_map(|worker| snapshot.scheduler().sessions_of(worker)).flat_map(leased))
+        }
+        (_, Some("running" | "reserved"), None) => {
+            Box::new(snapshot.scheduler().sessions.iter().flat_map(move |(_, session)| leased(session)))
+        }
+        (.., Some(workers)) => Box::new(workers.flat_map(|worker| {
+            // Or a task that passed between two workers of one name would be found under both.
+            part.given_to(worker).filter(move |(_, task)| task.worker == worker)
+        })),
+        (.., None) => Box::new(part.tasks.iter_portion(portion)),
+    }
+}
+
+/// Whether a worker has been given any task of these jobs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HasRun(Name, Vec<JobId>);
+
+impl Question for HasRun {
+    const NAME: &str = "HasRun";
+    type Answer = bool;
+
+    fn answer(self, snapshot: &Database) -> bool {
+        let mut parts = self.1.iter().filter_map(|job| snapshot.scheduler().parts.get(job));
+        parts.any(|part| part.workers.named(&self.0).next().is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,211 @@
+//! Workers, their leases and their reservations.
+//!
+//! A worker has no one row. Every partition that it has stayed at remembers it, and may have a session that
+//! still drains. The row of its latest stay says what it is, and all its sessions together how busy.
+
+use super::ids::Known;
+use crate::services::Services;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+use tablestack_engine::Database;
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::limits::{LEASE_TICKS, TICK};
+use tablestack_protocol::{Name, PartitionId, WorkerId};
+use tablestack_scheduler::{Lease, Presence, Task, WorkerRow};
+use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
+use tablestack_sql::{GlobalSnapshot, Question, Result, view};
+
+/// A worker that was sent on, and has not arrived after this long, has died on the way.
+const ARRIVES_WITHIN: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
+
+view! {
+    /// One row for each worker, until ten minutes after it has gone. One that restarts, or loses its
+    /// leases, goes on under a new name. A filter on `worker` reads only its rows.
+    WORKERS = "workers", gathered(gather) |row: Worker| {
+        /// Its name.
+        worker: Text = &row.worker_row.worker.name,
+        /// The name of its process.
+        node: Text = &row.worker_row.worker.node,
+        /// `active`, `set aside`, `draining`, `left` or `lost`.
+        state: Text = row.state(),
+        /// All its slots.
+        slots: Integer = row.worker_row.worker.slots,
+        /// Its slots that are in use, by the scheduler's capacity rows.
+        busy: Integer = row.busy,
+        /// The slots of its reservations, by the same rows.
+        reserved: Integer = row.reserved,
+        /// The partition that it takes tasks from.
+        partition_id: Integer = row.partition.0,
+        /// When it came there.
+        since: Timestamp = row.worker_row.since,
+        /// Why it is set aside, if it is.
+        fault: Text = row.fault.as_ref()?,
+    }
+}
+
+view! {
+    /// One row for each live lease that holds slots. A filter on `worker` reads only that worker's.
+    LEASES = "leases", scanned(plan, leases) |row: LeaseRow| {
+        /// The job's name. It is null for the last leases of a job that has been removed.
+        job: Text = row.source.given.jobs.get(&row.lease.job)?,
+        /// The task's id.
+        task: Text = &row.task()?.id,
+        /// Which of the task's attempts this is, from 1.
+        attempt: Integer = row.task()?.attempts,
+        /// The worker that holds it.
+        worker: Text = row.worker,
+        /// The slots that it occupies.
+        slots: Integer = row.lease.slots,
+        /// When it got its slots.
+        started_at: Timestamp = row.task()?.started_at()?,
+        /// Whether the attempt has ended, and its effects wait for names from another partition.
+        committing: Boolean = row.lease.is_committing(),
+        /// Where its row is.
+        partition_id: Integer = row.source.here().0,
+    }
+}
+
+view! {
+    /// One row for each task that has been given to a worker, and holds no slot yet. A task is here or in `leases`, never
+    /// in both. A filter on `worker` reads only that worker's.
+    RESERVATIONS = "reservations", scanned(plan, reservations) |row: LeaseRow| {
+        /// The job's name. It is null for the last reservations of a job that has been removed.
+        job: Text = row.source.given.jobs.get(&row.lease.job)?,
+        /// The task's id.
+        task: Text = &row.task()?.id,
+        /// The worker that holds it.
+        worker: Text = row.worker,
+        /// The slots that it will occupy.
+        slots: Integer = row.lease.slots,
+        /// When it was given to the worker.
+        leased_at: Timestamp = row.task()?.leased_at,
+        /// Where its row is.
+        partition_id: Integer = row.source.here().0,
+    }
+}
+
+/// A worker as one partition sees it, or as all do.
+#[derive(Serialize, Deserialize)]
+pub struct Worker {
+    pub id: WorkerId,
+    pub partition: PartitionId,
+    pub worker_row: WorkerRow,
+    busy: u32,
+    reserved: u32,
+    overdue: bool,
+    fault: Option<Name>,
+}
+
+impl Worker {
+    fn add_slots_of(&mut self, earlier_stay: &Worker) {
+        self.busy += earlier_stay.busy;
+        self.reserved = self.reserved.saturating_add(earlier_stay.reserved);
+    }
+
+    pub fn state(&self) -> &'static str {
+        match self.worker_row.presence {
+            Presence::Active if !self.overdue && self.fault.is_some() => "set aside",
+            Presence::Active if !self.overdue => "active",
+            Presence::Active | Presence::Lost => "lost",
+            Presence::Left if self.busy > 0 || self.reserved > 0 => "draining",
+            Presence::Left => "left",
+        }
+    }
+}
+
+async fn gather(wanted: &Wanted) -> Result<Vec<Worker>> {
+    named(&wanted.snapshot, wanted.keys.text("worker")).await
+}
+
+/// The worker of this name, or all workers.
+pub async fn named(snapshot: &GlobalSnapshot, only: Option<&str>) -> Result<Vec<Worker>> {
+    let mut workers: BTreeMap<WorkerId, Worker> = BTreeMap::new();
+    let answers = snapshot.ask_work_partitions(WorkerRows(only.map(Name::new))).await?;
+    for seen in answers.into_iter().flat_map(|(_, seen)| seen) {
+        match workers.entry(seen.id) {
+            Entry::Vacant(entry) => _ = entry.insert(seen),
+            Entry::Occupied(mut entry) if seen.worker_row.stay < entry.get().worker_row.stay => {
+                entry.get_mut().add_slots_of(&seen)
+            }
+            Entry::Occupied(mut entry) => {
+                let earlier = entry.insert(seen);
+                entry.get_mut().add_slots_of(&earlier);
+            }
+        }
+    }
+    Ok(workers.into_values().collect())
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WorkerRows(Option<Name>);
+
+impl Question for WorkerRows {
+    const NAME: &str = "WorkerRows";
+    type Answer = Vec<Worker>;
+
+    fn answer(self, snapshot: &Database) -> Vec<Worker> {
+        let see = |(id, worker_row): (WorkerId, &WorkerRow)| {
+            let sessions = || snapshot.scheduler().sessions_of(id);
+            Worker {
+                id,
+                partition: snapshot.here(),
+                worker_row: worker_row.clone(),
+                busy: sessions().map(|session| session.busy).sum(),
+                reserved: sessions().map(|session| session.reserved).fold(0, u32::saturating_add),
+                fault: snapshot.scheduler().health.set_aside(id).map(|set_aside| set_aside.why.clone()),
+                overdue: sessions().next().is_none()
+                    && snapshot.stamp().time.since(worker_row.seen_at) > ARRIVES_WITHIN,
+            }
+        };
+        match &self.0 {
+            Some(name) => snapshot.scheduler().worker_rows_named(name).map(see).collect(),
+            None => snapshot
+                .scheduler()
+                .worker_rows
+                .iter()
+                .map(|(id, worker_row)| see((*id, worker_row)))
+                .collect(),
+        }
+    }
+}
+
+struct LeaseRow<'a> {
+    source: &'a Source<Known>,
+    worker: &'a Name,
+    lease: &'a Lease,
+}
+
+impl LeaseRow<'_> {
+    fn task(&self) -> Option<&Task> {
+        self.source.snapshot.scheduler().task(self.lease.job, self.lease.task)
+    }
+}
+
+async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Known>>> {
+    let given = if wanted.any_of(&["job"]) { Known::wanted_jobs(wanted).await? } else { Known::default() };
+    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, given, Size::Some))
+}
+
+fn leases(source: &Source<Known>) -> impl Iterator<Item = LeaseRow<'_>> {
+    all_leases(source).filter(|row| !row.lease.is_reserved)
+}
+
+fn reservations(source: &Source<Known>) -> impl Iterator<Item = LeaseRow<'_>> {
+    all_leases(source).filter(|row| row.lease.is_reserved)
+}
+
+fn all_leases(source: &Source<Known>) -> impl Iterator<Item = LeaseRow<'_>> {
+    let (scheduler, only) = (source.snapshot.scheduler(), source.keys.text("worker"));
+    let named = only.into_iter().flat_map(|name| scheduler.worker_rows_named(name));
+    let named = named.flat_map(|(id, _)| scheduler.sessions_of(id).map(move |session| (id, session)));
+    // Most of the workers that a partition remembers have moved on.
+    let all = only.is_none().then(|| scheduler.sessions.iter().map(|(id, session)| (id.worker, session)));
+    let sessions = named.chain(all.into_iter().flatten());
+    let sessions =
+        sessions.filter_map(|(id, session)| Some((&scheduler.worker_rows.get(&id)?.worker.name, session)));
+    sessions.flat_map(move |(worker, session)| {
+        session.leases.iter().map(move |lease| LeaseRow { source, worker, lease })
+    })
+}

@@ -1,0 +1,51 @@
+//! A keeper's watchdog: a timer of Linux's, which the worker sets and the keeper waits for.
+//!
+//! Both have the same open file, so to move the deadline sends no message, and wakes nobody. The timer runs on
+//! `CLOCK_BOOTTIME`, which goes on through a suspend. After any freeze it has fired by the time that the keeper wakes.
+
+use async_trait::async_trait;
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use nix::time::{self, clock_gettime};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+use tablestack_worker::sandbox::{SandboxError, Watchdog};
+use tokio::sync::watch;
+
+pub struct Timer {
+    timer: TimerFd,
+    /// This channel has no receiver once the keeper and all its programs have gone.
+    life: watch::Sender<()>,
+}
+
+/// To be dropped when the keeper and all its programs have gone.
+pub type Life = watch::Receiver<()>;
+
+pub fn uptime() -> Duration {
+    clock_gettime(time::ClockId::CLOCK_BOOTTIME).expect("Linux has this clock").into()
+}
+
+impl Timer {
+    pub fn new() -> io::Result<(Timer, Life)> {
+        let timer = TimerFd::new(ClockId::CLOCK_BOOTTIME, TimerFlags::TFD_CLOEXEC)?;
+        let (sender, life) = watch::channel(());
+        Ok((Timer { timer, life: sender }, life))
+    }
+
+    /// The keeper's end, which is readable while the deadline has passed.
+    pub fn share(&self) -> io::Result<OwnedFd> {
+        self.timer.as_fd().try_clone_to_owned()
+    }
+}
+
+#[async_trait]
+impl Watchdog for Timer {
+    fn set(&self, deadline: Duration) -> Result<(), SandboxError> {
+        let set = self.timer.set(Expiration::OneShot(deadline.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME);
+        if set.is_ok() && uptime() < deadline { Ok(()) } else { Err(SandboxError::Interrupted) }
+    }
+
+    async fn gone(&self) {
+        self.life.closed().await;
+    }
+}

@@ -1,0 +1,84 @@
+//! Every call and every read as a variant of an enum, so that the [inventor](crate::invent) can make one up.
+
+use crate::decoders::{Decoder, of};
+use serde::Deserialize;
+use tablestack_engine::Listed;
+use tablestack_kernel::OS;
+use tablestack_protocol::admin::{Abandon, AddStore, Revoke, SetStoreState};
+use tablestack_protocol::builtin::AwaitAnswer;
+use tablestack_protocol::cluster::{GetEpoch, GetMap, OpenEpoch};
+use tablestack_protocol::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_protocol::exchange::{DrainWorker, Exchange};
+use tablestack_protocol::files::{List, Transact};
+use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
+use tablestack_protocol::jobs::{
+    AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob,
+};
+use tablestack_protocol::mail::{ReadMail, Receive, RemoveMailbox, SendMail, Step};
+use tablestack_protocol::membership::TendMap;
+use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
+use tablestack_protocol::programs::ReadLog;
+use tablestack_protocol::sections::ReadSection;
+use tablestack_protocol::streams::{Deliver, Trim};
+use tablestack_protocol::tasks::{ExplainTask, ListTasks, Submit};
+
+macro_rules! any_of {
+    ($list:ident: $($name:ident),+) => {
+        #[derive(Debug, Deserialize)]
+        pub enum $list {
+            $($name($name),)+
+        }
+
+        $(impl From<$name> for $list {
+            fn from(arguments: $name) -> $list {
+                $list::$name(arguments)
+            }
+        })+
+
+        impl $list {
+            /// A decoder for each procedure's output.
+            pub const ANSWERS: &[Decoder] = &[$(of::<<$name as Procedure>::Output>(),)+];
+            #[cfg(test)]
+            const NAMES: &[&str] = &[$(stringify!($name),)+];
+
+
+            pub fn invocation(&self, id: Option<CallId>) -> Invocation {
+                match self {
+                    $($list::$name(arguments) => Invocation::new(id, arguments),)+
+                }
+            }
+        }
+    };
+}
+
+// A new procedure goes at the end, so that an input keeps its meaning as far as possible.
+any_of!(Call:
+    Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
+    BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
+    Abandon, TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw
+);
+any_of!(Read:
+    AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
+    LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection
+);
+
+impl Call {
+    /// What the operating system says of its procedure.
+    pub fn listed(&self) -> &'static Listed {
+        listed(&self.invocation(None)).expect("it is one of the operating system's")
+    }
+}
+
+/// `None` if the invocation is garbled.
+pub fn listed(Invocation(bytes): &Invocation) -> Option<&'static Listed> {
+    let id = Opened::new(bytes).ok()?.procedure;
+    OS.procedures().iter().find(|listed| listed.signature.id == id)
+}
+
+#[test]
+fn every_procedure_can_be_made_up() {
+    for listed in OS.procedures() {
+        let names = if listed.is_call { Call::NAMES } else { Read::NAMES };
+        assert!(names.contains(&listed.signature.name), "{} is not fuzzed", listed.signature.name);
+    }
+}

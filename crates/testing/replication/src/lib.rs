@@ -1,0 +1,2 @@
+//! This crate has only tests. They are about `tablestack_replica`, which knows no application, and they give it the
+//! operating system to run.

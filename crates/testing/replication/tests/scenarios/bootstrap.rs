@@ -1,0 +1,133 @@
+//! A cluster begins only if no disk holds anything, and a newly bootstrapped disk gives no right to vote.
+
+use crate::cluster::{Cluster, Disks, seconds};
+use crate::disk::Disk;
+use crate::{A, B, C, D, E, HOME};
+use tablestack_protocol::admin::AddStore;
+use tablestack_protocol::cluster::ReplicaRole::Recovering;
+use tablestack_protocol::cluster::{FolderId, Store};
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::{Config, LogState};
+
+impl Cluster {
+    /// Starts a store on what `--bootstrap` makes, and returns a copy of that.
+    fn start_bootstrap(&mut self, node: NodeId) -> Disks {
+        let state = Some(LogState::bootstrap(FolderId(self.serial)));
+        let disks = self.disks_like(&Disk { state, ..Disk::default() });
+        self.restart_from(node, disks.clone());
+        disks
+    }
+
+    /// Returns the copies, in the order of the stores.
+    fn start_all_bootstrap(&mut self) -> Vec<Disks> {
+        self.nodes().into_iter().map(|node| self.start_bootstrap(node)).collect()
+    }
+
+    /// Three initial stores, and a write that only A and B have.
+    fn with_a_write_that_c_lacks() -> (Cluster, Vec<Disks>) {
+        let mut cluster = Cluster::unborn(3, Config::default());
+        let copies = cluster.start_all_bootstrap();
+        cluster.converge();
+        cluster.run_until(|cluster| cluster.leader() == Some(A));
+        cluster.isolate(C);
+        cluster.save(A, "saved");
+        cluster.heal();
+        (cluster, copies)
+    }
+}
+
+#[test]
+fn a_cluster_begins_when_its_last_store_starts() {
+    for stores in [1, 3, 5] {
+        let mut cluster = Cluster::unborn(stores, Config::default());
+        for node in cluster.nodes() {
+            cluster.stays_without_leader();
+            cluster.start_bootstrap(node);
+        }
+        assert!(cluster.run_until(|cluster| cluster.leader().is_some()) < seconds(1.0));
+        cluster.converge();
+    }
+}
+
+#[test]
+fn a_bootstrap_ends_whichever_stores_crash_at_whichever_moment() {
+    for steps in 0..150 {
+        for victims in [&[A][..], &[C], &[A, B], &[B, C], &[A, B, C]] {
+            let mut cluster = Cluster::unborn(3, Config::default());
+            cluster.start_all_bootstrap();
+            (0..steps).for_each(|_| cluster.step());
+            victims.iter().for_each(|&victim| cluster.restart(victim));
+            cluster.converge();
+        }
+    }
+}
+
+#[test]
+fn a_copy_from_any_moment_of_the_bootstrap_does_not_vote_until_it_has_caught_up() {
+    for steps in (0..150).step_by(2) {
+        let mut cluster = Cluster::unborn(3, Config::default());
+        cluster.start_all_bootstrap();
+        (0..steps).for_each(|_| cluster.step());
+        let (disks, map) = (cluster.copy_disks(B), cluster.store(B).map.clone());
+        cluster.converge();
+        cluster.run_until(|cluster| cluster.leader() == Some(A));
+        cluster.cut(A, C);
+        cluster.save(A, "on A and B only");
+
+        cluster.isolate(A);
+        (cluster.store(B).disks, cluster.store(B).map) = (disks, map);
+        cluster.restart(B);
+        cluster.run(seconds(5.0));
+        assert_eq!((cluster.leader(), cluster.role(B)), (None, Recovering));
+        cluster.heal();
+        assert_eq!(cluster.words(), ["on A and B only"]);
+    }
+}
+
+#[test]
+fn two_stores_that_are_bootstrapped_again_or_rolled_back_to_their_bootstrap_have_lost_their_logs() {
+    for is_copy in [true, false] {
+        let (mut cluster, copies) = Cluster::with_a_write_that_c_lacks();
+        let kept = cluster.copy_disks(B);
+        cluster.kill(C);
+        for (node, copy) in [A, B].into_iter().zip(copies) {
+            if is_copy { cluster.restart_from(node, copy) } else { drop(cluster.start_bootstrap(node)) }
+        }
+        cluster.stays_without_leader();
+        cluster.restart(C);
+        cluster.stays_without_leader();
+
+        cluster.restart_from(B, kept);
+        assert_eq!(cluster.words(), ["saved"]);
+    }
+}
+
+#[test]
+fn a_partition_does_not_begin_anew_when_all_its_stores_are_bootstrapped_again() {
+    let mut cluster = Cluster::unborn(5, Config::default());
+    cluster.map.copies = 3;
+    for (&id, partition) in &mut cluster.map.partitions {
+        partition.replicas = if id == HOME { vec![A, B, C] } else { vec![C, D, E] };
+    }
+    cluster.start_all_bootstrap();
+    let leader = cluster.await_leader();
+    cluster.save(leader, "saved");
+    [D, E].into_iter().for_each(|node| cluster.kill(node));
+    [A, B, C].into_iter().for_each(|node| drop(cluster.start_bootstrap(node)));
+    cluster.stays_without_leader();
+    [D, E].into_iter().for_each(|node| cluster.restart(node));
+    cluster.stays_without_leader();
+}
+
+#[test]
+fn the_first_call_on_the_map_is_not_lost_under_the_bootstrapped_map() {
+    let mut cluster = Cluster::unborn(3, Config::default());
+    cluster.start_all_bootstrap();
+    cluster.run_until(|cluster| cluster.leader_of(PartitionId::MAP).is_some());
+    cluster.stores.insert(D, Default::default());
+    let leader = cluster.leader_of(PartitionId::MAP).unwrap();
+    let call = cluster.call(leader, PartitionId::MAP, AddStore(Store::new(D, "host:9", "")), &[]);
+    cluster.answer(call).unwrap();
+    cluster.run_until(|cluster| cluster.newest_map().stores.contains_key(&D));
+    assert_eq!(cluster.newest_map().bootstrap_folders.len(), 3);
+}

@@ -1,0 +1,38 @@
+//! Scenario tests of a few stores in one thread, where each test decides what is lost and when.
+
+mod admission;
+mod assignments;
+mod audit;
+mod blob_log;
+mod bootstrap;
+mod cadence;
+mod calls;
+mod catching_up;
+mod client;
+mod cluster;
+mod deltas;
+mod disk;
+mod divergence;
+mod elections;
+mod leases;
+mod loss;
+mod mayhem;
+mod moving;
+mod overload;
+mod recovering;
+mod retired;
+mod slowness;
+mod streams;
+
+use tablestack_protocol::{NodeId, PartitionId};
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+const C: NodeId = NodeId(3);
+const D: NodeId = NodeId(4);
+const E: NodeId = NodeId(5);
+
+/// The partition that most scenarios are about. Its replicas are A, B, C and so on, in that order.
+const HOME: PartitionId = PartitionId(1);
+/// A second work partition, which prefers B.
+const AWAY: PartitionId = PartitionId(2);

@@ -1,0 +1,100 @@
+//! The leadership leaves a store that is slow or stopping.
+
+use crate::cluster::{Cluster, seconds};
+use crate::{A, AWAY, B, C, HOME};
+use tablestack_protocol::{NodeId, Refusal};
+use tablestack_replica::Cpu;
+
+/// Runs with a store's disk, or else its links, letting something through only every 135 ms, which
+/// keeps no step with the ticks.
+fn run_slowly(cluster: &mut Cluster, node: NodeId, disk: bool, time: f64) {
+    for _ in 0..(time / 0.135) as usize {
+        if disk {
+            cluster.store(node).stalled = true;
+        } else {
+            let others = cluster.nodes().into_iter().filter(|&other| other != node);
+            cluster.delays.extend(others.flat_map(|other| [(node, other), (other, node)]));
+        }
+        cluster.run(seconds(0.13));
+        cluster.store(node).stalled = false;
+        cluster.heal();
+        cluster.step();
+    }
+}
+
+#[test]
+fn leadership_leaves_a_slow_disk_or_link_once_and_returns_when_it_is_well() {
+    for disk in [true, false] {
+        let mut cluster = Cluster::of(3);
+        let terms = |cluster: &Cluster| [HOME, AWAY].map(|partition| cluster.statuses(partition)[&B].term);
+        let [home, away] = terms(&cluster);
+        run_slowly(&mut cluster, A, disk, 4.0);
+        assert_eq!(cluster.leader(), Some(B));
+        run_slowly(&mut cluster, A, disk, 60.0);
+        assert_eq!(terms(&cluster), [home + 1, away]);
+        cluster.run_until(|cluster| cluster.leader() == Some(A));
+    }
+}
+
+#[test]
+fn a_slow_follower_delays_no_call() {
+    let mut cluster = Cluster::of(3);
+    let time = |cluster: &mut Cluster| {
+        let began = cluster.now;
+        (0..50).for_each(|_| cluster.save(A, "word"));
+        cluster.now - began
+    };
+    let usual = time(&mut cluster);
+    cluster.store(C).stalled = true;
+    assert!(time(&mut cluster) <= usual + seconds(0.02));
+}
+
+#[test]
+fn a_store_that_is_fast_only_as_a_follower_is_handed_the_leadership_ever_less_often() {
+    let mut cluster = Cluster::of(3);
+    let term = cluster.statuses(HOME)[&B].term;
+    while cluster.now < seconds(150.0) {
+        match cluster.leader() {
+            Some(A) => run_slowly(&mut cluster, A, true, 0.5),
+            _ => cluster.run(seconds(0.5)),
+        }
+    }
+    // The slow store loses the leadership, and has it again after 10, 20 and 40 seconds.
+    assert_eq!(cluster.statuses(HOME)[&B].term, term + 7);
+}
+
+#[test]
+fn a_store_that_leaves_transfers_leadership_at_once_and_leaves_no_call_in_doubt() {
+    let mut cluster = Cluster::of(3);
+    cluster.run(seconds(2.0));
+    cluster.replica_thread(A).leave();
+    let (began, mut calls) = (cluster.now, Vec::new());
+    while !cluster.replica_thread(A).has_left() {
+        calls.push(cluster.post(A, "word"));
+        cluster.step();
+    }
+    cluster.run_until(|cluster| cluster.leader() == Some(B));
+    assert!(cluster.now - began < seconds(0.15));
+    assert!(
+        calls.into_iter().all(|call| matches!(cluster.answer(call), Ok(_) | Err(Refusal::NotLeader { .. })))
+    );
+    cluster.run(seconds(10.0));
+    assert_eq!(cluster.leader(), Some(B));
+}
+
+#[test]
+fn leadership_leaves_a_starved_store_for_one_with_enough_cpu_and_returns_when_it_is_well() {
+    let mut cluster = Cluster::of(3);
+    let set = |cluster: &mut Cluster, node, cpu| {
+        cluster.replica_thread(node).set_cpu(cpu);
+        cluster.run(seconds(1.0));
+        cluster.leader()
+    };
+    assert_eq!(set(&mut cluster, B, Cpu::Crowded), Some(A));
+    assert_eq!(set(&mut cluster, C, Cpu::Crowded), Some(A));
+    assert_eq!(set(&mut cluster, A, Cpu::Starved), Some(A));
+    assert_eq!(set(&mut cluster, C, Cpu::Enough), Some(C));
+    cluster.run(seconds(30.0));
+    assert_eq!(set(&mut cluster, A, Cpu::Enough), Some(C));
+    cluster.run_until(|cluster| cluster.leader() == Some(A));
+}

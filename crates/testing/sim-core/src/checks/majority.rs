@@ -1,0 +1,57 @@
+//! A replica that cannot hear a majority grants no call or read that arrives from then on.
+
+use crate::promise::MAJORITY;
+use crate::record::{count, ensure};
+use crate::world::{Endpoint, Network};
+use std::collections::BTreeMap;
+use tablestack_replica::ConnectionId;
+use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::frames::{Response, Tell};
+use tablestack_wire::{NodeId, PartitionId};
+
+/// The check's state for one incarnation of one store.
+#[derive(Default)]
+pub struct Majority {
+    /// Each connection's highest request so far. A lower one may be a repeat of one from before the cut.
+    newest: BTreeMap<ConnectionId, u64>,
+    /// The requests that came while their partition was cut off, and how many mends there had been.
+    hopeless: BTreeMap<(ConnectionId, u64), (PartitionId, u64)>,
+}
+
+impl Majority {
+    pub fn asked(
+        &mut self,
+        network: &Network,
+        node: NodeId,
+        map: &ClusterMap,
+        partition: PartitionId,
+        from: ConnectionId,
+        id: u64,
+    ) {
+        let newest = self.newest.entry(from).or_default();
+        if id > *newest && is_in_minority(network, node, &map.partitions[&partition].replicas) {
+            count("check: a request came to a minority");
+            self.hopeless.insert((from, id), (partition, network.mends));
+        }
+        *newest = id.max(*newest);
+    }
+
+    /// After a change of voters, the stores that a replica hears may be a majority of the new ones.
+    pub fn voters_changed(&mut self, network: &Network, node: NodeId, map: &ClusterMap) {
+        self.hopeless
+            .retain(|_, (partition, _)| is_in_minority(network, node, &map.partitions[partition].replicas));
+    }
+
+    pub fn answered(&mut self, network: &Network, to: ConnectionId, response: &Response) {
+        if let Tell::Answer { id, answer } = &response.tell {
+            let is_hopeless =
+                self.hopeless.remove(&(to, *id)).is_some_and(|(_, mends)| mends == network.mends);
+            ensure!(MAJORITY, !is_hopeless || answer.is_err(), "a replica answered without its majority");
+        }
+    }
+}
+
+fn is_in_minority(network: &Network, node: NodeId, voters: &[NodeId]) -> bool {
+    let heard = voters.iter().filter(|&&peer| !network.is_cut(Endpoint::Store(peer), Endpoint::Store(node)));
+    heard.count() <= voters.len() / 2
+}

@@ -1,0 +1,410 @@
+//! A store: the host of a real [`ReplicaThread`], as the store process is, but with nothing real around it.
+
+use super::disk::Disk;
+use super::network::{Endpoint, Envelope, Network, Payload};
+use crate::checks::{Majority, try_mutants};
+use crate::record::count;
+use crate::{Setup, Subject};
+use bytes::Bytes;
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_engine::{Database, Room};
+use tablestack_replica::{
+    Checkpoint, Config, ConnectionId, DeltaJob, Effect, LogRead, ReplicaThread, Shortage, Weighed, Write,
+};
+use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaStatus, StoreStatus};
+use tablestack_wire::content::Extent;
+use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::roles::Role;
+use tablestack_wire::{NodeId, PartitionId, Refusal, Time, codec};
+use tokio::sync::oneshot;
+
+/// What a right wall clock says when a run begins.
+const DAWN: Duration = Duration::from_secs(1_800_000_000);
+
+pub struct Store {
+    pub node: NodeId,
+    pub partitions: Vec<PartitionId>,
+    pub disk: Disk,
+    pub wear: Wear,
+    /// The partitions whose blob logs this store has just released parts of, each with the time of the checkpoint that
+    /// allowed it.
+    pub released: Vec<(PartitionId, Time)>,
+    /// The snapshots that the deltas which it has just made lead to.
+    pub with_delta: Vec<Checkpoint>,
+    map: ClusterMap,
+    config: Config,
+    room: Option<Room>,
+    subject: Arc<dyn Subject>,
+    incarnation: Option<Incarnation>,
+}
+
+/// What is wrong with a machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wear {
+    /// The longest fsync.
+    pub sync_ms: u64,
+    /// How far its wall clock is ahead, at its next start.
+    pub wall_error_s: i64,
+    /// How much faster its monotonic clock runs, in thousandths, from its next start.
+    pub drift: i64,
+}
+
+struct Incarnation {
+    id: u64,
+    replica_thread: ReplicaThread,
+    started_at: Duration,
+    drift: i64,
+    wake_at: Duration,
+    unsynced: VecDeque<Write>,
+    syncing: bool,
+    /// When the last checkpoint that was begun will be saved.
+    saved_at: Duration,
+    connections: BTreeSet<ConnectionId>,
+    snapshots: BTreeMap<u64, oneshot::Sender<Result<Arc<Database>, Refusal>>>,
+    majority: Majority,
+}
+
+pub enum Chore {
+    /// A sync of all writes up to this number.
+    Sync(u64),
+    ReadLog(LogRead),
+    Save(Checkpoint),
+    Send(PartitionId, NodeId),
+    Delta(Box<DeltaJob>),
+    KeepMap(Arc<ClusterMap>),
+    Discard(PartitionId),
+}
+
+pub struct Transfer {
+    checkpoint: Checkpoint,
+    extents: Vec<(Extent, Bytes)>,
+}
+
+impl Incarnation {
+    fn clock(&self, now: Duration) -> Duration {
+        Duration::from_micros((now - self.started_at).as_millis() as u64 * (1000 + self.drift) as u64)
+    }
+}
+
+impl Store {
+    pub(super) fn bootstrap(
+        node: NodeId,
+        setup: &Setup,
+        subject: Arc<dyn Subject>,
+        network: &mut Network,
+    ) -> Store {
+        let (map, config) = (setup.map(), setup.config.clone());
+        let (partitions, wear) =
+            (map.partitions.keys().copied().collect(), Wear { sync_ms: setup.sync_ms, ..Wear::default() });
+        let mut store = Store {
+            node,
+            partitions,
+            disk: Disk::bootstrap(&map, node, FolderId(node.0.into())),
+            wear,
+            released: Vec::new(),
+            with_delta: Vec::new(),
+            map,
+            config,
+            room: setup.room,
+            subject,
+            incarnation: None,
+        };
+        store.restart(network);
+        store
+    }
+
+    /// The disk that `--bootstrap` makes for this store. The store's first disk had the store's number as its folder
+    /// id.
+    pub fn bootstrap_disk(&self, id: FolderId) -> Disk {
+        Disk::bootstrap(&self.map, self.node, id)
+    }
+
+    pub(super) fn restart(&mut self, network: &mut Network) {
+        let id = network.random.random();
+        let mut replica_thread = ReplicaThread::new(
+            self.subject.application(),
+            self.config.clone(),
+            self.node,
+            id,
+            self.map.clone(),
+        );
+        self.room.into_iter().for_each(|room| replica_thread.set_room(room));
+        let wall = ((DAWN + network.now).as_micros() as u64)
+            .saturating_add_signed(self.wear.wall_error_s * 1_000_000);
+        self.disk.map.iter().for_each(|map| replica_thread.adopt(Duration::ZERO, map.clone()));
+        replica_thread.start_clock(Duration::ZERO, Time(wall));
+        for &partition in &self.partitions {
+            replica_thread.start(Duration::ZERO, partition, self.disk.folder(partition).start());
+        }
+        self.incarnation = Some(Incarnation {
+            id,
+            replica_thread,
+            started_at: network.now,
+            drift: self.wear.drift,
+            wake_at: network.now,
+            unsynced: VecDeque::new(),
+            syncing: false,
+            saved_at: Duration::ZERO,
+            connections: BTreeSet::new(),
+            snapshots: BTreeMap::new(),
+            majority: Majority::default(),
+        });
+    }
+
+    /// Of each partition's writes that were not synced, the first few may have reached the disk.
+    pub(super) fn crash(&mut self, network: &mut Network) {
+        let mut torn = BTreeSet::new();
+        for write in self.incarnation.take().into_iter().flat_map(|incarnation| incarnation.unsynced) {
+            if torn.contains(&write.partition) || network.random.random_ratio(2, 3) {
+                count("disk: an unsynced write was lost");
+                torn.insert(write.partition);
+            } else {
+                self.disk.folder(write.partition).write(write);
+            }
+        }
+        self.disk.lose_unsynced();
+    }
+
+    pub fn replica_thread(&self) -> Option<&ReplicaThread> {
+        self.incarnation.as_ref().map(|incarnation| &incarnation.replica_thread)
+    }
+
+    pub fn status(&self) -> Vec<ReplicaStatus> {
+        self.replica_thread().map(ReplicaThread::status).unwrap_or_default()
+    }
+
+    pub fn leave(&mut self) {
+        self.incarnation.iter_mut().for_each(|incarnation| incarnation.replica_thread.leave());
+    }
+
+    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+        if let Some(incarnation) = &mut self.incarnation {
+            incarnation.replica_thread.set_shortage(shortage);
+        }
+    }
+
+    pub(super) fn accept(&mut self, connection: ConnectionId) -> io::Result<()> {
+        self.incarnation.as_mut().ok_or(io::ErrorKind::ConnectionRefused)?.connections.insert(connection);
+        Ok(())
+    }
+
+    pub(super) fn wake_at(&self, network: &Network) -> Duration {
+        let awake_at = network.awake_at(Endpoint::Store(self.node));
+        self.incarnation.as_ref().map_or(Duration::MAX, |incarnation| incarnation.wake_at.max(awake_at))
+    }
+
+    pub(super) fn receive(&mut self, network: &mut Network, payload: Payload) {
+        let Some(incarnation) = &mut self.incarnation else { return };
+        let now = incarnation.clock(network.now);
+        incarnation.wake_at = network.now;
+        match payload {
+            Payload::Peer(message) => incarnation.replica_thread.receive(now, message),
+            Payload::PeerLost(peer) => incarnation.replica_thread.peer_lost(peer),
+            Payload::Checkpoint(it)
+                if !incarnation.replica_thread.map().holds(self.node, it.checkpoint.mark.partition) => {}
+            Payload::Checkpoint(transfer) => {
+                count("store: received a checkpoint");
+                self.disk.folder(transfer.checkpoint.mark.partition).import(transfer.extents);
+                incarnation.replica_thread.checkpoint_received(transfer.checkpoint);
+            }
+            Payload::Request(id, request) if incarnation.connections.contains(&id) => {
+                self.serve(network, id, request)
+            }
+            Payload::Request(id, _) => network.close(id),
+            Payload::Closed(id) => {
+                incarnation.connections.remove(&id);
+                incarnation.replica_thread.connection_closed(id);
+            }
+            Payload::Done { incarnation: id, chore } if id == incarnation.id => self.finish(network, chore),
+            Payload::WantSnapshot { partition, epoch, answer } => {
+                let token = network.random.random();
+                incarnation.snapshots.insert(token, answer);
+                incarnation.replica_thread.want_snapshot(now, partition, epoch, token);
+            }
+            Payload::Done { .. } | Payload::Response(..) | Payload::Retransmit(_) => {}
+        }
+    }
+
+    fn serve(&mut self, network: &mut Network, from: ConnectionId, request: Request) {
+        let Some(incarnation) = &mut self.incarnation else { return };
+        let now = incarnation.clock(network.now);
+        // Simulated clients have every right.
+        let weighed = Weighed::new(self.subject.application(), Role::Store, request);
+        let request = &weighed.request;
+        let answer = match &request.ask {
+            Ask::Call { partition, .. } | Ask::Read { partition, .. } => {
+                incarnation.majority.asked(
+                    network,
+                    self.node,
+                    incarnation.replica_thread.map(),
+                    *partition,
+                    from,
+                    request.id,
+                );
+                if let Some((_, database)) = incarnation.replica_thread.database(*partition) {
+                    try_mutants(database, request, self.subject.timeout_ticks());
+                    self.subject.on_request(database, &weighed);
+                }
+                return incarnation.replica_thread.request(now, from, weighed);
+            }
+            Ask::Impose(_) | Ask::Confirm { .. } => {
+                return incarnation.replica_thread.request(now, from, weighed);
+            }
+            Ask::Fetch { partition, .. }
+                if !incarnation.replica_thread.map().is_voter(self.node, *partition) =>
+            {
+                Err(Refusal::NotLeader { leader: None })
+            }
+            Ask::Fetch { partition, extents } => {
+                let blob_log = &self.disk.folder(*partition).blob_log;
+                let pieces: Option<Vec<Bytes>> =
+                    extents.iter().map(|&extent| blob_log.read_intact(extent)).collect();
+                pieces.map(|pieces| codec::encode(&pieces)).ok_or(Refusal::NoBytes)
+            }
+            Ask::Status { known_map } => {
+                let status = StoreStatus {
+                    node: self.node,
+                    map: incarnation.replica_thread.map().news_since(*known_map),
+                    map_version: incarnation.replica_thread.map().version,
+                    replicas: incarnation.replica_thread.status(),
+                    short_of: None,
+                };
+                Ok(codec::encode(&status))
+            }
+        };
+        network.respond(
+            from,
+            Response {
+                stamp: incarnation.replica_thread.stamp(now),
+                tell: Tell::Answer { id: request.id, answer },
+            },
+        );
+    }
+
+    fn finish(&mut self, network: &mut Network, chore: Chore) {
+        let Some(incarnation) = &mut self.incarnation else { return };
+        match chore {
+            Chore::Sync(number) => {
+                while let Some(write) = incarnation.unsynced.pop_front_if(|write| write.number <= number) {
+                    self.disk.folder(write.partition).write(write);
+                }
+                incarnation.syncing = false;
+                incarnation.replica_thread.written(number);
+            }
+            Chore::ReadLog(read) => {
+                count(if read.follower.is_some() {
+                    "store: read its log for a follower"
+                } else {
+                    "store: replayed its log"
+                });
+                let entries = self.disk.folder(read.partition).read_log(&read);
+                incarnation.replica_thread.log_read(read, entries);
+            }
+            Chore::Save(checkpoint) => {
+                count("store: wrote a checkpoint");
+                let partition = checkpoint.mark.partition;
+                self.disk.folder(partition).save(checkpoint);
+                incarnation.replica_thread.checkpoint_written(partition);
+            }
+            Chore::Send(partition, to) => incarnation.replica_thread.checkpoint_sent(partition, to),
+            Chore::Delta(job) => {
+                let from = Endpoint::Store(self.node);
+                let made =
+                    job.make(|to, part| network.send(from, Endpoint::Store(to), part.clone(), Payload::Peer));
+                count(if made { "store: made a delta" } else { "store: gave up a delta" });
+                incarnation.replica_thread.delta_sent(job.partition(), made);
+                self.with_delta.push(job.later);
+            }
+            Chore::KeepMap(map) if map.version > incarnation.replica_thread.map().version => {
+                self.disk.map = Some(map.clone());
+                incarnation.majority.voters_changed(network, self.node, &map);
+                incarnation.replica_thread.adopt(incarnation.clock(network.now), map);
+            }
+            Chore::KeepMap(_) => {}
+            Chore::Discard(partition) => {
+                if network.now <= incarnation.saved_at
+                    || incarnation.unsynced.iter().any(|write| write.partition == partition)
+                {
+                    let later =
+                        Payload::Done { incarnation: incarnation.id, chore: Chore::Discard(partition) };
+                    return network.after(Duration::from_millis(5), self.node, later);
+                }
+                *self.disk.folder(partition) = Default::default();
+                incarnation.replica_thread.discarded(partition);
+            }
+        }
+    }
+
+    /// Polls the replica thread if that is due, and returns whether it was.
+    pub(super) fn poll(&mut self, network: &mut Network) -> bool {
+        let is_due = self.wake_at(network) <= network.now;
+        let Some(incarnation) = self.incarnation.as_mut().filter(|_| is_due) else { return false };
+        let (now, mut effects) = (incarnation.clock(network.now), Vec::new());
+        incarnation.replica_thread.poll(now, &mut effects);
+        let wait = incarnation.replica_thread.next_poll().saturating_sub(now).min(Duration::from_secs(1));
+        incarnation.wake_at = network.now
+            + Duration::from_millis((wait.as_micros() as u64).div_ceil((1000 + incarnation.drift) as u64));
+        effects.into_iter().for_each(|effect| self.carry_out(network, effect));
+        if let Some(incarnation) = self.incarnation.as_mut().filter(|incarnation| !incarnation.syncing)
+            && let Some(&Write { number, .. }) = incarnation.unsynced.back()
+        {
+            incarnation.syncing = true;
+            self.begin(network, 1, Chore::Sync(number));
+        }
+        true
+    }
+
+    fn carry_out(&mut self, network: &mut Network, effect: Effect) {
+        let Some(incarnation) = &mut self.incarnation else { return };
+        let here = Endpoint::Store(self.node);
+        match effect {
+            Effect::Respond { to, response } => {
+                incarnation.majority.answered(network, to, &response);
+                if let Tell::Push(push) = &response.tell {
+                    self.subject.on_push(push);
+                }
+                network.respond(to, response);
+            }
+            Effect::Send { to, message } => network.send(here, Endpoint::Store(to), message, Payload::Peer),
+            Effect::Write(write) => incarnation.unsynced.push_back(write),
+            Effect::ReadLog(read) => _ = self.begin(network, 1, Chore::ReadLog(read)),
+            Effect::Checkpoint(checkpoint) => {
+                let at = network.now + self.begin(network, 8, Chore::Save(checkpoint));
+                self.incarnation
+                    .iter_mut()
+                    .for_each(|incarnation| incarnation.saved_at = incarnation.saved_at.max(at));
+            }
+            Effect::SendDelta(job) => _ = self.begin(network, 8, Chore::Delta(job)),
+            Effect::KeepMap(map) => _ = self.begin(network, 2, Chore::KeepMap(map)),
+            Effect::Discard(partition) => _ = self.begin(network, 2, Chore::Discard(partition)),
+            Effect::ReleaseBlobLog { partition, below, keep } => {
+                self.disk.folder(partition).blob_log.release(below, keep.content.extents());
+                self.released.push((partition, keep.stamp().time));
+            }
+            Effect::SendCheckpoint { to, checkpoint: Checkpoint { mark, .. } } => {
+                let at =
+                    network.now + self.begin(network, 8, Chore::Send(mark.partition, to)) + network.latency;
+                if let Some((checkpoint, extents)) = self.disk.folder(mark.partition).export() {
+                    let payload = Payload::Checkpoint(Box::new(Transfer { checkpoint, extents }));
+                    network.schedule(at, Envelope { from: here, to: Endpoint::Store(to), payload });
+                }
+            }
+            Effect::Snapshot { token, snapshot } => {
+                _ = incarnation.snapshots.remove(&token).map(|answer| answer.send(snapshot))
+            }
+        }
+    }
+
+    /// Begins work that takes up to so many fsyncs, and returns how long it will be.
+    fn begin(&self, network: &mut Network, syncs: u64, chore: Chore) -> Duration {
+        let time = Duration::from_millis(network.random.random_range(0..=syncs * self.wear.sync_ms));
+        if let Some(incarnation) = &self.incarnation {
+            network.after(time, self.node, Payload::Done { incarnation: incarnation.id, chore });
+        }
+        time
+    }
+}

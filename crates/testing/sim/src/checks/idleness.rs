@@ -1,0 +1,97 @@
+//! While nothing fails, no slots stay free beside a ready task that they could run, on any partition.
+//!
+//! The one excuse is that narrow tasks must not starve a wide one, so each wide task may keep one worker.
+
+use crate::promise::PROGRESS;
+use crate::sim::{Sim, os};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tablestack_engine::Database;
+use tablestack_protocol::tasks::{Obstacle, TaskState};
+use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time, WorkerId};
+use tablestack_sim_core::record::ensure;
+use tablestack_sim_core::world::World;
+use tokio::time::sleep;
+
+/// Many times what it takes to send a worker to another partition.
+const TOO_LONG: Duration = Duration::from_secs(2);
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
+
+/// A number of slots that are free, their worker, and when that last started a task.
+type Idle = (u32, WorkerId, Time);
+/// The slots that a task needs, where it is, and when it was last leased.
+type Ready = (u32, JobId, PartitionId, TaskNumber, Time);
+
+pub async fn watch_idleness(sim: &Sim) {
+    let (mut idle, mut ready, mut last_starts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    while sim.is_stormy() {
+        sleep(SAMPLE_EVERY).await;
+        let (world, now) = (sim.world(), sim.now());
+        idle = first_seen(idle_workers(&world, &mut last_starts), &idle, now);
+        ready = first_seen(world.work_databases().flat_map(ready_tasks).collect(), &ready, now);
+        let widest = idle.iter().rfind(|&(_, &since)| now - since > TOO_LONG);
+        let narrowest = ready.iter().find(|&(_, &since)| now - since > TOO_LONG);
+        if let (Some((worker, _)), Some((task, _))) = (widest, narrowest) {
+            ensure!(PROGRESS, task.0 > worker.0, "task {task:?} waits beside the idle worker {worker:?}");
+        }
+    }
+}
+
+/// Since when each of `sample` has been in every sample.
+fn first_seen<T: Ord + Copy>(
+    sample: Vec<T>,
+    before: &BTreeMap<T, Duration>,
+    now: Duration,
+) -> BTreeMap<T, Duration> {
+    sample.into_iter().map(|it| (it, before.get(&it).copied().unwrap_or(now))).collect()
+}
+
+/// The idle workers. Each is listed for every width that it has room for. Going from partition to partition does not
+/// make a worker any less idle.
+fn idle_workers(world: &World, last_starts: &mut BTreeMap<WorkerId, Time>) -> Vec<Idle> {
+    let mut workers = BTreeMap::<WorkerId, (u32, u32)>::new();
+    for (id, session) in world.work_databases().flat_map(|database| os(database).scheduler.sessions.iter()) {
+        let (busy, free) = workers.entry(id.worker).or_default();
+        (*busy, *free) = (*busy + session.busy, *free + session.free());
+        let last_start = last_starts.entry(id.worker).or_default();
+        *last_start = session.last_start.max(*last_start);
+    }
+    let kept: Vec<_> = world.work_databases().flat_map(kept_workers).collect();
+    let mut idle = Vec::new();
+    for (worker, (_, free)) in workers.into_iter().filter(|(id, (busy, _))| *busy == 0 || !kept.contains(id))
+    {
+        idle.extend((1..=free).map(|width| (width, worker, last_starts[&worker])));
+    }
+    idle
+}
+
+/// The workers that may be kept for wide tasks: one for each ready task that will fit it when more of its slots are
+/// free, and does not fit yet.
+fn kept_workers(database: &Database) -> Vec<WorkerId> {
+    let mut offers: Vec<_> =
+        os(database).scheduler.sessions.iter().filter(|(_, session)| session.free() > 0).collect();
+    offers.sort_by_key(|(_, session)| Reverse(session.free()));
+    let mut widths: Vec<_> = ready_tasks(database).into_iter().map(|task| task.0).collect();
+    widths.sort_unstable();
+    let keep = |width| {
+        let emptiest =
+            offers.iter().position(|(_, session)| session.free() < width && width <= session.capacity)?;
+        Some(offers.remove(emptiest).0.worker)
+    };
+    widths.into_iter().rev().filter_map(keep).collect()
+}
+
+fn ready_tasks(database: &Database) -> Vec<Ready> {
+    let mut ready = Vec::new();
+    for (&job, part) in &os(database).scheduler.parts {
+        for (number, task) in
+            part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)
+        {
+            if os(database).scheduler.obstacle(job, number) != Some(Obstacle::Names) {
+                ready.push((task.slots, job, database.here(), number, task.leased_at));
+            }
+        }
+    }
+    ready
+}

@@ -1,0 +1,86 @@
+//! An operator who keeps changing the stores while faults strike, in scenarios [with moves](Scenario::with_moves).
+//!
+//! Stores join, drain, are removed and are restarted in good order. Stores also count as dead after
+//! seconds, so that any fault may start a rebuild, and any other may hit it half way.
+
+use crate::sim::Sim;
+use crate::{Climate, Scenario};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_protocol::admin::{AddStore, SetStoreState};
+use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_replica::Config;
+use tablestack_sim_core::chance::{a_while, pick};
+use tokio::time::sleep;
+
+pub const MOST_STORES: u32 = 10;
+
+impl Scenario {
+    pub fn with_moves(self) -> Scenario {
+        let dead_after = Duration::from_secs([2, 4, 8, 300][self.seed as usize % 4]);
+        Scenario { moves: true, config: Config { dead_after, ..self.config }, ..self }
+    }
+}
+
+pub async fn operate(sim: &Arc<Sim>) {
+    if !sim.scenario.moves {
+        return;
+    }
+    let (client, random) = (sim.connect(sim.new_process(), Duration::from_secs(5)).await, &mut sim.random());
+    while sim.is_stormy() {
+        sleep(a_while(random, Duration::from_secs(8))).await;
+        let map = sim.world().learn_map();
+        let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
+        // Whatever is refused or times out is simply not done.
+        let set =
+            async |state| client.call(PartitionId::MAP, SetStoreState { store: node, state }).await.is_ok();
+        let (what, done) = match (random.random_range(0..4), store.state) {
+            (0, _) => ("the operator joined a store", join(sim, &client, &map, random).await),
+            (1, _) if sim.scenario.climate == Climate::Calm => {
+                ("the operator restarted a store", restart(sim, node).await)
+            }
+            (_, StoreState::Active) => ("the operator drained a store", set(StoreState::Draining).await),
+            // The clients know only the initial stores' addresses.
+            _ if node.0 > 1 && random.random() => {
+                ("the operator removed a store", set(StoreState::Removed).await)
+            }
+            _ => ("the operator ended a drain", set(StoreState::Active).await),
+        };
+        if done {
+            tracing::info!(target: "fault", store = %node, "{what}");
+        }
+    }
+}
+
+async fn join(sim: &Sim, client: &Client, map: &ClusterMap, random: &mut SmallRng) -> bool {
+    let node = NodeId(map.stores.len() as u32 + 1);
+    if node.0 > MOST_STORES {
+        return false;
+    }
+    // Its machine is there first, in case the call takes effect unheard.
+    sim.world().add_store(node, &sim.setup);
+    let store = Store::new(node, &node.to_string(), pick(random, &["", "", "east", "west"]));
+    client.call(PartitionId::MAP, AddStore(store)).await.is_ok()
+}
+
+/// As on SIGTERM, and then as a rolling restart does.
+async fn restart(sim: &Sim, node: NodeId) -> bool {
+    if sim.scenario.replicas == 1 {
+        return false;
+    }
+    sim.world().store(node).leave();
+    for _ in 0..30 {
+        sleep(Duration::from_millis(100)).await;
+        if sim.world().store(node).replica_thread().is_some_and(|replica_thread| replica_thread.has_left()) {
+            break;
+        }
+    }
+    sim.world().crash(node, true);
+    sim.world().restart(node);
+    sleep(Duration::from_secs(2)).await;
+    true
+}

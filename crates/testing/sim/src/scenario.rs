@@ -1,0 +1,240 @@
+//! All that a seed decides before the run: the cluster's shape, its limits, its work and its climate.
+
+use crate::operator::MOST_STORES;
+use crate::workloads::giants;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+use tablestack_replica::Config;
+use tablestack_sim_core::chance::pick;
+use tablestack_sim_core::{Climate, Fault, LONGEST_FAULT, Setup, draw_config, faults};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    /// Up to `Failovers` no task may run twice. Up to `Minority` tasks must be reassigned within ten seconds.
+    pub climate: Climate,
+    /// The kinds of fault. Those of one lane strike one after another.
+    pub lanes: Vec<Vec<Fault>>,
+    /// The longest fault. When it is short, faults come so fast that they hit the recovery from others.
+    pub longest_fault: Duration,
+    pub stores: u32,
+    pub replicas: usize,
+    pub work_partitions: u16,
+    pub bulk_partitions: u16,
+    pub config: Config,
+    /// Each worker process's number of workers, and their slots.
+    pub workers: Vec<(usize, u32)>,
+    /// One way, in fair weather.
+    pub latency_ms: u64,
+    /// The longest fsync of a healthy disk.
+    pub sync_ms: u64,
+    pub submitters: usize,
+    pub file_clients: usize,
+    /// How often the file clients all wake together, for a few operations each.
+    pub file_beat_ms: u64,
+    pub mail_senders: usize,
+    pub crowded_directory: bool,
+    /// Whether jobs are large enough to reach the kernel's own bounds.
+    pub heavy: bool,
+    /// Whether stores join and leave.
+    pub moves: bool,
+    /// Whether a majority is lost for good, in place of all other faults.
+    pub unsafe_recovery: bool,
+    /// Whether the machines are only slow, in place of all other faults.
+    pub overload: bool,
+    /// Whether workers die under leaders that stutter, in place of all other faults.
+    pub stutter: bool,
+    /// Whether half of the jobs have tasks that delete each other's inputs.
+    pub duels: bool,
+    /// Whether half of the jobs have tasks that all replace one file.
+    pub races: bool,
+    /// Whether half of the jobs are backlogs of tasks of very uneven length, width and priority.
+    pub uneven: bool,
+    /// Whether some tasks are too large for a call, a partition message, or the little room that the stores then have.
+    pub giants: bool,
+    /// Whether disks also go back as far as their bootstrap, and stores are bootstrapped again.
+    pub old_disks: bool,
+    /// Whether the initial stores are removed and boot again, in place of all other faults and work.
+    pub retired: bool,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64) -> Scenario {
+        use Climate::{Calm, Failovers, Minority, Storm};
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let replicas = pick(random, &[1, 3, 3, 3, 3, 3, 3, 5]);
+        let processes = random.random_range(1..=3);
+        let climate =
+            pick(random, &[Calm, Failovers, Minority, Minority, Storm]).max(pick(random, &[Calm, Storm]));
+        let light = Scenario {
+            seed,
+            heavy: false,
+            moves: false,
+            unsafe_recovery: false,
+            overload: false,
+            stutter: false,
+            duels: false,
+            races: false,
+            uneven: false,
+            giants: false,
+            old_disks: false,
+            retired: false,
+            file_beat_ms: 1500,
+            climate,
+            lanes: faults::draw_lanes(climate, replicas, random),
+            stores: replicas as u32 + pick(random, &[0, 0, 0, 1, 2]),
+            replicas,
+            work_partitions: pick(random, &[1, 2, 2, 2, 3, 3, 4, 6]),
+            bulk_partitions: pick(random, &[1, 1, 2]),
+            config: draw_config(random),
+            workers: (0..processes)
+                .map(|_| (random.random_range(1..=2), pick(random, &[1, 2, 4, 16])))
+                .collect(),
+            latency_ms: pick(random, &[1, 1, 2, 5]),
+            sync_ms: pick(random, &[0, 2, 5, 20]),
+            submitters: pick(random, &[0, 1, 1, 2, 3]),
+            file_clients: pick(random, &[0, 2, 3, 4]),
+            mail_senders: pick(random, &[0, 1, 3]),
+            crowded_directory: random.random_ratio(1, 6),
+            longest_fault: match climate {
+                Storm => pick(random, &[LONGEST_FAULT, LONGEST_FAULT, LONGEST_FAULT / 4, LONGEST_FAULT / 16]),
+                _ => LONGEST_FAULT,
+            },
+        };
+        let mut scenario = match (random.random_ratio(1, 64), random.random_ratio(1, 12)) {
+            (true, _) => light.made_heavy(),
+            // Borrowing names is the subtlest part of the kernel, and gets some seeds to itself.
+            (_, true) => Scenario {
+                work_partitions: light.work_partitions.max(3),
+                submitters: 0,
+                file_clients: 5,
+                file_beat_ms: 150,
+                crowded_directory: random.random_ratio(1, 3),
+                ..light
+            },
+            _ => light,
+        };
+        // New draws go last, so that a seed keeps the scenario that it had.
+        let config = &mut scenario.config;
+        config.delta_interval = pick(random, &[Duration::from_millis(100), config.delta_interval]);
+        config.delta_from_bytes = pick(random, &[0, 2 << 10, config.delta_from_bytes]);
+        scenario
+    }
+
+    /// With wide workers, and batches of the size that users get.
+    pub fn made_heavy(self) -> Scenario {
+        let Config { tail_bytes, recent_bytes, checkpoint_interval, keep_log, .. } = self.config;
+        let config = Config {
+            tail_bytes,
+            recent_bytes,
+            checkpoint_interval,
+            keep_log,
+            checkpoint_bytes: 1 << 20,
+            delta_interval: self.config.delta_interval,
+            delta_from_bytes: self.config.delta_from_bytes,
+            ..Config::default()
+        };
+        Scenario { heavy: true, config, workers: vec![(4, 64); 3], submitters: 2, ..self }
+    }
+
+    /// Leaders let calls gather nearly all the time.
+    pub fn with_gathering(self) -> Scenario {
+        Scenario { config: Config { crowd: 1, gather_bytes: 16, ..self.config }, ..self }
+    }
+
+    pub fn with_uneven(self) -> Scenario {
+        Scenario { uneven: true, submitters: self.submitters.max(1), ..self }
+    }
+
+    pub fn with_races(self) -> Scenario {
+        Scenario { races: true, submitters: self.submitters.max(1), ..self }
+    }
+
+    pub fn with_duels(self) -> Scenario {
+        Scenario { duels: true, submitters: self.submitters.max(1), ..self }
+    }
+
+    /// Such a scenario is never heavy, since a heavy seed's floods would not fit in the stores' little room.
+    pub fn with_giants(self) -> Scenario {
+        Scenario { giants: true, heavy: false, ..self }
+    }
+
+    pub fn with_stutter(self) -> Scenario {
+        Scenario {
+            stutter: true,
+            climate: Climate::Minority,
+            lanes: vec![vec![Fault::StutterAndKillWorker]],
+            replicas: self.replicas.max(3),
+            stores: self.stores.max(3),
+            ..self
+        }
+    }
+
+    /// The store that stutters has the only replicas of its partitions, so nobody can take over.
+    pub fn with_lone_stutter(self) -> Scenario {
+        Scenario { replicas: 1, stores: self.stores, ..self.with_stutter() }
+    }
+
+    pub(crate) fn stutters_alone(&self) -> bool {
+        self.stutter && self.replicas == 1
+    }
+
+    pub fn with_old_disks(mut self) -> Scenario {
+        self.lanes.push(faults::ON_OLD_DISKS.to_vec());
+        let (replicas, stores) = (self.replicas.max(3), self.stores.max(3));
+        Scenario { old_disks: true, climate: Climate::Storm, replicas, stores, ..self }
+    }
+
+    pub fn replay_command(&self) -> String {
+        let flags = [
+            (self.heavy, " --heavy"),
+            (self.moves, " --moves"),
+            (self.unsafe_recovery, " --unsafe-recovery"),
+            (self.overload, " --overload"),
+            (self.stutter, if self.stutters_alone() { " --lone-stutter" } else { " --stutter" }),
+            (self.duels, " --duels"),
+            (self.races, " --races"),
+            (self.config.crowd == 1, " --gathering"),
+            (self.uneven, " --uneven"),
+            (self.giants, " --giants"),
+            (self.old_disks, " --old-disks"),
+            (self.retired, " --retired"),
+        ];
+        let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
+        format!("cargo run --profile sim -p tablestack-sim -- --seed {}{flags}", self.seed)
+    }
+
+    /// What the world needs to know of it.
+    pub(crate) fn setup(&self) -> Setup {
+        Setup {
+            seed: self.seed,
+            climate: self.climate,
+            lanes: self.lanes.clone(),
+            longest_fault: self.longest_fault,
+            stores: self.stores,
+            replicas: self.replicas,
+            work_partitions: self.work_partitions,
+            bulk_partitions: self.bulk_partitions,
+            config: self.config.clone(),
+            latency_ms: self.latency_ms,
+            sync_ms: self.sync_ms,
+            most_stores: if self.moves { MOST_STORES } else { self.stores },
+            room: self.giants.then_some(giants::ROOM),
+            disturbed_bootstrap: self.old_disks,
+        }
+    }
+
+    /// Whether nothing fails, and no replica moves.
+    pub(crate) fn is_calm(&self) -> bool {
+        self.climate == Climate::Calm && !self.moves && !self.unsafe_recovery
+    }
+
+    pub(crate) fn slots(&self) -> u64 {
+        self.workers.iter().map(|&(workers, slots)| workers as u64 * u64::from(slots)).sum()
+    }
+
+    pub(crate) fn widest_worker(&self) -> u32 {
+        self.workers.iter().map(|&(_, slots)| slots).max().unwrap_or(1)
+    }
+}

@@ -1,0 +1,115 @@
+//! A majority of some partition is lost for good under load, and the operator brings it back by an unsafe recovery.
+//!
+//! Saved data is lost here on purpose, so the usual promises are not checked across the loss. What is
+//! left is checked: nothing panics or hangs, the kernels' invariants hold, no loan is left over, all
+//! that is there can be deleted, and new jobs give right results.
+
+use crate::promise::PROGRESS;
+use crate::sim::{Sim, os};
+use crate::workers::Workers;
+use crate::{Climate, RECOVERY, Scenario, workloads};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_protocol::admin::Abandon;
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_sim_core::chance::a_while;
+use tablestack_sim_core::record::{count, ensure, violate};
+use tablestack_sim_core::world::Endpoint;
+use tokio::time::{sleep, timeout};
+
+/// Longer than a lease, as any operator is.
+const DELIBERATION: Duration = Duration::from_secs(7);
+/// Longer than an idle loan lasts.
+const LOANS_END: Duration = Duration::from_secs(45);
+
+impl Scenario {
+    pub fn with_unsafe_recovery(self) -> Scenario {
+        let replicas = self.replicas.max(3);
+        let (stores, climate) = (replicas as u32 + (self.seed % 4) as u32, Climate::Storm);
+        Scenario { unsafe_recovery: true, replicas, stores, climate, lanes: Vec::new(), ..self }
+    }
+}
+
+pub async fn story(sim: &Arc<Sim>) {
+    let _workers = Workers::start(sim);
+    let lost = tokio::select! {
+        biased;
+        lost = lose_majority(sim) => lost,
+        () = workloads::run(sim) => return,
+    };
+    sleep(DELIBERATION).await;
+    let recovery = async {
+        recover(sim, lost).await;
+        sleep(DELIBERATION).await;
+        workloads::delete_everything(sim).await;
+        workloads::run_one_job(sim).await;
+    };
+    if timeout(RECOVERY, recovery).await.is_err() {
+        return violate(PROGRESS, crate::checks::describe_stall(&sim.world()));
+    }
+    sleep(LOANS_END).await;
+    let world = sim.world();
+    for database in world.databases() {
+        let (files, partition) = (&os(database).files, database.here());
+        let left = [files.lent.len(), files.names.loans().len(), files.parked.len()];
+        ensure!(PROGRESS, left == [0; 3], "partition {partition} has {left:?} lent, loans and parked");
+        let read_locks = files.names.read_locks().len()
+            + files.read_locked.iter().map(|row| row.1.readers.len()).sum::<usize>();
+        ensure!(
+            PROGRESS,
+            read_locks == 0,
+            "partition {partition} holds or has given {read_locks} read locks"
+        );
+    }
+}
+
+/// The survivors are cut off first, so that they lack the last entries.
+async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
+    let random = &mut sim.random();
+    sleep(Duration::from_secs(1) + a_while(random, Duration::from_secs(25))).await;
+    let map = sim.world().learn_map();
+    let partition = PartitionId(random.random_range(0..map.partitions.len() as u16));
+    let mut lost = map.partitions[&partition].replicas.clone();
+    lost.shuffle(random);
+    let survivors = lost.split_off(lost.len() / 2 + 1);
+    let pairs = survivors.iter().flat_map(|&survivor| lost.iter().map(move |&other| (survivor, other)));
+    let cut: Vec<_> = pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect();
+    let cut: Vec<_> =
+        cut.into_iter().map(|(from, to)| (Endpoint::Store(from), Endpoint::Store(to))).collect();
+    sim.world().network.cut(&cut);
+    sleep(a_while(random, Duration::from_secs(8))).await;
+    tracing::info!(target: "fault", ?lost, "a majority was lost");
+    lost.iter().for_each(|&node| sim.world().crash(node, true));
+    lost
+}
+
+async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>) {
+    let client = sim.connect(sim.new_process(), RECOVERY).await;
+    let living = {
+        let world = sim.world();
+        world
+            .stores
+            .values()
+            .filter_map(|store| Some(store.replica_thread()?.map().clone()))
+            .max_by_key(|it| it.version)
+    };
+    let Some(map) = living else { return };
+    let stuck = map.partitions.iter().filter(|(_, partition)| {
+        partition.replicas.iter().filter(|node| !stores.contains(node)).count()
+            <= partition.replicas.len() / 2
+    });
+    let abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
+    sim.world().replicas.begin_again();
+    if abandon.partitions.contains(&PartitionId::MAP) {
+        count("unsafe recovery: the map partition too");
+        let recovered =
+            map.abandon(&abandon.stores, &abandon.partitions).expect("every partition has a survivor");
+        let (_, store) = recovered.members().next().expect("there is a survivor");
+        client.impose(&store.address, recovered.clone()).await.expect("the survivors are well");
+    } else {
+        count("unsafe recovery: other partitions only");
+        client.call(PartitionId::MAP, abandon).await.expect("the map partition is well");
+    }
+}

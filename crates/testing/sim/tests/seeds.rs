@@ -1,0 +1,91 @@
+//! A short sweep. `docs/simulator.md` says how to run a long one.
+
+use std::thread;
+use tablestack_sim::{Scenario, run};
+
+const SEEDS_A_THREAD: u64 = 8;
+
+/// Runs the first `seeds` seeds, each changed like this, and demands that none breaks a promise.
+fn sweep(seeds: u64, change: fn(Scenario) -> Scenario) {
+    thread::scope(|scope| {
+        for first in (0..seeds).step_by(SEEDS_A_THREAD as usize) {
+            scope.spawn(move || {
+                for scenario in (first..seeds.min(first + SEEDS_A_THREAD)).map(Scenario::draw).map(change) {
+                    assert_eq!(run(&scenario, false).violation, None, "{}", scenario.replay_command());
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    sweep(32, |scenario| scenario);
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_while_replicas_move() {
+    sweep(16, Scenario::with_moves);
+}
+
+#[test]
+fn no_copy_of_a_disk_and_no_second_bootstrap_breaks_a_promise() {
+    sweep(8, Scenario::with_old_disks);
+    sweep(8, |scenario| scenario.with_moves().with_old_disks());
+}
+
+#[test]
+fn retired_stores_serve_no_client_that_could_know() {
+    sweep(16, Scenario::with_retired);
+}
+
+#[test]
+fn partitions_work_again_after_an_unsafe_recovery() {
+    sweep(8, Scenario::with_unsafe_recovery);
+}
+
+#[test]
+fn overload_alone_runs_no_task_twice() {
+    sweep(8, Scenario::with_overload);
+}
+
+#[test]
+fn a_stuttering_leader_delays_no_reassignment() {
+    sweep(8, Scenario::with_stutter);
+    sweep(8, Scenario::with_lone_stutter);
+}
+
+#[test]
+fn of_two_tasks_that_delete_each_others_inputs_one_is_done() {
+    sweep(8, Scenario::with_duels);
+}
+
+#[test]
+fn tasks_that_replace_one_file_need_few_attempts() {
+    sweep(12, Scenario::with_races);
+}
+
+#[test]
+fn reserves_keep_every_promise_for_very_uneven_tasks() {
+    sweep(16, Scenario::with_uneven);
+}
+
+#[test]
+fn what_is_too_large_is_split_or_fails_alone() {
+    sweep(8, Scenario::with_giants);
+}
+
+#[test]
+fn calls_that_gather_break_no_promise() {
+    sweep(8, Scenario::with_gathering);
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for scenario in (8..11).map(Scenario::draw) {
+        let first = run(&scenario, false);
+        let again = thread::spawn(move || run(&scenario, false)).join().unwrap();
+        assert_eq!(first, again);
+        assert_ne!(first.history, 0);
+    }
+}

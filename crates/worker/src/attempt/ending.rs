@@ -1,0 +1,44 @@
+//! An attempt that has nothing left to do but to keep its slots until its time is up.
+
+use super::Workshop;
+use super::stopwatch::Stopwatch;
+use crate::piece::Piece;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_protocol::SessionId;
+use tokio::time::sleep;
+
+pub struct Ending {
+    pub session: SessionId,
+    /// The report with the outcome. It may leave once no time [remains](Ending::remaining).
+    pub piece: Piece,
+    pub(super) stopwatch: Option<Stopwatch>,
+    /// The least time that the work is to take.
+    pub(super) length: Duration,
+}
+
+impl Ending {
+    /// Notes in the report how long the work has taken so far, and returns how much longer it must. That is by the
+    /// cluster's clock too, which may run a little slower than this machine's.
+    pub fn remaining(&mut self, client: &Client) -> Duration {
+        let Some(stopwatch) = &mut self.stopwatch else { return Duration::ZERO };
+        let mut worked = stopwatch.read(client);
+        // The cluster's clock may have been set back to before the start. The time then begins anew.
+        if worked.micros == 0 && !self.length.is_zero() {
+            *stopwatch = Stopwatch::start(client);
+            worked = stopwatch.read(client);
+        }
+        self.piece.report.worked = Some(worked);
+        self.length.saturating_sub(Duration::from_micros(worked.micros))
+    }
+
+    /// Waits until the time is up, and hands the report to the worker.
+    pub async fn report(mut self, workshop: &Workshop) {
+        while let remaining = self.remaining(&workshop.client)
+            && !remaining.is_zero()
+        {
+            sleep(remaining).await;
+        }
+        let _ = workshop.reporter.send((self.session, self.piece)).await;
+    }
+}

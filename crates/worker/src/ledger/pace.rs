@@ -1,0 +1,54 @@
+//! How large a reserve a worker needs: as many slots as come free while it waits for new tasks.
+//!
+//! This is Little's law, with a margin for chance. The reserve is thus sized in time. A worker whose tasks are long asks for
+//! none, and neither does one whose tasks have stopped ending.
+
+use std::time::Duration;
+use tablestack_protocol::limits::RESERVE_PATIENCE;
+use tokio::time::Instant;
+
+/// The time over which ended tasks are forgotten, by a factor of e.
+const MEMORY: Duration = Duration::from_millis(500);
+/// The share that each new round trip has in the average.
+const NEW_ROUND_TRIP: f64 = 0.25;
+/// The margin, in standard deviations of a Poisson count.
+const MARGIN: f64 = 2.0;
+
+#[derive(Default)]
+pub struct Pace {
+    /// The slots that have come free lately, and the sum of the seconds for which each was held, both as of `noted_at`.
+    freed: f64,
+    held: f64,
+    noted_at: Option<Instant>,
+    /// How many seconds an exchange takes.
+    round_trip: f64,
+}
+
+impl Pace {
+    pub fn note_end(&mut self, slots: u32, held: Duration, now: Instant) {
+        let kept = self.kept(now);
+        self.freed = self.freed * kept + f64::from(slots);
+        self.held = self.held * kept + f64::from(slots) * held.as_secs_f64();
+        self.noted_at = Some(now);
+    }
+
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip += NEW_ROUND_TRIP * (took.min(RESERVE_PATIENCE).as_secs_f64() - self.round_trip);
+    }
+
+    /// The reserve for a worker with so many `slots`, whose reports wait for `linger`.
+    pub fn reserve(&self, slots: u32, linger: Duration, now: Instant) -> u32 {
+        let seen = self.freed * self.kept(now) / MEMORY.as_secs_f64();
+        // Long tasks that end in a wave look like a high rate, which their length belies.
+        let rate = seen.min(f64::from(slots) * self.freed / self.held);
+        // A report may wait for the exchange before it, and then takes a round trip of its own.
+        let needed = rate * (2.0 * self.round_trip + linger.as_secs_f64());
+        let startable = rate * RESERVE_PATIENCE.as_secs_f64() / 2.0;
+        (needed + MARGIN * needed.sqrt()).ceil().min(startable) as u32
+    }
+
+    /// The share of what was noted that still counts.
+    fn kept(&self, now: Instant) -> f64 {
+        self.noted_at.map_or(0.0, |at| (-(now - at).div_duration_f64(MEMORY)).exp())
+    }
+}

@@ -1,0 +1,420 @@
+//! The worker's side of one session: what it has lent, heard and started, and what it has yet to say.
+
+use super::Task;
+use super::reserve::Reserve;
+use crate::piece::{self, Piece, Receipt};
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tablestack_client::content::batch_len;
+use tablestack_protocol::exchange::{
+    Assignment, Assignments, Blame, Exchange, Opening, Outcome, Report, WorkerKey,
+};
+use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
+use tablestack_protocol::planted::Bug;
+use tablestack_protocol::{LeaseId, PartitionId, SessionId, codec};
+use tokio::time::Instant;
+
+/// How long a session holds its tasks still for a partition that answers nothing. Its slots idle meanwhile.
+pub const HOLD: Duration = Duration::from_secs(10);
+/// How long a fenced session goes on trying to deliver its reports. A partition that was down has counted
+/// no ticks meanwhile, so it may still take them, and the work is then not done twice.
+const LAST_WORDS: Duration = Duration::from_secs(20);
+
+pub struct Session<T> {
+    pub id: SessionId,
+    pub key: WorkerKey,
+    /// The key, encoded once for all exchanges.
+    proof: Bytes,
+    pub partition: PartitionId,
+    opening: Option<Opening>,
+    lent: u64,
+    released: u64,
+    /// The count of renewals in the partition's latest answer. It is sent back with each exchange, so that a
+    /// partition that has been rolled back can tell.
+    renewals: u64,
+    /// The assignment of every lease id below this has been received.
+    heard: LeaseId,
+    /// Every lease id below this is known to have been issued.
+    issued: LeaseId,
+    /// Whether the partition has said that the session has no lease left, and will grant none.
+    drained: bool,
+    reserve: Reserve,
+    running: BTreeMap<LeaseId, Started<T>>,
+    /// The slots that the running tasks occupy.
+    busy: u32,
+    unsent: VecDeque<Piece>,
+
+    sent_on: bool,
+    leaving: bool,
+    /// While its tasks are held still: when to give up on them.
+    held_until: Option<Instant>,
+    fenced: bool,
+
+    /// When the latest exchange was sent.
+    sent_at: Instant,
+    /// When the latest exchange that has been answered was sent.
+    renewed_at: Instant,
+    in_flight: Option<InFlight>,
+    /// Since when there have been reports to send, or slots to lend.
+    news_since: Option<Instant>,
+    urgent: bool,
+}
+
+struct Started<T> {
+    task: T,
+    slots: u32,
+    at: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum InFlight {
+    Heartbeat,
+    News,
+    /// This part of an attempt's effects, and no other report. A large one always goes alone.
+    Report {
+        lease_id: LeaseId,
+        part: u32,
+    },
+}
+
+/// An exchange, ready to go. It replaces any that its session has in flight.
+pub struct Dispatch {
+    pub partition: PartitionId,
+    pub exchange: Exchange,
+    /// Shows that the session is this worker's own.
+    pub proof: Bytes,
+    pub blob: Bytes,
+    /// Whether the exchange is only a heartbeat, which may wait at the leader until the next tick.
+    pub can_wait: bool,
+    pub receipts: Vec<Receipt>,
+}
+
+impl<T: Task> Session<T> {
+    pub fn new(
+        id: SessionId,
+        key: WorkerKey,
+        partition: PartitionId,
+        opening: Opening,
+        now: Instant,
+    ) -> Session<T> {
+        Session {
+            id,
+            key,
+            proof: codec::encode(&key),
+            partition,
+            opening: Some(opening),
+            lent: 0,
+            released: 0,
+            renewals: 0,
+            heard: 0,
+            issued: 0,
+            drained: false,
+            reserve: Reserve::default(),
+            running: BTreeMap::new(),
+            busy: 0,
+            unsent: VecDeque::new(),
+            sent_on: false,
+            leaving: false,
+            held_until: None,
+            fenced: false,
+            sent_at: now,
+            renewed_at: now,
+            in_flight: None,
+            news_since: None,
+            urgent: true,
+        }
+    }
+
+    /// Whether this is where the worker stays, and lends its free slots.
+    pub fn is_current(&self) -> bool {
+        !self.sent_on && !self.leaving
+    }
+
+    pub fn is_opening(&self) -> bool {
+        self.opening.is_some() && !self.fenced
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.fenced
+    }
+
+    pub fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    pub fn busy(&self) -> u64 {
+        self.busy.into()
+    }
+
+    /// How many more slots its tasks occupy than it has been lent.
+    pub fn owed(&self) -> u64 {
+        self.busy().saturating_sub(self.held())
+    }
+
+    /// The slots that a task of this session does or could yet occupy.
+    pub fn held(&self) -> u64 {
+        if self.fenced && self.running.is_empty() { 0 } else { self.lent.saturating_sub(self.released) }
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        let drained = self.drained && self.released >= self.lent && self.running.is_empty();
+        // Whether the partition knows that the worker has left: it has sent the worker on, or has answered every
+        // exchange.
+        let told = self.sent_on || (self.in_flight.is_none() && !self.urgent);
+        (drained && told) || (self.fenced && now >= self.deadline())
+    }
+
+    /// When the session is next held, fenced or given up, unless it is renewed.
+    pub fn deadline(&self) -> Instant {
+        let extra = if self.fenced || Bug::SkipFence.is_planted() { LAST_WORDS } else { Duration::ZERO };
+        self.held_until.unwrap_or(self.renewed_at + SELF_FENCE + extra)
+    }
+
+    pub fn is_on_hold(&self) -> bool {
+        self.held_until.is_some()
+    }
+
+    /// Holds the tasks still if their leases may have ended, and all of them can be. The wait counts
+    /// from `now`, since this process may itself have been starved.
+    pub fn hold_if_overdue(&mut self, now: Instant) {
+        if self.must_fence(now)
+            && !self.is_on_hold()
+            && self.running.values().all(|started| started.task.can_be_held())
+        {
+            tracing::debug!(partition = %self.partition, "cannot renew leases; holding their tasks");
+            self.return_all();
+            self.running.values_mut().for_each(|started| started.task.hold());
+            (self.held_until, self.urgent) = (Some(now + HOLD), true);
+        }
+    }
+
+    pub fn must_fence(&self, now: Instant) -> bool {
+        !self.fenced && now >= self.deadline()
+    }
+
+    /// Stops every task, and starts none again.
+    pub fn fence(&mut self) {
+        self.leave();
+        (self.fenced, self.held_until) = (true, None);
+        let lease_ids: Vec<_> = self.running.keys().copied().collect();
+        lease_ids.into_iter().for_each(|lease_id| self.abandon(lease_id));
+    }
+
+    pub fn leave(&mut self) {
+        self.urgent |= !self.leaving;
+        self.leaving = true;
+        self.return_all();
+    }
+
+    pub fn hurry(&mut self) {
+        self.urgent = true;
+    }
+
+    pub fn has_news(&mut self, now: Instant) {
+        self.news_since.get_or_insert(now);
+    }
+
+    pub fn on_assignments(&mut self, assignments: Assignments, now: Instant) {
+        let Assignments { from, upto, assignments, released, drained, move_to, mut cancelled, .. } =
+            assignments;
+        self.released = self.released.max(released);
+        self.drained |= drained;
+        self.sent_on |= move_to.is_some();
+        self.issued = self.issued.max(upto);
+        cancelled.sort_unstable();
+        if self.is_on_hold() {
+            // Nothing may start, so the assignments are asked for again.
+        } else if from > self.heard {
+            self.urgent = true;
+        } else {
+            let heard = self.heard;
+            for assignment in assignments.into_iter().filter(|assignment| assignment.lease_id >= heard) {
+                if self.fenced || cancelled.binary_search(&assignment.lease_id).is_ok() {
+                    self.abandon(assignment.lease_id);
+                } else {
+                    self.reserve.add(assignment, now);
+                }
+            }
+            self.heard = heard.max(upto);
+            // Assignments that were sent again may have been cut short.
+            self.urgent |= heard < self.heard && self.heard < self.issued;
+        }
+        for lease_id in cancelled {
+            if self.running.contains_key(&lease_id) {
+                self.abandon(lease_id);
+            } else if self.reserve.remove(lease_id) {
+                self.give_back(lease_id);
+            }
+        }
+    }
+
+    pub fn next_waiting(&self) -> Option<&Assignment> {
+        self.reserve.first()
+    }
+
+    pub fn start_next(&mut self, now: Instant, start: impl FnOnce(Assignment) -> T) {
+        if let Some(assignment @ Assignment { lease_id, slots, .. }) = self.reserve.take_first() {
+            self.busy += slots;
+            self.running.insert(lease_id, Started { task: start(assignment), slots, at: now });
+        }
+    }
+
+    /// When a waiting task may next have to be returned.
+    pub fn next_return(&self) -> Option<Instant> {
+        self.reserve.next_review()
+    }
+
+    pub fn return_overdue(&mut self, now: Instant) {
+        self.reserve.take_overdue(now).into_iter().for_each(|lease_id| self.give_back(lease_id));
+    }
+
+    fn return_all(&mut self) {
+        while let Some(assignment) = self.reserve.take_first() {
+            self.give_back(assignment.lease_id);
+        }
+    }
+
+    fn give_back(&mut self, lease_id: LeaseId) {
+        self.stop(Piece::ending(lease_id, 0, Outcome::Returned));
+    }
+
+    /// Drops a lease's task, if it has one. Returns its slots, and since when it has held them.
+    fn end(&mut self, lease_id: LeaseId) -> Option<(u32, Instant)> {
+        let Started { slots, at, .. } = self.running.remove(&lease_id)?;
+        self.busy -= slots;
+        Some((slots, at))
+    }
+
+    fn abandon(&mut self, lease_id: LeaseId) {
+        self.stop(Piece::ending(lease_id, 0, Outcome::Abandoned));
+    }
+
+    /// Stops a lease's task, if it has one. `ending` is sent only when nothing is left of the task.
+    fn stop(&mut self, ending: Piece) {
+        let lease_id = ending.report.lease_id;
+        let ending = match self.running.get_mut(&lease_id) {
+            Some(started) => started.task.stop(ending),
+            None => Some(ending),
+        };
+        if let Some(ending) = ending {
+            self.end(lease_id);
+            self.unsent.push_back(ending);
+            self.urgent = true;
+        }
+    }
+
+    /// If this ends a task, it returns the task's slots and for how long it held them.
+    pub fn report(&mut self, piece: Piece, now: Instant) -> Option<(u32, Duration)> {
+        let (lease_id, is_last) = (piece.report.lease_id, piece.report.outcome.is_some());
+        let ended = is_last.then(|| self.end(lease_id)).flatten();
+        // A task that was stopped has already been reported as abandoned, so a late report from it is dropped.
+        if ended.is_some() || self.running.contains_key(&lease_id) {
+            self.unsent.push_back(piece);
+            self.urgent |= !is_last;
+            self.has_news(now);
+        }
+        ended.map(|(slots, since)| (slots, now - since))
+    }
+
+    /// When the next exchange should go, if news may wait for `linger`.
+    pub fn due(&self, linger: Duration) -> Option<Instant> {
+        let news = if self.urgent { Some(self.sent_at) } else { self.news_since.map(|since| since + linger) };
+        let heartbeat = self.sent_at + HEARTBEAT;
+        match self.in_flight {
+            None => Some(news.map_or(heartbeat, |news| news.min(heartbeat))),
+            // A heartbeat may wait at the leader until the next tick. It says nothing, so news replaces it.
+            Some(InFlight::Heartbeat) => news,
+            Some(InFlight::News | InFlight::Report { .. }) => None,
+        }
+    }
+
+    /// The next exchange, which lends `more` slots and asks for a `reserve` of that size.
+    pub fn dispatch(&mut self, more: u64, reserve: u32, now: Instant) -> Dispatch {
+        let can_wait = !self.urgent && self.news_since.is_none();
+        let count = batch_len(self.unsent.iter().map(|piece| piece.size));
+        let packed = piece::pack(self.unsent.drain(..count).collect());
+        self.lent += more;
+        self.sent_at = now;
+        self.in_flight = Some(match packed.reports[..] {
+            _ if can_wait => InFlight::Heartbeat,
+            [Report { lease_id, part, .. }] => InFlight::Report { lease_id, part },
+            _ => InFlight::News,
+        });
+        (self.urgent, self.news_since) = (!self.unsent.is_empty(), None);
+        let exchange = Exchange {
+            session: self.id,
+            opening: self.opening.clone(),
+            lent: self.lent,
+            reserve,
+            leaving: self.leaving,
+            resend_from: (self.heard < self.issued).then_some(self.heard),
+            renewals: self.renewals,
+            reports: packed.reports,
+        };
+        Dispatch {
+            partition: self.partition,
+            exchange,
+            proof: self.proof.clone(),
+            blob: packed.blob,
+            can_wait,
+            receipts: packed.receipts,
+        }
+    }
+
+    /// A heartbeat that says nothing new, so it may arrive in any order with the session's exchanges. It asks for no
+    /// reserve, since the partition has more to do than it can.
+    pub fn renewal(&self) -> Option<Dispatch> {
+        let exchange = Exchange {
+            session: self.id,
+            opening: None,
+            lent: self.lent,
+            reserve: 0,
+            leaving: false,
+            resend_from: None,
+            renewals: self.renewals,
+            reports: Vec::new(),
+        };
+        (self.opening.is_none() && !self.fenced).then(|| Dispatch {
+            partition: self.partition,
+            exchange,
+            proof: self.proof.clone(),
+            blob: Bytes::new(),
+            can_wait: true,
+            receipts: Vec::new(),
+        })
+    }
+
+    /// The exchange in flight was too large to be logged. Its task fails, and the others go on.
+    pub fn too_large(&mut self, error: String) {
+        let Some(InFlight::Report { lease_id, part }) = self.in_flight else { return };
+        self.unsent.retain(|piece| piece.report.lease_id != lease_id);
+        self.stop(Piece::ending(lease_id, part, Outcome::Failed { error, blame: Blame::Task }));
+        (self.in_flight, self.urgent) = (None, true);
+    }
+
+    /// Returns how long the exchange took, unless it was one that may wait.
+    pub fn answered(&mut self, renewals: u64, now: Instant) -> Option<Duration> {
+        let took = (!matches!(self.in_flight, Some(InFlight::Heartbeat))).then(|| now - self.sent_at);
+        (self.opening, self.in_flight, self.renewals) = (None, None, renewals);
+        self.renewed(self.sent_at, now);
+        took
+    }
+
+    /// An exchange or a renewal that was sent at this time has been answered.
+    pub fn renewed(&mut self, sent_at: Instant, now: Instant) {
+        if !self.fenced {
+            self.renewed_at = self.renewed_at.max(sent_at);
+        }
+        if self.is_on_hold() {
+            // The answer shows that the leases were live when the exchange was sent. If the answer was slow they
+            // may have ended since, and the tasks stay on hold.
+            self.held_until = (now >= self.renewed_at + SELF_FENCE).then_some(now + HOLD);
+            self.urgent |= self.is_on_hold() || self.heard < self.issued;
+            if !self.is_on_hold() {
+                tracing::debug!(partition = %self.partition, "renewed leases in the end");
+                self.running.values_mut().for_each(|started| started.task.resume());
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+# The rounds of the independent check
+
+Every run of [the trials, scripts and attacks](../docs/guarantees.md), and what it found.
+
+Oldest first. All but the separate machines ran on one 32-core machine, at load averages of up to 670, so the times are pessimistic. Each run was made once on its commit, and a seed that had
+failed was run again only after a fix, unless the table says otherwise. [Another page](bugs.md) tells each bug.
+
+| commit | seeds, with gaps | trials | faults | outcome |
+| --- | --- | --- | --- | --- |
+| `0bf5f8f` | 1 to 25 | 25 | 1,000 | passed |
+| `8364642` | 1001 to 1025 | 25 | 992 | **1011 failed**: restored folders were not synced, and a power cut took them. Fixed in `99a7a8b` |
+| `3dfb830`, `b488483` | 601, 2001 to 4007 | 13 | 434 | **3001 failed**: a moved file's read failed as if it had been deleted. Fixed in `99a7a8b` |
+| `e42ed88` | 1, 2, 1001 to 5007 | 35 | 1,344 | **5001 to 5007 failed**: outages counted as workers that died under tasks. Fixed in `99fae52`. 1006 passed wrongly, with a healthy log set aside. [On separate machines](first-runs.md#power-cuts-failed) that **lost 50 of 10,634 files**. Fixed in `20776f4` |
+| `fd22e72` | 1001 to 1025, 5001 to 5007 | 32 | 1,279 | **1021 failed**: the trial had harmed two replicas of three, and was changed in `7288ca3`. The separate machines [passed](first-runs.md#power-cuts-after-the-fix-passed) |
+| `c2c22b6` and its fixes, in development builds, run by their author | 1001 to 1021, 5001 to 5007, 9001 to 9003 | 33 | 1,265 | **1008 failed**: [reruns](#reruns-on-slow-disks). **5006 failed**: SQL's processes held a dead store's logs. Both passed after their fixes |
+| `0b53e70` | 7001 to 7007, 7101 to 7105 | 12 | over 120 | **The first 8 with `--real-work` all failed**: a mount showed an old version, and undid another's save. Fixed in `9c6ad01` and `da5ca8a`. Three were also spoiled by how they were started, and were made again |
+| `5c3516c` | 7001 to 7009, 7105 to 7107 | 12 | 398 | **7106 failed**: a clock that was an hour ahead made calls fail early. Fixed in `fa00824` |
+| `cd99b7d`, `a75f3d2` | 5 (twice), 7106 to 7504 | 12 | 324 | **5 failed once**: a sound program could not start while credentials were issued. Fixed in `31086ad` and `202fd8a` |
+| `9b5724a` | 9001 to 9402 | 34 | 1,520 | passed, and so did 85 power cuts and kills by hand, 45 with torn writes. **Damage by hand (9508, 9509) lost acknowledged steps**: it was taken for a log's end. Fixed in `a7c880c` |
+| `a7c880c` | 9601 to 9641 | 19 | 840 | passed, and so did 133 torn power cuts by hand. **In damage by hand (9652, 9680, 9682, 9684) a log was not kept as it was found.** Fixed in `8e0bc96` |
+| `8e0bc96`, `06566e4` | 9701 to 9712, 11001 to 11022 | 12 | 480 | passed, and on the first so did 15 torn power cuts and 8 damages by hand |
+| `fd951a8` to `c7ec821` | 12001 to 12431 | 28 | 1,040 | **12101 failed**: a paused worker got SIGHUP when the shell that had started the run ended. It was not run again |
+| `404d8b5` | 13001 to 13121 | 12 | 480 | passed. So did 3,400 seeds of the simulator, `bench/digests` (16 shapes: calm, with a store killed, and with a worker too), and two jobs of 1.5M tasks in all whose submitters were killed 14 times |
+| `d2ba090` | 14501 to 14506 | 9 of scripts | 12 | **14502 failed**: tasks finished after `CALL cancel_job` had returned. Fixed in `16c33f0`. **14501 failed**: a restore under running workers. [Fixed](restores.md) |
+| `da68fc6` with that fix | 14001 to 14071 | 8 | 320 | **14041 and 14071 failed**, at a load average of 200: Porcupine ran out of time on one history each, with over 30 unanswered calls. A second search found an order for both. 14071 also charged an outage of everything to the next fault, a mistake of the checker that `6c27bb4` mends |
+| the same | 14511 to 14517 | 8 of scripts | 59 | **14511 and 14512 failed**: both sides of a race with `rmdir` lost, 5 times of 205. The script was made to allow that; `ace2438` has since made `rmdir` [atomic](removing-directories.md) |
+| `23dd021` | 14601 to 14691 | 8, and 11 of scripts | 320 and 55 | **14691 failed**: a future just after `retry` gave the old failure. [Fixed](bugs.md) |
+| `6c27bb4` | 14701 to 14791 | 8, and 11 of scripts | 320 and 63 | passed. The upgrade was from a copy of the same build, since the format had just changed |
+| `6d283d0` | 15001 to 15096 | 8, and 15 of scripts | 320 and 61 | passed, with the `rmdir` race and the future after `retry` checked strictly again, and four restores under running workers. So did `bench/digests` (48 trials) and 2,200 seeds of the simulator from 1500000: 1,000 as drawn, and 300 each with `--duels`, `--unsafe-recovery`, `--moves` and `--overload`. The upgrade was from another build of the same code |
+| the same | 15098 | 1 by hand | 2 | **15098 failed**: a cancellation that took effect was called unavailable. [Fixed](bugs.md) |
+| `bbf7488` | 15101 to 15191 | 8, and 12 of scripts | 320 and 64 | passed. The upgrade was from a development build of the same format. `bench/digests` and the simulator's sweep were not repeated |
+| the same | 15198, 15199 | 2 by hand | 4 | passed: 15098 again, and the same with `CALL cancel_job`. Each saved cancellation said "check before you repeat it", but for one that [ran into its statement's time limit](../docs/sql.md#procedures). The scripts' last query was misspelled, so the jobs' states were read from the same folders afterwards |
+| `f57f1d3`, a development build | 27001 to 27071 | 15 | 349 | passed: 4 plain, 3 with `--old-stores`, 2 each with `--real-work` and `--meddle`, and one each with `--ballast`, `--churn`, `--deltas` and the three faults aimed at workers. None had `--volumes`. So did 400 seeds of the simulator from 27001: 300 as drawn, and 100 with `--overload`. Its seeds **102, 214 and 249 with `--stutter` had failed**: [the test was wrong](stuttering-leaders.md), and was replaced. Then 600 seeds passed with `--stutter`, 100 with `--lone-stutter`, 60 with `--old-disks`, and the 300 again with more disks harmed |
+| the same | | 14 of attacks | | Those on second opinions and on stutters. **`slots_come_free` failed** at a higher priority, and a stuttering leader was seen to pass over a steady follower. Both have been fixed |
+| `3ed7dda`, a development build | 28001 to 28041 | 6 | 106 | passed: 2 plain, and one each with `--churn`, `--old-stores`, `--deltas` and `--real-work`, the last with cuts and the faults aimed at workers. None had `--volumes`. So did 440 runs of the simulator from seed 28001: 200 as drawn, and 60 each with `--stutter`, `--giants`, `--unsafe-recovery` and `--moves` |
+| the same | | 116 of scripts and attacks, and 10 by hand | | **`parts_are_of_different_moments` failed, and lost saved bytes**: a store with an old blob log overlooked one extent, and so did the next. [Fixed](bugs.md#a-hole-that-a-later-blob-hid). The other 115 passed. So did those by hand: 8 that harmed a worker in a tunnel or the stores at its ends, and 2 on the priority of second opinions |
+| `e56279a`, a development build | 29001 to 29021 | 3, 116 of scripts and attacks, and 23 by hand | 36 in the trials | The trials passed (one each plain, with `--only old-disk` and with `--churn`), and so did all 116. So did 20 by hand: 19 with blob logs cut short, 12 of them with a kill after the next start, and one of sound restarts. **3 by hand failed, and 2 of them lost a saved file**: a store whose blob log was cut just before 600 KB of deleted files, and which was killed before it had refilled it, overlooked one extent at its next start. [Fixed](bugs.md#a-hole-that-a-later-blob-hid). The simulator was not run |
+| `d80a0e3`, a development build | | 116 of scripts and attacks, and 28 by hand | | All 116 passed, and so did the 23 by hand of the row above, with the 3 that had failed. Of 5 new ones by hand, **2 failed, and in a third one store lost its copy of a file**: a store whose blob log was cut just before 450 KB of later files wrote a checkpoint while it could not refill, was killed, and overlooked one extent at its next start. `status` was content. The other stores were unharmed or refilled theirs, so no file was lost. [A marker](bugs.md#a-hole-that-a-later-blob-hid) now remembers the refill; only its author has run these attacks since. The trials and the simulator were not run |
+| the database and services as first split apart, a development build | 31001 to 31061 | 11, and 121 of scripts and attacks | 150 in the trials | At load averages of 80 to 670, nothing was lost or answered wrongly. 9 trials passed: 4 plain, 2 with `--real-work --executors --meddle`, and one each with `--meddle`, `--deltas` and `--old-stores --churn`. None had `--volumes`. **Both with `--hostile-observer` [missed time limits](#an-observer-on-a-starved-machine)**; one had `--postgres`, whose 148 answers agreed. 117 scripts and attacks passed, and **[4 failed](#four-scripts-on-a-starved-machine)**. The simulator passed 1,600 seeds as drawn from 3100000, 120 with `--giants` from 3111000, and 60 in each of eight other modes from 3121000. By hand, **[a worker read another's messages](#reading-by-guessing-checksums)** |
+
+In all trials before the last row the slowest reassignment took 7.3 s. The longest stall of a partition that kept its majority was 5.5 s, in a rolling restart in seeds 14041 and 14071, whose stores were slow for a minute for a reason that was not found.
+Before those it was 3.8 s, and a few others were over the target of 3 s too.
+On `9b5724a` a leader's death stalled writes for 0.27 s at the median and 0.96 s at worst, and its pause for 1.1 s and 1.5 s. Few programs and functions are running when a worker is lost:
+75 of that round's 3,720 ran again. [The simulator's page](../docs/simulator.md#the-latest-sweep) has its sweep of 100,000 seeds.
+
+## Reruns on slow disks
+
+In seed 1008 on `c2c22b6`, a rolling restart left two partitions without a leader for so long that workers
+stopped their tasks, and 170 ran again. Nothing was lost. The election took three terms, which `5e19a08` has fixed; the seed then passed, but nothing makes the disks that slow again.
+
+## An observer on a starved machine
+
+Seed 31021, at a load average of 200, had a stall of 8.0 s, and a reassignment of 10.4 s whose leader had died too. The partitions that the observer loads took 1.1 to 2.5 s to get a new leader, and the others 0.15 s.
+To compare, seed 31061 killed 12 leaders with and without the observer, side by side at a load average of 500. The median stall was 6.1 s against 1.3 s, and the longest 10.2 s against 3.1 s.
+
+That does not yet blame the stores. The observer and the proxies run in the trial's own process, which found itself slow 92 times against 11.
+
+Both seeds were then run with and without the observer, with 14 faults of any kind, each trial alone on a machine of 8 cores, in the same development build. All four passed.
+But the observer lengthened every stall: the longest went from 1.2 to 2.2 s and from 1.5 to 2.2 s, and the one after a leader's death from 0.06 to 0.72 s. So its load does slow a failover,
+probably because a new leader first runs the lookups since the last delta. A fixed limit on their rate would not bind on a starved machine, where they are slow anyway. They would need a share of the partition's time.
+
+## Four scripts on a starved machine
+
+All four failed at load averages of 250 to 670, where a small query took up to 3 s. None was run again, and none has been mended.
+
+| script | what it saw |
+| --- | --- |
+| `one_store_after_another`, both variants | Reassignments of 17.2 s and 10.6 s. In the first, an election ended 3.2 s after all stores were awake again |
+| `no_query` | A count of 40,000 tasks ran into the script's limit of 5 s, just after a greedy query. No store died |
+| `a_killed_receive` | Only 12 messages were printed before the kills, and it demands 20. The kept folder had the other 220, in order |
+
+## Reading by guessing checksums
+
+`Fetch` serves any range of a blob log to whoever knows its CRC-32. With a worker's file, and again with an observer's, we asked for one byte at a time with each of the 256 checksums.
+That gave the first 64 bytes of a task's message in about 2 s. A value of over 64 KiB should need no guess, since any role may call `LocateBlocks` and uploads are numbered in order. That was not tried.
+
+To serve only whole extents would not do: 32 bits can be guessed, and `LocateBlocks` would remain. Such bytes need to be encrypted under a key that comes with the lease, or to have a long secret that the store checks.
+They [are now encrypted](private-content.md).
+
+## A pause that had not begun
+
+`fsspec_leaves` once got an answer while two stores of three were paused. SIGSTOP returns at once, and a process runs on until one of its threads has been scheduled to take the signal.
+At a load average of 500 that took 42 ms at the median, and up to 319 ms. Just after the signal, 4 looks of 116 were answered, within 7 ms, and after three of them 36 threads of a paused store had still not stopped.
+Once the harness waited for the stop, none of 116 was. The attacks that time their pauses still count from the signal.
+
+## Planted bugs
+
+Two of the simulator's bugs were planted by hand in a release build. `WriteLockedName` gave 100 complaints about readers and duels in 4 faults (seed 12901).
+`DeltaOlderTables` showed nothing in 16 faults of all kinds (12902). In 20 slowdowns, kills, pauses and cuts (12903) it gave three divergences, which no other check noticed.
