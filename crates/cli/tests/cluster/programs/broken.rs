@@ -19,8 +19,16 @@ fn tasks(count: usize, retries: u32, text: &str) -> impl Iterator<Item = Value> 
     })
 }
 
-/// Starts a worker named `broken`, and waits until it has come.
+/// `up` returns when the stores serve, which may be before any of its workers has come.
+fn await_sound(cluster: &Cluster) {
+    let sound = cluster.nodes().iter().filter(|node| node.role == "worker").count();
+    let active = || query(cluster, "select count(*) as active from workers where state = 'active'");
+    eventually("the sound workers have come", || active() == json!([{"active": sound}]));
+}
+
+/// Starts a worker named `broken` beside the sound ones, and waits until it has come.
 fn start_broken(cluster: &Cluster, flags: &[&str], variables: &[(&str, &str)]) -> Background {
+    await_sound(cluster);
     let worker = cluster.start_worker_with(&[&["--name=broken", "--slots=4"], flags].concat(), variables);
     await_broken(cluster, "active");
     worker
@@ -100,6 +108,7 @@ fn a_disk_that_is_full_or_too_small_fails_no_task() {
     }
     for (fill, why) in [("cat /dev/zero > $1/all", "No space left"), ("true", "exited with code 1")] {
         let cluster = Cluster::start(&["--workers=2", "--slots=4"]);
+        await_sound(&cluster);
         fs::create_dir(cluster.path("scratch")).unwrap();
         let worker = "exec $0 worker --name=broken --slots=1 --trust-programs --scratch $1";
         let mut command = in_namespaces(&format!("mount -t tmpfs -o size=256k none $1; {fill}; {worker}"));

@@ -123,6 +123,18 @@ fn a_task_waits_if_its_worker_is_set_aside() {
 }
 
 #[test]
+fn a_partition_that_is_silent_for_a_while_may_still_know_a_worker() {
+    let mut doubt = Doubt::new(2, JOB);
+    assert_eq!(doubt.wait(9, false), TaskState::Ready);
+    assert_eq!(doubt.wait(30, true), TaskState::Ready);
+}
+
+#[test]
+fn a_partition_that_stays_silent_keeps_no_wrong_task_from_failing() {
+    assert_eq!(Doubt::new(2, OTHER_JOB).wait(11, false), TaskState::Failed);
+}
+
+#[test]
 fn a_task_waits_for_a_partition_that_may_have_the_evidence() {
     let mut doubt = Doubt::new(1, OTHER_JOB);
     assert_eq!(doubt.wait(30, false), TaskState::Ready);

@@ -60,9 +60,11 @@ impl Scheduler {
         self.referrals.on_answer(txn.here(), id, knows_one);
         let search = self.referrals.searches.get_mut(&id).or_broken("only its own review ends a search");
         let Some(search) = search else { return };
-        let has_denied = |other| search.denied.contains(&other) || txn.is_stalled(other);
-        let is_in_vain = !knows_one && txn.map().of_kind(PartitionKind::Work).all(has_denied);
         let waited = txn.ticks() - *search.since.get_or_insert(txn.ticks());
+        // A slow disk or an election stalls a stream too. Only a long silence passes for a denial.
+        let stays_silent = |other| waited >= OPINION_PATIENCE_TICKS && txn.is_stalled(other);
+        let has_denied = |other| search.denied.contains(&other) || stays_silent(other);
+        let is_in_vain = !knows_one && txn.map().of_kind(PartitionKind::Work).all(has_denied);
         if is_in_vain || waited >= RETRY_PATIENCE_TICKS && !need.is_for_opinion {
             self.release_search(txn, id, need);
         } else if waited >= OPINION_PATIENCE_TICKS && txn.has_ticked() {
