@@ -6,11 +6,14 @@ use crate::events::Events;
 use crate::streams::Streams;
 use crate::{Header, Outbox, check};
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_tables::Tables;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
 use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES, MAX_UNSAFE_RECOVERIES};
 use tablestack_wire::{Format, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
 
+/// A partition that has left a batch unconfirmed for this long is probably down.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// Serial numbers have 48 bits, and each unsafe recovery skips this many of them.
 const SERIALS_SKIPPED: u64 = (1 << 48) / (MAX_UNSAFE_RECOVERIES as u64 + 1);
 
@@ -113,7 +116,12 @@ impl System {
 
     /// Whether the stream to `to` seems stuck. Messages that are only advice are then not worth sending.
     pub fn is_stalled(&self, to: PartitionId) -> bool {
-        self.streams.is_stalled(to, self.now())
+        self.silence(to) > STALLED_AFTER
+    }
+
+    /// For how long `to` has left a batch unconfirmed.
+    pub fn silence(&self, to: PartitionId) -> Duration {
+        self.streams.silence(to, self.now())
     }
 
     /// The outboxes to other partitions.

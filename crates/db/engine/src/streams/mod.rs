@@ -19,6 +19,7 @@ pub use outbox::Outbox;
 use bytes::Bytes;
 use outbox::SKIP_BITS;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::streams::{Batch, Deliver};
@@ -128,7 +129,7 @@ impl Streams {
         backed_up.chain(self.full_until.iter().map(|&(full, _)| full)).collect()
     }
 
-    pub(crate) fn is_stalled(&self, to: PartitionId, now: Time) -> bool {
-        self.outboxes.get(&to).is_some_and(|outbox| outbox.is_stalled(now))
+    pub(crate) fn silence(&self, to: PartitionId, now: Time) -> Duration {
+        self.outboxes.get(&to).map_or(Duration::ZERO, |outbox| outbox.silence(now))
     }
 }

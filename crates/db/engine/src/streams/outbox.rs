@@ -8,7 +8,6 @@ use tablestack_wire::streams::Batch;
 
 /// An outbox of this size holds back the work that would add messages to it.
 const CONGESTED_BYTES: u64 = 16 << 20;
-const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// The bits of a batch's number above these count its sender's unsafe recoveries.
 pub(super) const SKIP_BITS: u32 = 44;
 
@@ -95,8 +94,8 @@ impl Outbox {
         self.batches.insert(number, rest);
     }
 
-    /// Whether its oldest batch has waited so long that the receiver is probably down.
-    pub(super) fn is_stalled(&self, now: Time) -> bool {
-        self.batches.first().is_some_and(|(_, batch)| now.since(batch.at) > STALLED_AFTER)
+    /// For how long its oldest batch has waited.
+    pub(super) fn silence(&self, now: Time) -> Duration {
+        self.batches.first().map_or(Duration::ZERO, |(_, batch)| now.since(batch.at))
     }
 }

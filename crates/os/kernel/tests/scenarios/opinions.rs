@@ -125,8 +125,10 @@ fn a_task_waits_if_its_worker_is_set_aside() {
 #[test]
 fn a_partition_that_is_silent_for_a_while_may_still_know_a_worker() {
     let mut doubt = Doubt::new(2, JOB);
-    assert_eq!(doubt.wait(9, false), TaskState::Ready);
-    assert_eq!(doubt.wait(30, true), TaskState::Ready);
+    for _ in 0..2 {
+        assert_eq!(doubt.wait(9, false), TaskState::Ready);
+        assert_eq!(doubt.wait(30, true), TaskState::Ready);
+    }
 }
 
 #[test]

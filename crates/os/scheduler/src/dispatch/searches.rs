@@ -62,7 +62,7 @@ impl Scheduler {
         let Some(search) = search else { return };
         let waited = txn.ticks() - *search.since.get_or_insert(txn.ticks());
         // A slow disk or an election stalls a stream too. Only a long silence passes for a denial.
-        let stays_silent = |other| waited >= OPINION_PATIENCE_TICKS && txn.is_stalled(other);
+        let stays_silent = |other| txn.silence(other) >= TICK * OPINION_PATIENCE_TICKS as u32;
         let has_denied = |other| search.denied.contains(&other) || stays_silent(other);
         let is_in_vain = !knows_one && txn.map().of_kind(PartitionKind::Work).all(has_denied);
         if is_in_vain || waited >= RETRY_PATIENCE_TICKS && !need.is_for_opinion {
