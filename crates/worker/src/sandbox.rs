@@ -70,7 +70,7 @@ pub struct Ended {
     pub exit: Exit,
     pub stdout: Captured,
     pub stderr: Captured,
-    /// Whether it failed, and its folder's disk was full then.
+    /// Whether it failed, and its folder had gone or its disk was full then.
     pub lacked_room: bool,
 }
 

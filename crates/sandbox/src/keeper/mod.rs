@@ -156,9 +156,9 @@ impl Keeper {
         match file.and_then(|file| Ok((file.metadata()?, file))) {
             Ok((found, file)) if found.is_file() => Ok((file, found.len())),
             Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(SandboxError::Failed(format!(
-                "the program exited with code 0, but left no output {name:?}"
-            ))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.folder.path().exists() => Err(
+                SandboxError::Failed(format!("the program exited with code 0, but left no output {name:?}")),
+            ),
             Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
         }
     }

@@ -73,7 +73,12 @@ impl Watch {
         self.alarms.switch_off();
         let exit = exit?;
         let [stdout, stderr] = streams.map(|stream| stream.finish(&mut self.buffer).finish());
-        Ok(Ended { exit, stdout, stderr, lacked_room: exit != Exit::Code(0) && is_full(folder) })
+        Ok(Ended {
+            exit,
+            stdout,
+            stderr,
+            lacked_room: exit != Exit::Code(0) && (is_full(folder) || !folder.exists()),
+        })
     }
 
     /// Reads what it prints until it exits, or must be killed.

@@ -137,3 +137,24 @@ fn tasks_that_are_wrong_everywhere_fail_and_set_no_worker_aside() {
         assert_eq!(verdicts(&cluster), [""; 0]);
     }
 }
+
+#[test]
+fn a_program_whose_scratch_folder_goes_while_it_runs_is_not_blamed() {
+    for ending in ["echo result > out", "echo result > $FOLDER/out"] {
+        let cluster = Cluster::start(&["--workers=0"]);
+        fs::create_dir(cluster.path("scratch")).unwrap();
+        let _broken = start_broken(&cluster, &["--scratch", &cluster.path("scratch")], &[]);
+        let (began, go) = (cluster.path("began"), cluster.path("go"));
+        let text = format!("FOLDER=$(pwd); touch {began}; until [ -e {go} ]; do sleep 0.01; done; {ending}");
+        cluster.with_job("submit", "job", [script("t", &text, json!({"outputs": {"out": "/out"}}))]).ok();
+        eventually("the program has begun", || fs::exists(&began).unwrap());
+        let _sound = cluster.start_worker(&["--name=sound"]);
+        let active = || query(&cluster, "select count(*) as active from workers where state = 'active'");
+        eventually("the sound worker has come", || active() == json!([{"active": 2}]));
+
+        fs::rename(cluster.path("scratch"), cluster.path("away")).unwrap();
+        fs::write(go, "").unwrap();
+        cluster.run(&["job", "wait", "job"]).ok();
+        assert_eq!(cluster.run(&["fs", "get", "/out", "-"]).ok().text(), "result\n");
+    }
+}
