@@ -1,8 +1,31 @@
 //! Sharing out the process's file descriptors.
+//!
+//! Sockets must never leave a store unable to open its own files. So all shares together come to 13 sixteenths of
+//! what it may have open. Its links to other stores count among its own files.
 
-/// So many eighths of the files that this process may have open, but no more than `most`. Sockets must
-/// never leave a store unable to open its own files.
-pub(crate) fn share_of_files(eighths: usize, most: usize) -> usize {
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    files.map_or(most, |files| (files as usize / 8 * eighths).clamp(1, most))
+/// Each share, in sixteenths.
+#[derive(Clone, Copy)]
+pub(crate) struct Share(usize);
+
+impl Share {
+    /// For the strangers at each of three ports.
+    pub const LOBBY: Share = Share(1);
+    /// For the connections of all credentials but the stores'.
+    pub const CLIENTS: Share = Share(9);
+    /// Of those, what any but an admin's may fill.
+    pub const CLIENTS_BUT_ADMINS: Share = Share(8);
+    /// Of those, what one worker's or admin's credential may have.
+    pub const WORKER: Share = Share(7);
+    /// Likewise for one submitter's.
+    pub const SUBMITTER: Share = Share(4);
+    /// Likewise for one observer's.
+    pub const OBSERVER: Share = Share(2);
+    /// For the far ends of tunnels. The near end is a client's connection.
+    pub const TUNNELS: Share = Share(1);
+
+    /// This share of the files that the process may have open, but no more than `most`.
+    pub fn at_most(self, most: usize) -> usize {
+        let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        files.map_or(most, |files| (files as usize / 16 * self.0).clamp(1, most))
+    }
 }

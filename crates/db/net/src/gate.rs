@@ -5,13 +5,13 @@
 //! store spends on connections is counted by credential, so one that is abused crowds out no other.
 
 use crate::Access;
-use crate::descriptors::share_of_files;
+use crate::descriptors::Share;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_wire::Refusal;
 use tablestack_wire::limits::{
-    MAX_ARGUMENT_BYTES, MAX_FRAME_BYTES, MAX_OBSERVER_TUNNELS, MAX_REQUEST_BYTES, MAX_SUBMITTER_TUNNELS,
-    MAX_TUNNELS,
+    MAX_ARGUMENT_BYTES, MAX_FETCH_BYTES, MAX_FRAME_BYTES, MAX_OBSERVER_TUNNELS, MAX_REQUEST_BYTES,
+    MAX_SUBMITTER_TUNNELS, MAX_TUNNELS,
 };
 use tablestack_wire::roles::{Credential, Role};
 use tokio::sync::{Semaphore, oneshot};
@@ -31,6 +31,8 @@ struct State {
     revoked: BTreeSet<Credential>,
     holders: BTreeMap<Credential, Holder>,
     passes_given: u64,
+    /// How many passes of other roles than a store's have not been dropped.
+    clients: usize,
 }
 
 struct Holder {
@@ -51,6 +53,8 @@ pub struct Allowance {
     /// The bytes of large answers that may be unread, on all its connections together. Thousands of honest workers can
     /// be far behind at once, so theirs are bounded only for each connection.
     pub unread_bytes: Option<usize>,
+    /// The bytes that are being read from the blob logs at once, on all its connections together.
+    pub fetching_bytes: usize,
 }
 
 /// What is left of a credential's [`Allowance`] of bytes. Clones share it.
@@ -58,6 +62,7 @@ pub struct Allowance {
 pub struct Budget {
     pub arriving: Arc<Semaphore>,
     pub unread: Option<Arc<Semaphore>>,
+    pub fetching: Arc<Semaphore>,
 }
 
 /// One connection's permission to be served.
@@ -72,10 +77,10 @@ pub struct Pass {
 impl Allowance {
     pub fn of(role: Role) -> Allowance {
         let (connections, frame_bytes) = match role {
-            Role::Observer => (256, MAX_ARGUMENT_BYTES),
-            Role::Submitter => (share_of_files(4, 4096), MAX_REQUEST_BYTES),
+            Role::Observer => (Share::OBSERVER.at_most(256), MAX_ARGUMENT_BYTES),
+            Role::Submitter => (Share::SUBMITTER.at_most(4096), MAX_REQUEST_BYTES),
             // A whole cluster's workers may share one credential.
-            Role::Worker | Role::Admin => (share_of_files(6, 65_536), MAX_REQUEST_BYTES),
+            Role::Worker | Role::Admin => (Share::WORKER.at_most(65_536), MAX_REQUEST_BYTES),
             Role::Store => (usize::MAX, MAX_FRAME_BYTES),
         };
         let unread_bytes = match role {
@@ -89,12 +94,23 @@ impl Allowance {
             Role::Worker | Role::Admin | Role::Store => MAX_TUNNELS,
         };
         let tunnels = tunnels.min(Allowance::all_tunnels() / 4 * 3);
-        Allowance { connections, tunnels, frame_bytes, arriving_bytes: 4 * frame_bytes, unread_bytes }
+        let fetching_bytes = match role {
+            Role::Observer => MAX_FETCH_BYTES,
+            Role::Submitter | Role::Worker | Role::Admin | Role::Store => 4 * MAX_FETCH_BYTES,
+        };
+        Allowance {
+            connections,
+            tunnels,
+            frame_bytes,
+            arriving_bytes: 4 * frame_bytes,
+            unread_bytes,
+            fetching_bytes,
+        }
     }
 
     /// What all credentials may have together. Each tunnel takes two files.
     pub fn all_tunnels() -> usize {
-        share_of_files(1, MAX_TUNNELS)
+        Share::TUNNELS.at_most(MAX_TUNNELS)
     }
 }
 
@@ -111,6 +127,14 @@ impl Gate {
         if state.revoked.contains(&credential) {
             return Err(Refusal::Revoked(credential));
         }
+        let is_client = credential.role != Role::Store;
+        let share = if credential.role == Role::Admin { Share::CLIENTS } else { Share::CLIENTS_BUT_ADMINS };
+        if is_client && state.clients >= share.at_most(usize::MAX) {
+            let clients = state.clients;
+            return Err(Refusal::Full(format!(
+                "this store has {clients} connections, and its limit on open files allows no more"
+            )));
+        }
         state.passes_given += 1;
         let number = state.passes_given;
         let holder = state.holders.entry(credential).or_insert_with(|| Holder {
@@ -118,6 +142,7 @@ impl Gate {
             budget: Budget {
                 arriving: Semaphore::new(allowance.arriving_bytes).into(),
                 unread: allowance.unread_bytes.map(|bytes| Semaphore::new(bytes).into()),
+                fetching: Semaphore::new(allowance.fetching_bytes).into(),
             },
         });
         if holder.passes.len() >= allowance.connections {
@@ -126,7 +151,9 @@ impl Gate {
         }
         let (valid, revoked) = oneshot::channel();
         holder.passes.insert(number, valid);
-        Ok(Pass { credential, budget: holder.budget.clone(), number, revoked, gate: self.clone() })
+        let budget = holder.budget.clone();
+        state.clients += usize::from(is_client);
+        Ok(Pass { credential, budget, number, revoked, gate: self.clone() })
     }
 
     /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.
@@ -173,7 +200,9 @@ impl Pass {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        if let Some(holder) = self.gate.state().holders.get_mut(&self.credential) {
+        let mut state = self.gate.state();
+        state.clients -= usize::from(self.role() != Role::Store);
+        if let Some(holder) = state.holders.get_mut(&self.credential) {
             holder.passes.remove(&self.number);
         }
     }

@@ -4,7 +4,7 @@
 //! everybody out. So when it is full, whoever has waited longest is sent away. Each is first given long
 //! enough for an honest handshake, or a crowd of clients would drive each other out.
 
-use crate::descriptors::share_of_files;
+use crate::descriptors::Share;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -38,7 +38,7 @@ pub struct Seat {
 impl Lobby {
     /// The lobby has fewer `seats` if the process may open few files. Further connections wait in the system's backlog.
     pub fn new(listener: TcpListener, seats: usize) -> Lobby {
-        let seats = Arc::new(Semaphore::new(share_of_files(2, seats)));
+        let seats = Arc::new(Semaphore::new(Share::LOBBY.at_most(seats)));
         Lobby { listener, seats, guests: Guests::default(), arrivals: 0 }
     }
 

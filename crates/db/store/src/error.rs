@@ -1,5 +1,6 @@
 //! Why a store will not start, or has stopped.
 
+use rustix::io::Errno;
 use std::io;
 use std::path::{Path, PathBuf};
 use tablestack_net::AccessError;
@@ -38,7 +39,7 @@ pub enum StoreError {
     Damaged { path: PathBuf, why: String },
     #[error("{damage}; partition {partition} has no other replica, so restore the folder from a backup")]
     LastCopy { partition: PartitionId, damage: String },
-    #[error("the disk failed at {path}: {cause}; free or replace it, then start the store again")]
+    #[error("{}, then start the store again", explain(path, cause))]
     Disk { path: PathBuf, cause: io::Error },
     #[error("cannot watch for signals: {0}")]
     NoSignals(io::Error),
@@ -67,6 +68,17 @@ impl StoreError {
     }
 }
 
+/// What has failed, and what to do about it.
+fn explain(path: &Path, cause: &io::Error) -> String {
+    let path = path.display();
+    match Errno::from_io_error(cause) {
+        Some(Errno::MFILE | Errno::NFILE) => {
+            format!("cannot open {path}: {cause}; raise the limit on open files")
+        }
+        _ => format!("the disk failed at {path}: {cause}; free or replace it"),
+    }
+}
+
 /// Says where a disk operation failed.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;
@@ -75,5 +87,20 @@ pub(crate) trait At<T> {
 impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
     fn at(self, path: &Path) -> Result<T> {
         self.map_err(|cause| StoreError::Disk { path: path.into(), cause: cause.into() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_descriptors_is_not_called_a_failed_disk() {
+        let told = |errno: Errno| StoreError::Disk { path: "log".into(), cause: errno.into() }.to_string();
+        assert!(told(Errno::IO).starts_with("the disk failed at log"));
+        assert!(
+            told(Errno::MFILE).contains("raise the limit on open files")
+                && !told(Errno::MFILE).contains("disk")
+        );
     }
 }

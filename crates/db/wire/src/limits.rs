@@ -39,6 +39,8 @@ pub const UPLOAD_TICKS: u64 = 300;
 pub const CALL_BYTES: usize = 1 << 20;
 /// Some arguments cannot be cut, so a frame may be far larger than [`CALL_BYTES`].
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The most that one fetch may ask for.
+pub const MAX_FETCH_BYTES: usize = 64 << 20;
 /// One argument that cannot be cut, of a call whose [`SIZE`](crate::procedure::Call::SIZE) allows that.
 pub const MAX_UNCUT_BYTES: usize = 64 << 20;
 /// The largest call, blob included: one argument that cannot be cut, and a usual call beside it.

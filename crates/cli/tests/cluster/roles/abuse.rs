@@ -19,9 +19,13 @@ const STRANGERS: usize = 4500;
 /// What a store may grow by under any of this. Far more than that is sent.
 const BOUND_BYTES: u64 = 256 << 20;
 
-pub(super) fn lone_store() -> Cluster {
+pub(super) fn allow_many_files() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}
+
+pub(super) fn lone_store() -> Cluster {
+    allow_many_files();
     Cluster::start(&["--stores=1", "--workers=1"])
 }
 

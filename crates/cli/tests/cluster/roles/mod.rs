@@ -3,6 +3,7 @@
 mod abuse;
 mod matrix;
 mod peers;
+mod readers;
 mod revoking;
 mod sweeping;
 mod tunnels;

@@ -38,7 +38,7 @@ struct Client {
 
 pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection, budget: Budget) {
     let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread), connection.peer.role);
-    let fetcher = Fetcher::new(node.clone(), outbox.clone(), role);
+    let fetcher = Fetcher::new(node.clone(), outbox.clone(), role, budget.fetching);
     let mut client = Client {
         node,
         id,

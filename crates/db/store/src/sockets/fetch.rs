@@ -13,12 +13,12 @@ use std::sync::Arc;
 use tablestack_net::Role;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::frames::{Response, Tell};
+use tablestack_wire::limits::MAX_FETCH_BYTES;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Misuse, PartitionId, Refusal, Stamp, codec};
 use tokio::sync::Semaphore;
 
-/// The most that one fetch may ask for.
-const FETCH_BYTES: u64 = 64 << 20;
+const FETCH_BYTES: u64 = MAX_FETCH_BYTES as u64;
 /// How much is being read for one connection. A larger fetch runs alone.
 const READING_BYTES: u64 = 16 << 20;
 const ON_THE_SPOT_BYTES: u64 = 128 << 10;
@@ -29,17 +29,20 @@ pub struct Fetcher {
     node: Arc<Node>,
     outbox: Arc<Outbox>,
     reading: Arc<Semaphore>,
+    /// What may yet be read for all connections of the asker's credential.
+    budget: Arc<Semaphore>,
     /// Whether another store is asking. Its fetch is not passed on, and raises no doubt for the scrub, or two stores
     /// could ask each other for ever.
     for_store: bool,
 }
 
 impl Fetcher {
-    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>, asker: Role) -> Fetcher {
+    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>, asker: Role, budget: Arc<Semaphore>) -> Fetcher {
         Fetcher {
             node,
             outbox,
             reading: Arc::new(Semaphore::new(READING_BYTES as usize)),
+            budget,
             for_store: asker == Role::Store,
         }
     }
@@ -71,6 +74,7 @@ impl Fetcher {
             });
             return;
         }
+        let paid = self.budget.clone().acquire_many_owned(cost as u32).await;
         tokio::task::spawn_blocking(move || {
             let read = |span| {
                 let read = node.files(partition)?.blob_log.read(span);
@@ -81,7 +85,7 @@ impl Fetcher {
                 node.doubt(partition, *address);
             }
             respond(&outbox, id, answer.map_err(|_| Refusal::NoBytes));
-            drop(permit);
+            drop((permit, paid));
         });
     }
 }
