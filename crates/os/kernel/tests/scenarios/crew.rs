@@ -38,18 +38,28 @@ impl Crew {
 
     /// Submits tasks that are alike, and returns their numbers.
     pub fn submit<const N: usize>(&mut self, at: usize, slots: u32, priority: i8) -> [TaskNumber; N] {
-        let numbers = std::array::from_fn(|index| (self.homes.len() + index) as TaskNumber);
-        self.homes.extend([at; N]);
-        let spec = Spec { priority, ..Spec::default() };
-        let tasks = numbers.map(|number| NewTask {
+        let first = self.submit_of_widths(at, [slots; N], priority);
+        std::array::from_fn(|index| first + index as TaskNumber)
+    }
+
+    /// Submits a task of each width, and returns the number of the first.
+    pub fn submit_of_widths(
+        &mut self,
+        at: usize,
+        widths: impl IntoIterator<Item = u32>,
+        priority: i8,
+    ) -> TaskNumber {
+        let (first, spec) = (self.homes.len() as TaskNumber, Spec { priority, ..Spec::default() });
+        let task = |(number, slots): (TaskNumber, _)| NewTask {
             number,
             id: number.to_string().into(),
             slots,
             spec: spec.clone(),
-        });
-        let submit = Submit { job: JOB, chunk: numbers[0], tasks: tasks.into(), edges: Vec::new() };
-        self.scenario.call(at, submit).unwrap();
-        numbers
+        };
+        let tasks: Vec<_> = (first..).zip(widths).map(task).collect();
+        self.homes.extend(tasks.iter().map(|_| at));
+        self.scenario.call(at, Submit { job: JOB, chunk: first, tasks, edges: Vec::new() }).unwrap();
+        first
     }
 
     /// Returns the new worker's number.

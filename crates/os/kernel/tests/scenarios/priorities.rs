@@ -70,3 +70,12 @@ fn an_urgent_task_that_fits_no_worker_keeps_none_from_its_work() {
     crew.finish(first);
     assert_eq!(crew.states([second]), [Running]);
 }
+
+#[test]
+fn tasks_that_fit_no_worker_keep_no_other_from_its_turn() {
+    let mut crew = Crew::new();
+    crew.submit_of_widths(HERE, (0..17_000).map(|task| 1000 + task), 0);
+    let narrow: [_; 2] = crew.submit(HERE, 1, 0);
+    crew.hire(HERE, 2, 0);
+    assert_eq!(crew.states(narrow), [Running; 2]);
+}

@@ -43,10 +43,9 @@ impl Scheduler {
 
     fn dispatch_queues(&mut self, cx: &mut Context, dispatch: &mut Dispatch, mut turns: Turns) {
         let staging_limit = dispatch.staging_limit();
-        for _ in 0..TASKS_AN_ENTRY {
-            if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
-                break;
-            }
+        // A queue that fits no worker uses no turn, or enough of them would use all.
+        let mut turns_left = TASKS_AN_ENTRY;
+        while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
             let Some(queue @ Queue { job, head }) = turns.first() else { break };
             self.yield_to_urgent(cx.txn, dispatch, queue.priority());
             if dispatch.pool.is_empty() {
@@ -55,6 +54,7 @@ impl Scheduler {
                 let chosen = self.choose_offer(job, head.number, fullest);
                 let has_started = self.start_on(cx, dispatch, chosen, job, head);
                 turns.advance(self, has_started);
+                turns_left -= 1;
             } else if let Some(emptiest) = dispatch.pool.iter().position(|offer| offer.capacity >= head.slots)
             {
                 dispatch.keep(emptiest, queue.priority());
