@@ -1,7 +1,7 @@
 //! A job file as the command line names it, and its way into a cluster.
 
 use crate::report::{self, JobBar, JobReport};
-use crate::{Exit, OrExit};
+use crate::{Exit, OrExit, ctrl_c};
 use anyhow::Context;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
@@ -41,7 +41,7 @@ pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
 /// Returns the job once it is saved, or has ended `invalid` or `cancelled`.
 pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Job> {
     let name = submission.job().name.clone();
-    match submission.send(input).await {
+    match submission.send_checked(input, ctrl_c::check).await {
         Err(error) if matches!(error.named(), Some(JobRefusal::DifferentFile(_))) => {
             Err(Exit::Usage.because(error))
         }

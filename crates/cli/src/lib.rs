@@ -6,6 +6,7 @@
 pub mod bootstrap;
 mod catalog;
 pub mod commands;
+mod ctrl_c;
 pub mod exit;
 pub mod global;
 mod issuer;

@@ -1,7 +1,7 @@
 //! `tablestack run`
 
 use super::submit;
-use crate::{Global, block_on, job_file};
+use crate::{Global, block_on, ctrl_c, job_file};
 use anyhow::bail;
 use std::io::{self, IsTerminal};
 
@@ -23,18 +23,28 @@ pub(super) fn submit_and_wait(
     input: job_file::Input,
     global: &Global,
 ) -> anyhow::Result<()> {
-    block_on(async {
-        let client = &global.client().await?;
+    // A script's signals are left alone.
+    if io::stderr().is_terminal() {
+        ctrl_c::hold()?;
+    }
+    let report = block_on(async {
+        let client = &tokio::select! {
+            client = global.client() => client?,
+            Ok(()) = ctrl_c::pressed() => bail!("interrupted"),
+        };
         let name = args.name(client);
         let report = tokio::select! {
-            report = job_file::run(client, &name, input, args.pace()) => report?,
-            // A script's signals are left alone.
-            _ = async { tokio::signal::ctrl_c().await }, if io::stderr().is_terminal() => bail!(
+            report = job_file::run(client, &name, input, args.pace()) => Some(report),
+            Ok(()) = ctrl_c::pressed() => None,
+        };
+        match report {
+            Some(report) if ctrl_c::check().is_ok() => report,
+            _ => bail!(
                 "interrupted, but what was saved of job {name} goes on. `tablestack job cancel {name}` stops \
                  it, and the same command with --name {name} resumes it"
             ),
-        };
-        report.print(global)?;
-        report.outcome()
-    })
+        }
+    })?;
+    report.print(global)?;
+    report.outcome()
 }

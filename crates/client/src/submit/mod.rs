@@ -31,7 +31,7 @@ use lane::Chunk;
 use pacing::Pacer;
 use pinning::Pinner;
 use std::fs::File;
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Read};
 use std::pin::pin;
 use std::thread;
 use tablestack_jobfile::Flaw;
@@ -90,6 +90,15 @@ pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Res
     submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64), |placing| placing).await
 }
 
+/// It has no bytes, and reading it runs a check.
+struct CheckedEnd(fn() -> io::Result<()>);
+
+impl Read for CheckedEnd {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        self.0().map(|()| 0)
+    }
+}
+
 /// Marks the end of the file with `None`, so that a reader which dies is not taken for a shorter file.
 fn to_the_end(blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator<Item = Reading> {
     blocks.map(Some).chain([None])
@@ -119,9 +128,16 @@ impl<'a> Submission<'a> {
     ///
     /// The file may be a pipe. It is read and parsed on other threads.
     pub async fn send(self, file: BufReader<File>) -> Result<Job> {
+        self.send_checked(file, || Ok(())).await
+    }
+
+    /// Like [`send`](Self::send), but the file's end counts only if `check` then succeeds. A pipe also ends when its
+    /// writer is killed.
+    pub async fn send_checked(self, file: BufReader<File>, check: fn() -> io::Result<()>) -> Result<Job> {
         let file_bytes = file.get_ref().metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
         let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(BLOCKS_BETWEEN));
         thread::spawn(move || {
+            let file = file.chain(BufReader::new(CheckedEnd(check)));
             to_the_end(plan::parse_in_parallel(file, block_lines))
                 .try_for_each(|next| parsed.blocking_send(next).ok())
         });
