@@ -1,0 +1,484 @@
+"""The faults, and a round of them. At most one disk is harmed between two healthy `status`es."""
+
+import collections
+import contextlib
+import itertools
+import os
+import random
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import HERE, HUB, PORT, ip, sh
+
+STORE = [
+    "kill",
+    "vanish",
+    "pause",
+    "stutter",
+    "limp",
+    "starve",
+    "isolate",
+    "unplug",
+    "one_way",
+    "one_way_dial",
+    "dead_link",
+    "lossy",
+]
+OTHER = [
+    "split",
+    "tangle",
+    "kill_worker",
+    "pause_worker",
+    "cut_worker",
+    "cut_then_pause",
+    "limp_and_kill_worker",
+    "worker_partial",
+    "kill_client",
+    "pause_client",
+]
+DISK = [
+    "empty_disk",
+    "old_disk",
+    "torn_disk",
+    "first_disk",
+    "old_majority",
+    "kill_all",
+    "second_restart",
+    "one_stays_away",
+]  # At most one of these in a round.
+ALL = STORE + OTHER + DISK
+SPECIAL = [
+    "bootstrap_majority",
+    "early_majority",
+    "greedy_query",
+    "broken_worker",
+    "damaged_disk",
+    "sabotage",
+]  # Dealt only by --only.
+RECOVERY_S, CATCH_UP_S = 120, 300
+
+
+def packets(sources, targets):
+    return [f"ip saddr {ip(a)} ip daddr {ip(b)}" for a in sources for b in targets if a != b]
+
+
+def between(one, other):
+    return packets(one, other) + packets(other, one)
+
+
+class Fault:
+    """Each method harms `store` or whom it draws, lets that last, and takes it away.
+
+    Beside one that is `solo` nothing else is wrong, so more is demanded. It lasts long, and aims at a real program.
+    """
+
+    def __init__(self, cluster, name, store, seed, stretch=1, solo=False):
+        self.stretch, self.solo = stretch, solo
+        self.cluster, self.name, self.store, self.random = cluster, name, store, random.Random(seed)
+        self.others = [other for other in cluster.stores if other is not store]
+        self.random.shuffle(self.others)
+        self.worker = self.random.choice(cluster.workers)
+
+    def run(self):
+        time.sleep(self.random.uniform(0, 2))
+        getattr(self, self.name)()
+
+    def seconds(self):
+        spans = [(12, 14)] if self.solo else [(0.1, 1), (1, 4), (1, 4), (4, 7), (9, 13)]
+        return self.stretch * self.random.uniform(*self.random.choice(spans))
+
+    def last(self):
+        time.sleep(self.seconds())
+
+    @contextlib.contextmanager
+    def noted(self, *harmed, **fields):
+        id = self.cluster.recorder.begin(
+            "fault", name=self.name, harmed=[it.host for it in harmed], solo=self.solo, **fields
+        )
+        yield
+        self.cluster.recorder.end(id)
+
+    @contextlib.contextmanager
+    def dropping(self, matches):
+        self.cluster.network.drop(key := object(), matches)
+        yield
+        self.cluster.network.drop(key, [])
+
+    def cut(self, matches, *harmed, **fields):
+        with self.dropping(matches), self.noted(*harmed, **fields):
+            self.last()
+
+    def alone(self, node, but=()):
+        """Also from machines that do not exist yet."""
+        spared = ", ".join(map(ip, [node.host, *but]))
+        return [
+            f"ip {a} {ip(node.host)} ip {b} != {{ {spared} }}"
+            for a, b in itertools.permutations(["saddr", "daddr"])
+        ]
+
+    def restart(self, node, meanwhile):
+        with node.lock, self.noted(node):
+            if node.child:
+                node.kill()
+                meanwhile()
+                node.start()
+
+    def freeze(self, node, meanwhile):
+        with node.lock, self.noted(node):
+            node.signal(signal.SIGSTOP)
+            meanwhile()
+            node.signal(signal.SIGCONT)
+
+    def kill(self):
+        self.restart(self.store, self.last)
+
+    def vanish(self):
+        """As when a machine loses power: no connection is closed."""
+        with self.dropping(self.alone(self.store)):
+            self.kill()
+
+    def pause(self):
+        self.freeze(self.store, self.last)
+
+    def stutter(self):
+        for _ in range(5):
+            self.freeze(self.store, lambda: time.sleep(self.random.uniform(0.5, 1.6)))
+            time.sleep(self.random.uniform(0.02, 0.5))
+
+    def throttle(self, seconds, stopped, running):
+        with self.store.lock, self.noted(self.store):
+            end = time.monotonic() + seconds
+            while time.monotonic() < end:
+                self.store.signal(signal.SIGSTOP), time.sleep(self.random.uniform(*stopped))
+                self.store.signal(signal.SIGCONT), time.sleep(self.random.uniform(*running))
+
+    def limp(self):
+        """Each pause is too short for an election."""
+        self.throttle(self.seconds(), (0.45, 0.55), (0.05, 0.05))
+
+    def starve(self):
+        """It gets a tenth of the time, in small slices, as on a host that withholds its processors."""
+        self.throttle(self.seconds() * 1.5, (0.02, 0.16), (0.005, 0.015))
+
+    def rolling_restart(self):
+        """As the runbook says."""
+        with self.noted(*self.cluster.stores):
+            time.sleep(3)
+            for store in self.cluster.stores:
+                store.signal(signal.SIGTERM)
+                store.child.wait(60)
+                store.start()
+                self.cluster.await_health(RECOVERY_S)
+
+    def isolate(self):
+        """From the stores and their clients. The hub still reaches it, and so may workers."""
+        but = [HUB] + [worker.host for worker in self.cluster.workers if self.random.random() < 0.5]
+        self.cut(self.alone(self.store, but), self.store, isolated=self.store.host)
+
+    def unplug(self):
+        self.cut(self.alone(self.store), self.store, isolated=self.store.host)
+
+    def sides(self):
+        sides = [[self.store.host], [other.host for other in self.others[: self.random.choice([1, 99])]]]
+        return sides[:: self.random.choice([1, -1])]
+
+    def one_way(self):
+        self.cut(packets(*self.sides()), self.store)
+
+    def one_way_dial(self):
+        """Connections that one side opens are dead, and the other side's work, as behind a firewall."""
+        self.cut([f"{match} tcp dport {PORT}" for match in packets(*self.sides())], self.store)
+
+    def dead_link(self):
+        self.cut(between([self.store.host], [self.others[0].host]), self.store)
+
+    def lossy(self):
+        loss = f"numgen random mod 100 < {self.random.choice([3, 10, 30])}"
+        self.cut([f"{match} {loss}" for match in self.alone(self.store)], self.store)
+
+    def split(self):
+        nodes = self.cluster.stores + self.cluster.workers
+        side = [node.host for node in nodes if self.random.random() < 0.5]
+        self.cut(between(side, [node.host for node in nodes if node.host not in side]), *nodes)
+
+    def tangle(self):
+        pairs = itertools.permutations([store.host for store in self.cluster.stores], 2)
+        dead = [f"{packets([a], [b])[0]} tcp dport {PORT}" for a, b in pairs if self.random.random() < 0.35]
+        self.cut(dead, *self.cluster.stores)
+
+    @contextlib.contextmanager
+    def aimed(self):
+        """Starts a program. Its worker and its partition's leader become the victims. Then it must run again."""
+        if not self.solo:
+            yield
+            return
+        cluster, job = self.cluster, f"aimed-{self.cluster.recorder.new_id()}"
+        program = f"{sys.executable} -BS {HERE}/program.py {cluster.folder}/record/runs.jsonl {job} 120 0 0"
+        assert cluster.insist(f"exec --no-wait --name {job} -- {program}")
+
+        def await_attempt(attempt):
+            for _ in range(60):
+                if (
+                    found
+                    := cluster.rows(f"""select w.node, p.leader from leases l join workers w on w.worker = l.worker
+                        join partitions p on p.partition_id = l.partition_id where l.job = '{job}' and l.attempt >= {attempt}""")
+                ):
+                    time.sleep(2)
+                    return found[0]
+                time.sleep(1)
+
+        nodes = {node.name: node for node in cluster.workers + cluster.stores}
+        self.worker, self.store = (nodes[name] for name in await_attempt(1))
+        yield
+        await_attempt(2)
+        cluster.insist(f"job cancel {job}")
+        cluster.recorder.note("aimed", task=job)
+
+    def kill_worker(self):
+        with self.aimed():
+            self.restart(self.worker, self.last)
+
+    def pause_worker(self):
+        self.freeze(self.worker, lambda: time.sleep(self.random.choice([3, 6, 12])))
+
+    def cut_worker(self):
+        with self.dropping(self.alone(self.worker)), self.noted(self.worker):
+            time.sleep(self.random.choice([3, 6, 12]))
+
+    def cut_then_pause(self):
+        """It is paused just before it would have stopped its tasks."""
+        with self.aimed(), self.worker.lock, self.dropping(self.alone(self.worker)), self.noted(self.worker):
+            time.sleep(self.random.uniform(2.5, 3.8))
+            self.worker.signal(signal.SIGSTOP), time.sleep(9)
+            self.worker.signal(signal.SIGCONT)
+
+    def limp_and_kill_worker(self):
+        with self.aimed():
+            self.restart(self.worker, lambda: None)
+            self.throttle(18, (0.45, 0.55), (0.05, 0.05))
+
+    def broken_worker(self):
+        """Its scratch folder is gone, as when a disk is unmounted."""
+        with self.worker.lock, self.noted(self.worker):
+            os.rename(self.worker.data, self.worker.data + ".away")
+            self.last()
+            sh(f"rm -rf {self.worker.data}; mv {self.worker.data}.away {self.worker.data}")
+
+    def greedy_query(self):
+        """An observer asks for more rows than any memory holds. Any answer will do, but no store may end."""
+        query = "select distinct id from tasks where partition_id = 1 order by id limit 9999999999999999"
+        with self.noted():
+            self.cluster.run(
+                f"--cluster {self.cluster.folder}/keys/observer.toml --timeout 3 sql", query, limit=20
+            )
+            time.sleep(2)
+
+    def worker_partial(self):
+        self.cut(between([self.worker.host], [self.store.host]), self.worker)
+
+    def kill_client(self):
+        with self.store.lock, self.noted():
+            if self.store.client.child:
+                self.store.client.kill()
+                self.store.client.start()
+
+    def pause_client(self):
+        """Its calls are repeated long after they were first sent."""
+        with self.store.lock, self.noted():
+            self.store.client.signal(signal.SIGSTOP)
+            self.last()
+            self.store.client.signal(signal.SIGCONT)
+
+    def shelve(self, store, restore, only=True):
+        """The folder that is taken out is kept, as a later fault's old copy."""
+        os.rename(store.data, store.data + ".out")
+        if restore:
+            os.rename(store.data + ".old", store.data)
+        sh(f"rm -rf {self.cluster.folder}/data/stores/*.old" if only else f"rm -rf {store.data}.old")
+        os.rename(store.data + ".out", store.data + ".old")
+
+    def back_up(self, store):
+        sh(f"rm -rf {self.cluster.folder}/data/stores/*.old")
+        self.freeze(store, lambda: store.copy_folder("old"))
+
+    def empty_disk(self):
+        self.restart(self.store, lambda: self.shelve(self.store, False))
+
+    def old_disk(self):
+        kept = [store for store in self.cluster.stores if os.path.exists(store.data + ".old")]
+        if kept and self.random.random() < 0.6:
+            self.store = kept[0]
+        else:
+            self.back_up(self.store)
+            self.last()
+        self.restart(self.store, lambda: self.shelve(self.store, True))
+
+    def torn_disk(self):
+        """The copy is made file by file, while the store runs."""
+        sh(f"rm -rf {self.cluster.folder}/data/stores/*.old")
+        with self.store.lock:
+            self.store.copy_folder("old")
+        self.last()
+        self.restart(self.store, lambda: self.shelve(self.store, True))
+
+    def first_disk(self):
+        """A copy from before its first start, or from its first second."""
+        labels = [label for label in self.store.copies() if label != "old"] or [None]
+        self.restart(self.store, lambda: self.store.put_back(self.random.choice(labels)))
+
+    def bootstrap_majority(self):
+        self.old_majority("bootstrapped")
+
+    def early_majority(self):
+        self.old_majority("early")
+
+    def old_majority(self, label="old"):
+        """Writes are on A and B only. Then B is rolled back and A is cut off, while C is let back."""
+        a, b, c = self.others[0], self.store, self.others[1]
+        if label not in b.copies() or label == "old":
+            self.back_up(b)
+            label = "old"
+        time.sleep(2)
+        with contextlib.ExitStack() as later:
+            with self.dropping(self.alone(c)), self.noted(c):
+                time.sleep(3)
+                later.enter_context(self.dropping(self.alone(a)))
+                later.enter_context(self.noted(a, isolated=a.host))
+                self.restart(b, lambda: b.put_back(label))
+            time.sleep(8 if self.solo else 5)
+
+    def second_restart(self, count=1):
+        """While one store is dead, others restart with their disks intact. The dead one may come back empty."""
+        with self.locked() as stores, self.noted(*stores):
+            if self.store not in stores:
+                return
+            others = [store for store in self.others if store in stores][:count]
+            self.store.kill()
+            time.sleep(self.random.uniform(0, 4))
+            [store.kill() for store in others]
+            [store.start() for store in others]
+            with self.noted(self.store, restarted=[store.host for store in others]):
+                self.last()
+            if self.random.random() < 0.5:
+                self.store.put_back(None)
+            self.store.start()
+
+    def one_stays_away(self):
+        self.second_restart(len(self.others))
+
+    def long_absence(self):
+        """Afterwards it records, each second, in which partitions the store lacks what was committed ten looks before."""
+        cluster, goals, calm = self.cluster, collections.deque(maxlen=10), 0
+        self.restart(self.store, lambda: time.sleep(45 * self.stretch))
+        deadline = time.monotonic() + CATCH_UP_S * self.stretch
+        while calm < 15 and time.monotonic() < deadline:
+            goals.append(dict(cluster.rows("select partition_id, committed from partitions")))
+            time.sleep(1)
+            status = cluster.run("status --timeout 2").returncode
+            has = cluster.rows(
+                f"select partition_id, applied + lag - missing from replicas where node = '{self.store.name}'"
+            )
+            assert has, "the store has no replicas"
+            behind = [
+                partition for partition, entries in has if int(entries or 0) < int(goals[0][partition] or 0)
+            ]
+            cluster.recorder.note("progress", status=status, behind=behind)
+            calm = 0 if behind else calm + 1
+
+    @contextlib.contextmanager
+    def locked(self):
+        """All stores that run."""
+        with contextlib.ExitStack() as locks:
+            yield [
+                store
+                for store in list(self.cluster.stores)
+                if locks.enter_context(store.lock) and store.child
+            ]
+
+    def kill_all(self, meanwhile=None):
+        with self.locked() as stores, self.noted(*stores):
+            [store.signal(signal.SIGSTOP) for store in stores]
+            [store.kill() for store in stores]
+            if meanwhile:
+                meanwhile(stores)
+            elif self.store in stores and self.random.random() < 0.6:
+                self.shelve(self.store, os.path.exists(self.store.data + ".old"))
+            for store in self.random.sample(stores, len(stores)):
+                time.sleep(self.random.uniform(0, 1))
+                store.start()
+
+    def power_cut(self):
+        """All stores' folders lose what was not synced. They are killed just before, so that none sees its disk fail."""
+        with self.locked() as stores, self.noted(*stores):
+            [store.revive() for store in stores]
+            [store.signal(signal.SIGKILL) for store in stores]
+            self.cluster.volume.cut_power()
+            [store.child.wait() for store in stores]
+            self.cluster.volume.restore_power()
+            [store.start() for store in stores]
+
+    def damaged_disk(self):
+        """Bits flip in the larger files, always of the same store, since damage may go unseen for a while."""
+        store = self.cluster.stores[0]
+
+        def flip_bits():
+            paths = [f"{folder}/{name}" for folder, _, names in os.walk(store.data) for name in names]
+            paths = [path for path in paths if os.stat(path).st_blocks > 64]
+            for path in self.random.sample(paths, min(len(paths), 6)):
+                with open(path, "r+b") as file:
+                    for _ in range(3):
+                        with contextlib.suppress(OSError, IndexError):  # Only holes are left from there on.
+                            place = os.lseek(
+                                file.fileno(), self.random.randrange(os.stat(path).st_size), os.SEEK_DATA
+                            )
+                            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 4]), place)
+
+        self.restart(store, flip_bits)
+
+    def sabotage(self):
+        """Beyond the promises: all disks are rolled back. The checks must fail."""
+        self.kill_all(lambda stores: [store.copy_folder("old") for store in stores])
+        time.sleep(8)
+        self.kill_all(lambda stores: [self.shelve(store, True, only=False) for store in stores])
+
+
+class Stuck(Exception):
+    """The cluster has not recovered, so nothing more can be done to it."""
+
+
+@contextlib.contextmanager
+def round_of(cluster, names):
+    id = cluster.recorder.begin("round", names=names)
+    yield
+    healed, recovered = time.monotonic(), False
+    while not recovered and time.monotonic() < healed + RECOVERY_S:
+        for node in cluster.stores + cluster.workers:
+            if node.lock.acquire(blocking=False):
+                node.revive()
+                node.lock.release()
+        recovered = cluster.await_health(10)
+    cluster.recorder.end(
+        id, "ok" if recovered else "error", healed=healed, why=cluster.status * (not recovered)
+    )
+    if not recovered:
+        raise Stuck
+
+
+def inflict(cluster, names, draw, stretch=1, solo=False):
+    stores = list(cluster.stores)
+    if solo:  # One that was harmed a moment ago may lead nothing.
+        leaders = [
+            name
+            for (name,) in cluster.rows(
+                "select leader from partitions where kind = 'work' and leader is not null"
+            )
+        ]
+        stores = [store for store in stores if store.name in leaders] or stores
+    faults = [
+        Fault(cluster, name, stores[int(draw.random() * len(stores))], draw.random(), stretch, solo)
+        for name in names
+    ]
+    with round_of(cluster, names), ThreadPoolExecutor() as pool:
+        list(pool.map(Fault.run, faults))
