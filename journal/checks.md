@@ -43,6 +43,19 @@ Before those it was 3.8 s, and a few others were over the target of 3 s too.
 On `9b5724a` a leader's death stalled writes for 0.27 s at the median and 0.96 s at worst, and its pause for 1.1 s and 1.5 s. Few programs and functions are running when a worker is lost:
 75 of that round's 3,720 ran again. [The simulator's page](../docs/simulator.md#the-latest-sweep) has its sweep of 100,000 seeds.
 
+## The histories
+
+Every run of [the histories](../checks/histories/README.md), by somebody who wrote none of the system. All were on one 32-core machine that was shared with other work, and none was made again to make it pass.
+[The promises](../checks/PROMISES.md) say what each check stands for. From `8c10da2` on they ran development builds.
+
+| commit | seed | clusters; night tasks a second; load average | calls | faults | outcome |
+| --- | --- | --- | --- | --- | --- |
+| `7d4ea00` | 21, 22, and single scenarios | 1,000 to 8,000; up to 120 | 6.7M | 597 | **Failed.** Saved data was lost in bootstrap and retired. Three failures were the checker's own: a killed client cut a pipe short, a removed store rightly joined anew, and an ext4 that was shut down wrote stale blocks into the next |
+| `7d4ea00` | 7701 | 10; 25,000; quiet | 1,358,854 | 112 | **Failed** in the same ways, and by `broken-worker` in aimed |
+| `8c10da2` | 32001 | 10; 1,500; 70 to 145 | 1,219,237 | 114 | Nothing was lost or answered wrongly, and all 61 lies were caught. **Failed**: `patience` 363 times (`deleted-file-reads-as-outage`), `majority-serves` twice (`one-store-missing`), `queries-go-on` once (`sql-stays-with-a-cut-off-store`), and `program-done` once, by a new bug (`vanished-scratch-fails-running-program`) |
+| `8c10da2` | 32002 | the new rot, slow, outage and full; 1,500; 70 to 500 | 181,536 | 12 | **Failed. In rot a saved file was lost**, as in `rebuild-deletes-last-good-copy`. The new requests broke `fsspec-append` and `exclusive` (`fsspec-appends-are-lost`), and `flush-visible` (`saved-tasks-missing-from-sql`); and `patience` failed as before. The new parts had three mistakes: two right refusals were taken for errors, and the full disk still had root's reserve |
+| `8c10da2` | 32003 | full, with those mended; no night; 100 | 25,787 | 3 | Each store ended three times over its disk, and that lost nothing. **Failed**: `fsspec-append`, `exclusive` and `flush-visible`, as before |
+
 ## Reruns on slow disks
 
 In seed 1008 on `c2c22b6`, a rolling restart left two partitions without a leader for so long that workers

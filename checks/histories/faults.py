@@ -5,7 +5,9 @@ import contextlib
 import itertools
 import os
 import random
+import shutil
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +57,12 @@ SPECIAL = [
     "greedy_query",
     "broken_worker",
     "damaged_disk",
+    "rot_and_rebuild",
+    "slow_link",
+    "slow_worker",
+    "hung_disk",
+    "two_down",
+    "full_disk",
     "sabotage",
 ]  # Dealt only by --only.
 RECOVERY_S, CATCH_UP_S = 120, 300
@@ -419,23 +427,84 @@ class Fault:
             self.cluster.volume.restore_power()
             [store.start() for store in stores]
 
+    def flip_bits(self, top, files):
+        """In the larger files."""
+        paths = [f"{folder}/{name}" for folder, _, names in os.walk(top) for name in names]
+        paths = [path for path in paths if os.stat(path).st_blocks > 64]
+        for path in self.random.sample(paths, min(len(paths), files)):
+            with open(path, "r+b") as file:
+                for _ in range(3):
+                    with contextlib.suppress(OSError, IndexError):  # Only holes are left from there on.
+                        start = self.random.randrange(os.stat(path).st_size)
+                        place = os.lseek(file.fileno(), start, os.SEEK_DATA)
+                        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 4]), place)
+
     def damaged_disk(self):
-        """Bits flip in the larger files, always of the same store, since damage may go unseen for a while."""
+        """Bits flip, always on the same store, since damage may go unseen for a while."""
         store = self.cluster.stores[0]
+        self.restart(store, lambda: self.flip_bits(store.data, 6))
 
-        def flip_bits():
-            paths = [f"{folder}/{name}" for folder, _, names in os.walk(store.data) for name in names]
-            paths = [path for path in paths if os.stat(path).st_blocks > 64]
-            for path in self.random.sample(paths, min(len(paths), 6)):
-                with open(path, "r+b") as file:
-                    for _ in range(3):
-                        with contextlib.suppress(OSError, IndexError):  # Only holes are left from there on.
-                            place = os.lseek(
-                                file.fileno(), self.random.randrange(os.stat(path).st_size), os.SEEK_DATA
-                            )
-                            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 4]), place)
+    def rot_and_rebuild(self):
+        """One store lags, and bits flip in the first one's blob logs. A third is then down until it is replaced."""
+        rotten = self.cluster.stores[0]
+        lagging, crashed = self.random.sample(self.cluster.stores[1:], 2)
+        with self.noted(lagging, crashed):
+            lagging.signal(signal.SIGSTOP)
+            time.sleep(5)
+            self.freeze(rotten, lambda: self.flip_bits(f"{rotten.data}/blob_logs", 99))
+            crashed.kill()
+            lagging.signal(signal.SIGCONT)
+            time.sleep(20)
+            crashed.start()
 
-        self.restart(store, flip_bits)
+    def narrow(self, node, rate):
+        """Its link is sound, but slow in both directions."""
+        ends = [("tc", f"v{node.host}"), (f"tc -n h{node.host}", "eth0")]
+        with self.noted(node):
+            [
+                sh(f"{tc} qdisc add dev {link} root tbf rate {rate} burst 32k latency 50ms")
+                for tc, link in ends
+            ]
+            self.last()
+            [sh(f"{tc} qdisc del dev {link} root") for tc, link in ends]
+
+    def slow_link(self):
+        self.narrow(self.store, "8mbit")
+
+    def slow_worker(self):
+        self.narrow(self.worker, "8mbit")
+
+    def hung_disk(self):
+        """No sync of one store returns."""
+        calls = "fsync,fdatasync"
+        command = f"strace -f -o /dev/null -e trace={calls} -e inject={calls}:delay_enter=100s -p"
+        with self.store.lock, self.noted(self.store):
+            tracer = subprocess.Popen(
+                [*command.split(), str(self.store.child.pid)], stderr=subprocess.DEVNULL
+            )
+            self.last()
+            assert tracer.poll() is None, "strace cannot attach"
+            tracer.kill()
+            tracer.wait()
+
+    def two_down(self):
+        """Among five stores, some partitions lose their majority, and the others keep it."""
+        self.restart(self.store, lambda: self.restart(self.others[0], self.last))
+
+    def full_disk(self):
+        """The stores' volume is filled down to their reserve, and then to its last byte, at which they may end."""
+        folder = self.cluster.volume.folder
+        with self.locked() as stores, self.noted(*stores):
+            sh(f"fallocate --length {shutil.disk_usage(folder).free - (800 << 20)} {folder}/filler-1")
+            time.sleep(6)
+            sh(f"! fallocate --length 20G {folder}/filler-2 2>/dev/null")  # It keeps all that it got.
+            time.sleep(6)
+            sh(f"rm {folder}/filler-*")
+            time.sleep(2)
+            for store in stores:
+                if store.child.poll() is not None:
+                    self.cluster.recorder.note("ended_by_disk", who=store.name)
+                    store.start()
 
     def sabotage(self):
         """Beyond the promises: all disks are rolled back. The checks must fail."""

@@ -11,13 +11,15 @@ from collections import Counter, defaultdict
 
 from cluster import HUB
 from promises import CHECKS, OCCASIONAL, label
+from record import NO_ROOM
 
 ACCOUNTS, OPENING_BALANCE, TOKENS, LEAVES = 6, 100, 4, 4
 REASSIGN_S = 10 + 1  # The promise, and a second for the function's interpreter to start.
 STALL_S = 8
+ROOM_S = 10  # For a store to find that its disk has room again.
 FAILOVER_S = 3  # A query may be lost with the store that it was sent to.
 NEEDED = "submit run results tallies program outputs cancel retry archive archives claims author pair nest traces".split()
-NEEDED += "resubmit rmdir journal late_read".split()
+NEEDED += "resubmit rmdir journal ledger book grow late_read".split()
 STEADY = (
     "send look step put get mv snapshot query claim append".split()
 )  # These must also succeed after the last fault.
@@ -112,6 +114,11 @@ class Judge:
                     "it gave up before its timeout",
                     op,
                 )
+        full = [op for op in self.all["fault"] if op.name == "full_disk"]
+        for op in self.ops:
+            if NO_ROOM.search(getattr(op, "why", "")):
+                was_full = any(fault.t0 < op.t1 and op.t0 < fault.t1 + ROOM_S for fault in full)
+                self.demand(was_full, "room", "it was refused, and no disk was full", op)
         alarms = self.all["died"] + self.all["alarm"]
         for op in alarms or [None]:
             self.demand(not alarms, "stays-up", "a process ended unasked, or logged an alarm", op)
@@ -241,6 +248,8 @@ class Judge:
             self.demand(
                 leaves == [f"leaf{n}" for n in range(LEAVES)], "no-loop", f"the leaves are {op.leaves}", op
             )
+        for op in self.ok["grow"]:
+            self.demand(op.counts == [op.saved] * 2, "flush-visible", "SQL lacks tasks that were saved", op)
         for op in self.ok["late_read"]:
             self.demand(op.value == op.opened, "late-read", "these are not the bytes that were opened", op)
         for op in self.ok["pair"]:
@@ -424,6 +433,7 @@ class Judge:
                 )
 
     def files(self):
+        self.appends("book", "ledger", "fsspec-append")
         crcs = {id: crc for op in self.ok["archives"] for id, crc in op.crcs.items()}
         for op in self.ok["archive"]:
             self.demand(op.read == op.part, "large-file", "a range has other bytes", op)
@@ -439,26 +449,29 @@ class Judge:
             fits = {"ok": owner == op.id, "no": owner != op.id, "refused": owner not in (None, op.id)}
             self.demand(fits.get(op.res, True), "exclusive", f"in the end the file is of {owner}", op)
 
-    def mounts(self):
-        lines = [line for op in self.ok["journal"] for line in op.lines]
+    def appends(self, f, whole, check):
+        lines = [line for op in self.ok[whole] for line in op.lines]
         counts, place = Counter(lines), {line: n for n, line in enumerate(lines, 1)}
         self.demand(
-            counts.keys() <= {op.id for op in self.all["append"]},
-            "append",
+            counts.keys() <= {op.id for op in self.all[f]},
+            check,
             "the file has a line that nobody wrote",
         )
-        for op in self.all["append"]:
+        for op in self.all[f]:
             allowed = {"ok": [1], "no": [0], "refused": [0]}.get(op.res, [0, 1])
-            self.demand(counts[op.id] in allowed, "append", f"its line is there {counts[op.id]} times", op)
-        saved = sorted((op for op in self.ok["append"] if op.id in place), key=lambda op: place[op.id])
+            self.demand(counts[op.id] in allowed, check, f"its line is there {counts[op.id]} times", op)
+        saved = sorted((op for op in self.ok[f] if op.id in place), key=lambda op: place[op.id])
         for one, other in itertools.pairwise(saved):
             self.demand(
                 one.t0 < other.t1,
-                "append",
+                check,
                 "the first line is before the second, which was saved earlier",
                 one,
                 other,
             )
+
+    def mounts(self):
+        self.appends("append", "journal", "append")
         for op in self.ok["rmdir"]:
             self.demand(op.made == op.exists != op.removed, "rmdir", "not exactly one has won", op)
 

@@ -171,6 +171,21 @@ LIES = [
     ("rmdir", "both sides win", lambda it: it.change("rmdir", made=True, removed=True)),
     ("append", "an appended line is lost", lambda it: it.take("journal").lines.remove(it.take("append").id)),
     ("append", "appended lines change places", lambda it: it.take("journal").lines.reverse()),
+    (
+        "fsspec-append",
+        "an appended line is lost",
+        lambda it: it.take("ledger").lines.remove(it.take("book").id),
+    ),
+    (
+        "flush-visible",
+        "SQL lacks a saved task",
+        lambda it: it.change("grow", lambda op: op.counts == [20, 20], counts=[19, 19]),
+    ),
+    (
+        "room",
+        "a refusal with no full disk",
+        lambda it: it.add(it.take("get"), id="lie", t0=-2, t1=-1, res="no", why="too little free disk"),
+    ),
     ("resubmit", "another file is taken for the same", lambda it: it.change("resubmit", codes=[0, 0, 0, 2])),
     ("invalid", "an invalid job is done", lambda it: it.change("resubmit", codes=[0, 0, 1, 0])),
     (
@@ -229,7 +244,7 @@ def not_caught(lies, honest):
         check, story, tell = lie
         try:
             tell(liar := Liar(honest.ops))
-        except (IndexError, StopIteration):
+        except (IndexError, StopIteration, ValueError):
             left.append(lie)
             continue
         if check in count(Judge(liar.ops)) - count(honest):

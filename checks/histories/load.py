@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import tablestack
 from cluster import HERE, HUB, PARTITIONS, SQL_PORT, ip
-from record import Recorder
+from record import NO_ROOM, Recorder
 
 ACCOUNTS, OPENING_BALANCE = [f"bank{n}" for n in range(6)], 100
 REGISTERS, TOKENS, PARENTS, TALLIES, LEAVES = 4, 4, 6, 3, 4
@@ -51,11 +51,12 @@ def verdict(error, refusals):
         return "no"
     if isinstance(error, tablestack.Unavailable) or "upload was abandoned" in str(error):
         return "no"
-    if isinstance(error, tablestack.MailboxChanged) or getattr(error, "errno", 0) in (
-        errno.ENOENT,
-        errno.ESTALE,
-        *refusals,
-    ):
+    if NO_ROOM.search(str(error)):  # The judge asks whether a disk was full.
+        return "no"
+    code = (
+        errno.EEXIST if isinstance(error, FileExistsError) else getattr(error, "errno", 0)
+    )  # fsspec gives none.
+    if isinstance(error, tablestack.MailboxChanged) or code in (errno.ENOENT, errno.ESTALE, *refusals):
         return "refused"
     return "error"
 
@@ -336,6 +337,9 @@ class Load:
         )
 
         def action():
+            if self.random.random() < 0.5:
+                files.pipe_file(path, id.encode(), mode="create")
+                return
             with files.open(path, "xb") as file:
                 file.write(id.encode())
 
@@ -540,13 +544,24 @@ class Load:
             self.call("get", read, number, key=key, mount=number)
 
     def appender(self, number):
+        """Some lines are longer than a page, at whose end Linux splits a write."""
         id = self.recorder.new_id()
 
         def action():
-            with open(self.mounted(number, "/journal"), "a") as file:
-                file.write(f"{id}\n")
+            with open(self.mounted(number, "/journal"), "ab", buffering=0) as file:
+                file.write(pack(id, self.random.choice([0, 0, 0, 5000])) + b"\n")
 
         self.call("append", action, number, id)
+
+    def bookkeeper(self):
+        """All machines append to one file by fsspec."""
+        id, files = self.recorder.new_id(), self.random.choice(self.clients).files
+
+        def action():
+            with files.open("/ledger", "ab") as file:
+                file.write(pack(id, 0) + b"\n")
+
+        self.call("book", action, files, id)
 
     def remover(self):
         """One mount removes an empty directory while the other makes a name in it."""
@@ -595,6 +610,22 @@ class Load:
 
         self.call("submit", action, self.patient, id, tasks=list(tasks))
 
+    def grower(self):
+        """Adds tasks to a job, and counts them by SQL as soon as they are saved."""
+        id = self.recorder.new_id()
+        count = f"select (select count(*) from tasks where job = '{id}'), (select tasks from jobs where job = '{id}')"
+
+        def action():
+            job = self.patient.executor(id)
+            [job.submit(abs, n) for n in range(20)]
+            job.flush()
+            [counts] = self.rows(count)
+            job.cancel()
+            job.remove()
+            return dict(saved=20, counts=counts)
+
+        self.call("grow", action, self.patient, id)
+
     def work(self):
         if self.host == HUB:
             loops = [(self.prober, 0.1, n) for n in range(PARTITIONS)] + [
@@ -609,6 +640,7 @@ class Load:
                 (self.inquirer, 1),
                 (self.inquirer, 1),
                 (self.dawdler, 1),
+                (self.grower, 1),
             ]
         else:
             loops = [
@@ -617,7 +649,13 @@ class Load:
                 (self.receiver, 0.03),
                 (self.register, 0.05),
                 (self.mover, 0.1),
-            ] * 3 + [(self.operator, 0.3), (self.shell, 1), (self.nester, 1), (self.claimer, 0.1)]
+            ] * 3 + [
+                (self.operator, 0.3),
+                (self.shell, 1),
+                (self.nester, 1),
+                (self.claimer, 0.1),
+                (self.bookkeeper, 0.3),
+            ]
         self.repeat(loops)
 
     def repeat(self, loops):
@@ -651,7 +689,7 @@ class Load:
         [files.pipe_file(f"/tally/{tally}/count", b"0") for tally in range(TALLIES)]
         [files.pipe_file(f"/nest/{leaf}/leaf{leaf}", b"x") for leaf in range(LEAVES)]
         [files.makedirs(path) for path in ("/claims", "/archive/kept", "/doomed")]
-        files.pipe_file("/journal", b"")
+        files.pipe({"/journal": b"", "/ledger": b""})
         [self.put(key, files) for key in range(REGISTERS)]
         for command in (
             "credentials issue submitter revoked",
@@ -709,7 +747,10 @@ class Load:
             ),
             files,
         )
-        self.call("journal", lambda: dict(lines=files.cat_file("/journal").decode().splitlines()), files)
+        for name in "journal", "ledger":
+            self.call(
+                name, lambda: dict(lines=list(map(unpack, files.cat_file(f"/{name}").splitlines()))), files
+            )
         self.call("traces", lambda: dict(intruded=files.exists("/intruded")), files)
         boxes, deadline = ACCOUNTS + self.plan["probes"] + ["receipts"], time.monotonic() + 60
         while time.monotonic() < deadline and (

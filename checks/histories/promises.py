@@ -18,6 +18,8 @@ CHECKS = {
     "exclusive": ("F7", "an exclusive creation has one winner"),
     "rmdir": ("F8", "of an `rmdir` and a new name in that directory, just one succeeds"),
     "append": ("U1 U2", "lines that two mounts append are all there, once and in order"),
+    "fsspec-append": ("B3 P5", "lines that all machines append by fsspec are all there, once and in order"),
+    "flush-visible": ("Q1 P2", "SQL counts every task whose `flush` has returned"),
     "snapshot-stale": ("B10 B12 Q1", "a snapshot has all that was known before it began"),
     "snapshot-torn": ("B10 Q2 Q3", "a transaction sees each directory, file and forwarded letter once"),
     "long-fork": ("B10", "any two snapshots are in one order"),
@@ -59,6 +61,7 @@ CHECKS = {
     "stays-up": ("N2 C10 Q7", "no process ends unasked, panics, or says that replicas differ"),
     "no-error": ("N2 U3", "no call ends in an error that no fault excuses"),
     "patience": ("M6 F3", 'a client says "unavailable" only after its whole timeout'),
+    "room": ("D3", "a call is refused for want of disk only while a disk is full"),
     "roles": ("S1 S2", "neither an observer nor a revoked credential can write"),
     "coverage": (
         "",
@@ -77,6 +80,7 @@ OCCASIONAL = {
     "catch-up-first",
     "members",
     "night",
+    "room",
 }
 
 

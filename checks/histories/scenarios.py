@@ -203,6 +203,12 @@ SCENARIOS = {
     "quiet": Scenario(quiet, [5], "reassign"),
     "bootstrap": Scenario(in_turn("old_majority", "early_majority", "bootstrap_majority"), [3], "minority"),
     "disks": Scenario(in_turn(*["power_cut"] * 5, *["damaged_disk"] * 3), [3], "night", on_volume=True),
+    "rot": Scenario(in_turn(*["rot_and_rebuild"] * 3), [4], "night"),
+    "slow": Scenario(
+        in_turn("slow_link", "slow_worker", "hung_disk"), [3], "night writes-go-on", "--dead-after 3000"
+    ),
+    "outage": Scenario(in_turn(*["two_down"] * 3), [5], "night", "--dead-after 3000"),
+    "full": Scenario(in_turn(*["full_disk"] * 3), [3], "room", on_volume=True),
     "retired": Scenario(retired, [3], "members"),
     "absence": Scenario(
         absence, [3], f"{MILD} catch-up catch-up-first", "--dead-after 3000 --catch-up-rate 6M", 1
