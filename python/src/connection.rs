@@ -1,7 +1,7 @@
 //! The connection to a cluster, from which all else is made.
 
-use crate::errors::{self, path};
-use crate::files::{Reader, Stat, Writer, stat};
+use crate::errors::{self, Raise, path};
+use crate::files::{Reader, Stat, Transaction, Writer, stat};
 use crate::job::Job;
 use crate::mail::Mailbox;
 use crate::runtime::Home;
@@ -15,9 +15,11 @@ use std::io::BufReader;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
+use tablestack_protocol::files::FileError;
 use tablestack_sql_client::{self as sql, Piece};
 
 #[pyclass(frozen, module = "tablestack._native")]
@@ -97,12 +99,10 @@ impl Connection {
         self.home.wait(python, self.client.files().make_directory(&path(at)?, existing_ok))
     }
 
-    fn rename(&self, python: Python<'_>, source: &str, target: &str) -> PyResult<()> {
-        self.home.wait(python, self.client.files().rename(&path(source)?, &path(target)?, true))
-    }
-
-    fn delete(&self, python: Python<'_>, at: &str, recursive: bool) -> PyResult<()> {
-        self.home.wait(python, self.client.files().delete(&path(at)?, recursive))
+    fn transaction(&self, near: &str) -> PyResult<Transaction> {
+        let near = path(near)?;
+        let steps = self.home.enter(|| self.client.files().begin(&near));
+        Ok(Transaction { home: self.home, steps: Arc::new(steps) })
     }
 
     fn remove_directory(&self, python: Python<'_>, at: &str) -> PyResult<()> {
@@ -111,12 +111,19 @@ impl Connection {
 
     fn open(&self, python: Python<'_>, at: &str) -> PyResult<Reader> {
         let at = path(at)?;
-        let file = self.home.wait::<_, Error>(python, self.client.files().open(&at))?;
-        Ok(Reader { home: self.home, file })
+        let node = self.home.wait(python, self.client.files().stat(&at))?;
+        let stat = stat(&node);
+        let content =
+            node.content.ok_or_else(|| Error::refused(FileError::IsADirectory(at.to_string())).raise())?;
+        Ok(Reader { home: self.home, file: self.client.files().open_content(&at, content), stat })
     }
 
     fn create(&self, at: &str, replace: bool) -> PyResult<Writer> {
-        Ok(Writer::new(self.home, self.client.clone(), path(at)?, replace))
+        let (client, at) = (self.client.clone(), path(at)?);
+        let options = WriteOptions { replace, ..WriteOptions::default() };
+        Ok(Writer::new(self.home, |source| async move {
+            client.files().write(&at, source, options).await.map(drop)
+        }))
     }
 }
 

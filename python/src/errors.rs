@@ -70,7 +70,8 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
         FileError::NotADirectory(_) => Errno::ENOTDIR,
         FileError::IsADirectory(_) => Errno::EISDIR,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
-        FileError::IntoItself { .. } | FileError::Root | FileError::Changed(_) => Errno::EINVAL,
+        FileError::IntoItself { .. } | FileError::Root => Errno::EINVAL,
+        FileError::Changed(_) => Errno::ESTALE,
     })
 }
 

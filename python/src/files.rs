@@ -1,5 +1,6 @@
-//! Open files.
+//! Open files, and transactions on files.
 
+use crate::errors::path;
 use crate::runtime::Home;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -8,11 +9,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
-use tablestack_client::files::{File, WriteOptions};
+use tablestack_client::Error;
+use tablestack_client::files::{self, File};
 use tablestack_client::task::Owned;
-use tablestack_client::{Client, Error};
-use tablestack_protocol::Path;
-use tablestack_protocol::files::Node;
+use tablestack_protocol::Inode;
+use tablestack_protocol::files::{FileOp, Node};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, ReadBuf};
 
@@ -28,6 +29,8 @@ pub fn stat(node: &Node) -> Stat {
 pub struct Reader {
     pub home: Home,
     pub file: File,
+    #[pyo3(get)]
+    pub stat: Stat,
 }
 
 #[pymethods]
@@ -47,7 +50,7 @@ impl Reader {
 pub struct Writer {
     home: Home,
     /// It is out while a write is under way, so that a file with a hole in it cannot be committed.
-    open: Option<(DuplexStream, Owned<Result<u64, Error>>)>,
+    open: Option<(DuplexStream, Owned<Result<(), Error>>)>,
     committed: Arc<AtomicBool>,
 }
 
@@ -65,16 +68,17 @@ impl AsyncRead for Gate {
 }
 
 impl Writer {
-    pub fn new(home: Home, client: Client, path: Path, replace: bool) -> Writer {
+    /// `save` gets all that is written, as it comes.
+    pub fn new<F>(home: Home, save: impl FnOnce(Box<dyn AsyncRead + Send + Unpin>) -> F) -> Writer
+    where
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
         let ((pipe, source), committed) = (tokio::io::duplex(BLOCK_BYTES), Arc::<AtomicBool>::default());
-        let (source, options) =
-            (source.chain(Gate(committed.clone())), WriteOptions { replace, ..WriteOptions::default() });
-        let saving =
-            home.enter(|| Owned::spawn(async move { client.files().write(&path, source, options).await }));
+        let saving = home.enter(|| Owned::spawn(save(Box::new(source.chain(Gate(committed.clone()))))));
         Writer { home, open: Some((pipe, saving)), committed }
     }
 
-    fn take(&mut self) -> io::Result<(DuplexStream, Owned<Result<u64, Error>>)> {
+    fn take(&mut self) -> io::Result<(DuplexStream, Owned<Result<(), Error>>)> {
         self.open.take().ok_or_else(|| io::Error::other("the file is closed, or an earlier write has failed"))
     }
 }
@@ -97,6 +101,41 @@ impl Writer {
         let (pipe, saving) = self.take()?;
         self.committed.store(true, Ordering::Release);
         drop(pipe);
-        self.home.wait(python, saving).map(drop)
+        self.home.wait(python, saving)
+    }
+}
+
+/// Steps that take effect together, at its commit.
+#[pyclass(frozen, module = "tablestack._native")]
+pub struct Transaction {
+    pub home: Home,
+    pub steps: Arc<files::Transaction>,
+}
+
+#[pymethods]
+impl Transaction {
+    /// The writer's commit only adds the step.
+    fn create(&self, at: &str, size: u64, replace: bool) -> PyResult<Writer> {
+        let (steps, at) = (self.steps.clone(), path(at)?);
+        Ok(Writer::new(self.home, |source| async move { steps.write(at, source, size, replace).await }))
+    }
+
+    fn expect(&self, at: &str, inode: u64) -> PyResult<()> {
+        self.steps.add(FileOp::Expect { path: path(at)?, inode: Inode(inode) });
+        Ok(())
+    }
+
+    fn rename(&self, source: &str, target: &str) -> PyResult<()> {
+        self.steps.add(FileOp::Rename { from: path(source)?, to: path(target)?, replace: true });
+        Ok(())
+    }
+
+    fn delete(&self, at: &str, recursive: bool) -> PyResult<()> {
+        self.steps.add(FileOp::Delete { path: path(at)?, recursive });
+        Ok(())
+    }
+
+    fn commit(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.steps.commit())
     }
 }

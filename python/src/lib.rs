@@ -17,7 +17,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         connection::Connection,
-        files::{Reader, Writer},
+        files::{Reader, Transaction, Writer},
         job::{Follower, Job, LargeValue, Needs, constant_id},
         mail::{Delivery, Mailbox},
         worker::Worker,

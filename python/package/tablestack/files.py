@@ -7,43 +7,41 @@ about names is cached, so what one client has done, every other sees at once.
 from __future__ import annotations
 
 import collections
-import dis
+import contextlib
 import errno
+import functools
 import os
 import posixpath
-import sys
-import traceback
+import threading
+from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
 from glob import has_magic
-from pathlib import PurePosixPath
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
+from fsspec.mapping import FSMap
+from fsspec.spec import AbstractFileSystem
 
 from . import _native
 from .client import find_access_file
+from .errors import Error
+from .open_files import Compressed, File, Transaction, details_of, lineage, pieces_of
 
-if TYPE_CHECKING:
-    from ._native import _Stat
-
-_COPY_BYTES = 16 << 20
-
-
-def _details(path: str, stat: _Stat) -> dict[str, Any]:
-    size, inode, written = stat
-    kind = "directory" if size is None else "file"
-    return {"name": path, "type": kind, "size": size or 0, "ino": inode, "mtime": written}
+# How many names one transaction moves or removes.
+_NAMES_AT_ONCE = 1000
+_WRITE_MODES = {"overwrite": "wb", "create": "xb"}
 
 
-def _copy(source: _native.Reader, target: _native.Writer) -> None:
-    for start in range(0, source.size, _COPY_BYTES):
-        target.write(source.read(start, start + _COPY_BYTES))
+def _read(file: _native.Reader, start: int | None, end: int | None) -> bytes:
+    return file.read(*slice(start, end).indices(file.size)[:2])
 
 
-def _is_leaving_a_block() -> bool:
-    """Whether this call comes from a `with` block that has raised, and not from a handler that means to save."""
-    frames = (frame for frame, _ in traceback.walk_stack(None))
-    return any(dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START" for frame in frames)
+def _outermost(paths: list[str]) -> list[str]:
+    """Leaves out what goes along with a directory that is among them."""
+    every = set(paths)
+    return [path for path in paths if lineage(path) & every == {path}]
 
 
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -57,6 +55,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def __init__(self, access_file: str | None = None, *, timeout: float = 30, **options: Any) -> None:
         super().__init__(**options)
         self._connection = _native.Connection(find_access_file(access_file), timeout)
+        self._timeout, self._thread = timeout, threading.local()
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -67,7 +66,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
         try:
-            return _details(path, self._connection.stat(path))
+            return details_of(path, self._connection.stat(path))
         except NotADirectoryError as error:
             raise FileNotFoundError(errno.ENOENT, error.strerror) from None
 
@@ -75,6 +74,12 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         """fsspec's own `exists` takes any error for a no, and so an outage for a missing file."""
         try:
             return self.info(path)["type"]  # type: ignore[no-any-return]
+        except FileNotFoundError:
+            return None
+
+    def _inode(self, path: str) -> int | None:
+        try:
+            return self.info(path)["ino"]  # type: ignore[no-any-return]
         except FileNotFoundError:
             return None
 
@@ -91,7 +96,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         path = self._strip_protocol(path)
         try:
             found = [
-                _details(posixpath.join(path, name), stat) for name, stat in self._connection.entries(path)
+                details_of(posixpath.join(path, name), stat) for name, stat in self._connection.entries(path)
             ]
         except NotADirectoryError:
             found = [self.info(path)]
@@ -112,120 +117,250 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._connection.remove_directory(self._strip_protocol(path))
 
     def rm_file(self, path: str) -> None:
-        self._connection.delete(self._strip_protocol(path), False)
+        self._delete([self._strip_protocol(path)], recursive=False)
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
-        """Without `maxdepth`, each directory goes with all that it holds, in one transaction."""
+        """Without `maxdepth`, each directory goes with all that it holds, at one instant."""
+        if path == []:
+            return
         found = self.expand_path(path, recursive=recursive and maxdepth is not None, maxdepth=maxdepth)
-        for each in reversed(found):
-            if maxdepth is None or not self.isdir(each):
-                self._connection.delete(each, recursive and maxdepth is None)
-            elif not self.ls(each):
-                self.rmdir(each)
+        if maxdepth is None:
+            return self._delete(_outermost(found), recursive)
+        directories = {each for each in found if self.isdir(each)}
+        self._delete([each for each in found if each not in directories], recursive=False)
+        self._remove_empty(sorted(directories, reverse=True))
+
+    def _delete(self, paths: list[str], recursive: bool) -> None:
+        self._change_names([(path,) for path in paths], lambda steps, path: steps.delete(path, recursive))
+
+    def _remove_empty(self, directories: list[str]) -> None:
+        for directory in directories:
+            try:
+                self.rmdir(directory)
+            except OSError as error:
+                if error.errno not in (errno.ENOTEMPTY, errno.ENOENT):
+                    raise
+
+    def _change_names(self, changes: list[tuple[str, ...]], add: Callable[..., None]) -> None:
+        if transaction := self._open_transaction():
+            transaction.require_unwritten([path for change in changes for path in change])
+        for start in range(0, len(changes), _NAMES_AT_ONCE):
+            steps = self._connection.transaction(changes[start][-1])
+            for change in changes[start : start + _NAMES_AT_ONCE]:
+                add(steps, *change)
+            steps.commit()
 
     def mv(
-        self, path1: Any, path2: Any, recursive: bool = False, maxdepth: Any = None, **options: Any
+        self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> None:
-        """One file or directory moves atomically, and keeps its bytes where they are."""
-        if isinstance(path1, list) or has_magic(str(path1)) or maxdepth or str(path1).endswith("/"):
-            return self._move_each(self._pairs(path1, path2, recursive, maxdepth))
-        source, target = self._strip_protocol(path1), self._strip_protocol(path2)
-        if source != target and (str(path2).endswith("/") or self.isdir(target)):
-            target = posixpath.join(target, posixpath.basename(source))
-        self._connection.rename(source, target)
+        """It only renames. So no bytes are copied, and no file is lost, whatever others do meanwhile."""
+        is_one = not isinstance(path1, (list, tuple)) and not has_magic(str(path1))
+        if is_one and not str(path1).endswith("/"):
+            source, target = self._strip_protocol(path1), self._strip_protocol(path2)
+            if source != target and (str(path2).endswith("/") or self.isdir(target)):
+                target = posixpath.join(target, posixpath.basename(source))
+            if maxdepth is None:
+                return self._change_names([(source, target)], _native.Transaction.rename)
+            pairs = [(source, target)]
+        elif is_one:
+            pairs = [(self._strip_protocol(path1), self._strip_protocol(path2))]
+            if self.isfile(path1):
+                raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), path1)
+        else:
+            pairs = self._pair_up(path1, path2, recursive, maxdepth)
+        emptied: list[str] = []
+        self._rename([move for pair in pairs for move in self._renames(*pair, maxdepth, emptied)])
+        self._remove_empty(emptied)
 
-    def _pairs(self, path1: Any, path2: Any, recursive: bool, maxdepth: Any) -> dict[str, str]:
-        """Where fsspec would copy each file and directory."""
-        pairs: dict[str, str] = {}
-        rehearsal = object.__new__(FileSystem)
-        rehearsal.__dict__.update(vars(self), cp_file=pairs.__setitem__)
-        rehearsal.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise")
-        return {
-            self._strip_protocol(source): self._strip_protocol(target) for source, target in pairs.items()
-        }
+    def _pair_up(
+        self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None
+    ) -> list[tuple[str, str]]:
+        """Where each of a list or of a pattern's matches goes. It is where fsspec would copy it."""
+        if isinstance(path2, (list, tuple)):
+            return list(zip(self._strip_protocol([*path1]), self._strip_protocol([*path2]), strict=True))
+        target, found = self._strip_protocol(path2), self.expand_path(path1, maxdepth=maxdepth)
+        if isinstance(path1, (list, tuple)):
+            return [(each, posixpath.join(target, posixpath.basename(each))) for each in _outermost(found)]
+        if not recursive or maxdepth is not None:
+            found = [each for each in found if not self.isdir(each)]
+        if not found:
+            raise IsADirectoryError(errno.EISDIR, "it matches only directories; say recursive=True", path1)
+        base = posixpath.commonpath(found) if len(found) > 1 else posixpath.dirname(found[0])
+        return [
+            (each, self._strip_protocol(f"{target}/{each.removeprefix(base)}")) for each in _outermost(found)
+        ]
 
-    def _move_each(self, pairs: dict[str, str]) -> None:
-        """Deletes only what it has copied, and refuses a move in which that could be the last copy."""
-        moves = {source: target for source, target in pairs.items() if source != target}
-        targets = collections.Counter(pairs.values())
-        for source, target in moves.items():
-            is_inside = any(str(above) in moves for above in [target, *PurePosixPath(target).parents])
-            if is_inside or targets[target] > 1 and not self.isdir(source):
+    def _renames(
+        self, source: str, target: str, depth: int | None, emptied: list[str]
+    ) -> Iterator[tuple[str, ...]]:
+        """A directory moves whole, unless it must be merged with another or only its top is to go."""
+        if source == target or depth is None and not self.isdir(target) or not self.isdir(source):
+            yield source, target
+        elif depth != 0:
+            for child in self.ls(source, detail=False):
+                place = posixpath.join(target, posixpath.basename(child))
+                yield from self._renames(child, place, depth and depth - 1, emptied)
+            emptied.append(source)
+
+    def _rename(self, pairs: list[tuple[str, ...]]) -> None:
+        sources = {source for source, target in pairs if source != target}
+        targets = collections.Counter(target for _, target in pairs)
+        for source, target in pairs:
+            if source != target and (lineage(target) & sources or targets[target] > 1):
                 raise OSError(errno.EINVAL, "the move would overwrite what it moves", target)
-        for source, target in moves.items():
-            self.cp_file(source, target)
-        for source in sorted(moves, reverse=True):
-            if not self.isdir(source):
-                self.rm_file(source)
-            elif not self.ls(source):
-                self.rmdir(source)
+        self._change_names(pairs, _native.Transaction.rename)
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: Any = None,
+        on_error: Any = None,
+        **options: Any,
+    ) -> None:
+        """Unless it is told otherwise, fsspec leaves out a file that has gone meanwhile, and says nothing."""
+        super().copy(path1, path2, recursive, maxdepth, on_error or "raise", **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         try:
             source = self._connection.open(self._strip_protocol(path1))
         except IsADirectoryError:
             return self.makedirs(path2, exist_ok=True)
-        target = self._connection.create(self._strip_protocol(path2), True)
-        _copy(source, target)
-        target.commit()
+        with self.open(path2, "wb") as target:
+            for piece in pieces_of(source):
+                target.write(piece)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
-        file = self._connection.open(self._strip_protocol(path))
-        return file.read(*slice(start, end).indices(file.size)[:2])
+        return _read(self._connection.open(self._strip_protocol(path)), start, end)
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Any,
+        ends: Any,
+        max_gap: Any = None,
+        on_error: str = "return",
+        **options: Any,
+    ) -> list[bytes | Exception]:
+        """All the ranges of one file are of one version."""
+        starts, ends = (it if isinstance(it, list) else [it] * len(paths) for it in (starts, ends))
+        open_once, found = functools.cache(self._connection.open), list[bytes | Exception]()
+        for path, start, end in zip(self._strip_protocol(paths), starts, ends, strict=True):
+            try:
+                found.append(_read(open_once(path), start, end))
+            except Exception as error:
+                if on_error != "return":
+                    raise
+                found.append(error)
+        return found
+
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, _WRITE_MODES[mode], **options) as file:
+            file.write(value)
+
+    def put_file(
+        self,
+        lpath: str,
+        rpath: str,
+        callback: Any = DEFAULT_CALLBACK,
+        mode: str = "overwrite",
+        **options: Any,
+    ) -> None:
+        if os.path.isdir(lpath):
+            return self.makedirs(rpath, exist_ok=True)
+        with open(lpath, "rb") as source, self.open(rpath, _WRITE_MODES[mode], **options) as file:
+            callback.set_size(os.fstat(source.fileno()).st_size)
+            while piece := source.read(self.blocksize):
+                file.write(piece)
+                callback.relative_update(len(piece))
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        try:
+            self.pipe_file(path, b"", "overwrite" if truncate else "create", **options)
+        except FileExistsError:
+            raise NotImplementedError("the time of a file cannot be set here") from None
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if compression is None or "r" in mode or "b" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        compress = compr[get_compression(str(path), compression)]
+        file = self.open(path, mode, block_size, cache_options, **options)
+        try:
+            return Compressed(compress(file, mode="w"), file)
+        except BaseException:
+            file.discard()
+            raise
 
     def _open(self, path: str, mode: str = "rb", block_size: int | None = None, **options: Any) -> File:
         return File(self, path, mode, block_size or "default", **options)
 
+    def get_mapper(
+        self, root: str = "", check: bool = False, create: bool = False, missing_exceptions: Any = None
+    ) -> _Mapping:
+        return _Mapping(root, self, check, create, missing_exceptions)
 
-class File(AbstractBufferedFile):  # type: ignore[misc]
-    """To append is to write the file anew, so of two programs that do so at once, only the last counts."""
+    def _open_transaction(self) -> Transaction | None:
+        """Threads share a file system, and one's failure must not undo another's writes."""
+        transaction = getattr(self._thread, "transaction", None)
+        return transaction if transaction and transaction.process == os.getpid() else None
 
-    def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
-        self._writer: _native.Writer | None = None
-        self._handled_at_open = sys.exc_info()[1]
-        if mode == "rb":
-            self._reader = fs._connection.open(path)
-            options["size"] = self._reader.size
-        elif mode == "xb" and fs.exists(path):
-            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        super().__init__(fs, path, mode, block_size, **options)
+    @property
+    def _intrans(self) -> bool:
+        return self._open_transaction() is not None
 
-    def _fetch_range(self, start: int, end: int) -> bytes:
-        return self._reader.read(start, end)
+    @_intrans.setter
+    def _intrans(self, _: bool) -> None:
+        """fsspec keeps one flag for all threads."""
 
-    def _initiate_upload(self) -> None:
-        writer = self.fs._connection.create(self.path, self.mode != "xb")
-        if self.mode == "ab" and self.fs.exists(self.path):
-            _copy(self.fs._connection.open(self.path), writer)
-        self._writer = writer
+    @property
+    def transaction(self) -> Transaction:
+        return self._open_transaction() or Transaction(self)
 
-    def _upload_chunk(self, final: bool = False) -> bool:
-        if self._writer:
-            self._writer.write(self.buffer.getvalue())
-        if final and self.autocommit:
-            self.commit()
-        return True
+    def start_transaction(self) -> Transaction:
+        (transaction := self.transaction).start()
+        return transaction
 
-    def commit(self) -> None:
-        if self._writer:
-            writer, self._writer = self._writer, None
-            writer.commit()
+    def end_transaction(self) -> None:
+        if not (transaction := self._open_transaction()):
+            raise Error("this thread has begun no transaction")
+        transaction.complete()
 
-    def discard(self) -> None:
-        self._writer, self.forced, self.closed = None, True, True
+    def invalidate_cache(self, path: str | None = None) -> None:
+        """Nothing is cached."""
 
-    def close(self) -> None:
-        """What wraps a file for text or compression only closes it, also when its block has raised."""
-        if (
-            sys.exc_info()[1] not in (None, self._handled_at_open)
-            and self.writable()
-            and _is_leaving_a_block()
-        ):
-            self.discard()
-        super().close()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        """A block that raises leaves no half of a file."""
-        if kind is not None and self.writable():
-            self.discard()
-        self.close()
+class _Mapping(FSMap):  # type: ignore[misc]
+    """fsspec's own takes a key for a pattern, and any error of a removal for a missing key."""
+
+    def __getitem__(self, key: str, default: Any = None) -> Any:
+        try:
+            return self.fs.cat_file(self._key_to_str(key))
+        except self.missing_exceptions as error:
+            if default is None:
+                raise KeyError(key) from error
+            return default
+
+    def __delitem__(self, key: str) -> None:
+        try:
+            self.fs.rm_file(self._key_to_str(key))
+        except self.missing_exceptions as error:
+            raise KeyError(key) from error
+
+    def delitems(self, keys: list[str]) -> None:
+        self.fs._delete([self.fs._strip_protocol(self._key_to_str(key)) for key in keys], recursive=False)
+
+    def clear(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self.fs._delete(
+                self.fs.ls("/", detail=False) if self.root == "/" else [self.root], recursive=True
+            )
+        self.fs.makedirs(self.root, exist_ok=True)

@@ -5,11 +5,13 @@
 
 mod list;
 mod read;
+mod together;
 mod transact;
 mod write;
 
 pub use list::Entry;
 pub use read::{File, Unreadable};
+pub use together::Transaction;
 pub use transact::Staged;
 pub use write::WriteOptions;
 

@@ -4,7 +4,8 @@ use super::{Files, WINDOW};
 use crate::content::{Blob, Uploads};
 use crate::{Error, Result};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use tablestack_protocol::Path;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp};
@@ -41,16 +42,8 @@ impl Files<'_> {
             self.check_free(path, options.replace).await?;
         }
         let expected_size = if has_more { options.expected_size } else { Some(first.len() as u64) };
-        // A short block is the last, even if the source has grown since.
-        let rest = stream::try_unfold(has_more.then_some(source), |source| async move {
-            let Some(mut source) = source else { return Ok(None) };
-            let block = read_block(&mut source, None).await?;
-            let source = (block.len() == BLOCK_BYTES).then_some(source);
-            Ok((!block.is_empty()).then_some((block, source)))
-        });
         let uploads = Uploads::new(self.0, partition);
-        let content =
-            uploads.write(stream::iter([Ok(first)]).chain(rest).boxed(), expected_size, WINDOW).await?;
+        let content = uploads.write(blocks_from(first, source), expected_size, WINDOW).await?;
         self.run(partition, link(content), Bytes::new()).await?;
         Ok(if let NewContent::Uploaded { size, .. } = content { size } else { 0 })
     }
@@ -68,8 +61,25 @@ impl Files<'_> {
     }
 }
 
+/// `first`, and the blocks that follow it. A short block is the last, even if the source has grown since.
+pub(super) fn blocks_from<'a>(
+    first: Bytes,
+    source: impl AsyncRead + Unpin + Send + 'a,
+) -> BoxStream<'a, Result<Bytes>> {
+    let rest = stream::try_unfold((first.len() == BLOCK_BYTES).then_some(source), |source| async move {
+        let Some(mut source) = source else { return Ok(None) };
+        let block = read_block(&mut source, None).await?;
+        let source = (block.len() == BLOCK_BYTES).then_some(source);
+        Ok((!block.is_empty()).then_some((block, source)))
+    });
+    stream::iter([Ok(first)]).chain(rest).boxed()
+}
+
 /// A whole block, or whatever is left.
-async fn read_block(source: &mut (impl AsyncRead + Unpin), expected_size: Option<u64>) -> Result<Bytes> {
+pub(super) async fn read_block(
+    source: &mut (impl AsyncRead + Unpin),
+    expected_size: Option<u64>,
+) -> Result<Bytes> {
     let limit = BLOCK_BYTES as u64;
     let mut block = Vec::with_capacity(expected_size.unwrap_or(limit).min(limit) as usize);
     source.take(limit).read_to_end(&mut block).await?;

@@ -1,0 +1,279 @@
+"""Open files for fsspec, and the transactions in which several are saved together.
+
+A plain write streams to the cluster, and gets its name at `close`. An append, or a file in a transaction, waits in a
+temporary file instead, since it may have to be put after somebody else's bytes.
+"""
+
+from __future__ import annotations
+
+import collections
+import dis
+import errno
+import io
+import itertools
+import os
+import sys
+import tempfile
+import time
+import traceback
+from collections.abc import Iterator
+from pathlib import PurePosixPath
+from typing import IO, TYPE_CHECKING, Any
+
+import fsspec.transaction
+from fsspec.spec import AbstractBufferedFile
+
+from . import _native
+from .errors import Error
+
+if TYPE_CHECKING:
+    from ._native import _Stat
+    from .files import FileSystem
+
+_PIECE_BYTES = 16 << 20
+# What an append meets if the file is saved, deleted or made by somebody else meanwhile.
+_LOST_RACE = (errno.ESTALE, errno.ENOENT, errno.EEXIST)
+
+
+def details_of(path: str, stat: _Stat) -> dict[str, Any]:
+    size, inode, written = stat
+    kind = "directory" if size is None else "file"
+    return {"name": path, "type": kind, "size": size or 0, "ino": inode, "mtime": written}
+
+
+def pieces_of(reader: _native.Reader) -> Iterator[bytes]:
+    for start in range(0, reader.size, _PIECE_BYTES):
+        yield reader.read(start, start + _PIECE_BYTES)
+
+
+def _is_leaving_a_block() -> bool:
+    """Whether this call comes from a `with` block that has raised, and not from a handler that means to save."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    return any(dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START" for frame in frames)
+
+
+class File(AbstractBufferedFile):  # type: ignore[misc]
+    def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
+        self._writer: _native.Writer | None = None
+        self._spool: IO[bytes] | None = None
+        self._has_failed = False
+        self._handled_at_open = sys.exc_info()[1]
+        if mode == "rb":
+            self._reader = fs._connection.open(path)
+            self.details = details_of(path, self._reader.stat)
+            options["size"] = self.size
+            # A pickled file is opened again with these options, and must not go on in another version.
+            if options.setdefault("inode", self.details["ino"]) != self.details["ino"]:
+                raise OSError(errno.ESTALE, "it has been replaced since it was opened", path)
+        elif mode == "xb" and fs.exists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        super().__init__(fs, path, mode, block_size, **options)
+        self._transaction = None if self.autocommit or mode == "rb" else fs._open_transaction()
+        if self._transaction:
+            self._transaction.unclosed.append(self)
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._reader.read(start, end)
+
+    def flush(self, force: bool = False) -> None:
+        if self._has_failed:
+            raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
+        try:
+            super().flush(force)
+        except BaseException:
+            # Nobody knows how much of the buffer was taken.
+            self._has_failed = True
+            raise
+
+    def _initiate_upload(self) -> None:
+        if self.autocommit and self.mode != "ab":
+            self._writer = self.fs._connection.create(self.path, self.mode != "xb")
+        else:
+            self._spool = tempfile.SpooledTemporaryFile(self.DEFAULT_BLOCK_SIZE)
+
+    def _upload_chunk(self, final: bool = False) -> bool:
+        if target := self._writer or self._spool:
+            target.write(self.buffer.getvalue())
+        if final and self._writer:
+            self._writer.commit()
+        elif final and self._transaction:
+            self._transaction.unclosed.remove(self)
+            self._transaction.written.append(self)
+        elif final and self.autocommit:
+            self._save_alone()
+        return True
+
+    def commit(self) -> None:
+        """Saves a file that was opened with `autocommit=False`. In a transaction, only its end does."""
+        if not self.closed:
+            raise ValueError(f"{self.path} must be closed before it is committed")
+        if self._transaction:
+            raise ValueError(f"{self.path} is committed with its transaction")
+        if self._has_failed:
+            raise OSError(errno.EIO, "it was discarded, or a write has failed", self.path)
+        if self._spool:
+            self._save_alone()
+
+    def _save_alone(self) -> None:
+        try:
+            _save(self.fs, [self])
+        except BaseException:
+            self._has_failed = True
+            raise
+        finally:
+            self._drop_spool()
+
+    def discard(self) -> None:
+        self._writer, self.forced, self.closed, self._has_failed = None, True, True, True
+        self._drop_spool()
+        if self._transaction:
+            for files in (self._transaction.unclosed, self._transaction.written):
+                if self in files:
+                    files.remove(self)
+
+    def _drop_spool(self) -> None:
+        if self._spool:
+            spool, self._spool = self._spool, None
+            spool.close()
+
+    def _spooled(self) -> Iterator[bytes]:
+        assert self._spool
+        self._spool.seek(0)
+        while piece := self._spool.read(_PIECE_BYTES):
+            yield piece
+
+    def close(self) -> None:
+        """What others wrap around a file only closes it, also when its block has raised."""
+        is_failing = sys.exc_info()[1] not in (None, self._handled_at_open)
+        self.end_block(has_raised=is_failing and _is_leaving_a_block())
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.end_block(has_raised=kind is not None)
+
+    def end_block(self, has_raised: bool) -> None:
+        """A block that raises leaves no half of a file."""
+        if has_raised and self.writable():
+            self.discard()
+        try:
+            super().close()
+        finally:
+            self._writer = None
+
+
+class Compressed(io.BufferedIOBase):
+    """Most compressors leave their file open. It would be saved only by its finalizer, whose errors nobody sees."""
+
+    def __init__(self, compressor: IO[bytes], file: File) -> None:
+        self._compressor, self._file = compressor, file
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
+    def write(self, data: Any) -> int:
+        self._compressor.write(data)
+        return memoryview(data).nbytes
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        super().close()
+        try:
+            self._compressor.close()
+        except BaseException:
+            self._file.discard()
+            raise
+        self._file.close()
+
+
+class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
+    """The files that one thread writes in a block. They appear at one instant, or none does."""
+
+    def __init__(self, fs: FileSystem) -> None:
+        super().__init__(fs)
+        self.unclosed: list[File] = []
+        self.written: list[File] = []
+        self.process = os.getpid()
+
+    def start(self) -> None:
+        if self.fs._open_transaction():
+            raise Error("a transaction cannot begin inside another")
+        self.fs._thread.transaction = self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.complete(commit=kind is None)
+
+    def complete(self, commit: bool = True) -> None:
+        self.fs._thread.transaction = None
+        unclosed, written, self.unclosed, self.written = self.unclosed, self.written, [], []
+        self.files.clear()
+        try:
+            if commit and unclosed:
+                raise ValueError(
+                    f"nothing was saved, since {unclosed[0].path} is still open or could not be written"
+                )
+            if commit and written:
+                _save(self.fs, written)
+        finally:
+            for file in unclosed + written:
+                file.discard()
+
+    def require_unwritten(self, paths: list[str]) -> None:
+        """Moves and removals happen at once, and so would miss a file that is yet to appear."""
+        for file in self.unclosed + self.written:
+            if lineage(file.path).intersection(paths):
+                raise Error(f"{file.path} cannot be moved or removed in the transaction that writes it")
+
+
+def lineage(path: str) -> set[str]:
+    """A path, and the directories that lead to it."""
+    return {path, *map(str, PurePosixPath(path).parents)}
+
+
+def _save(fs: FileSystem, files: list[File]) -> None:
+    """Saves closed files in one transaction. An append that another client has overtaken is made again."""
+    parts: dict[str, list[File]] = collections.defaultdict(list)
+    for file in files:
+        if file.mode == "xb" and parts[file.path]:
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), file.path)
+        parts[file.path].append(file)
+    deadline = time.monotonic() + fs._timeout
+    while True:
+        transaction = fs._connection.transaction(files[0].path)
+        extended: dict[str, int | None] = {}
+        try:
+            for path, its_parts in parts.items():
+                _add(fs, transaction, path, its_parts, extended)
+            return transaction.commit()
+        except OSError as error:
+            if error.errno not in _LOST_RACE or all(fs._inode(path) == was for path, was in extended.items()):
+                raise
+            if time.monotonic() > deadline:
+                raise OSError(errno.EBUSY, "nothing was saved, since others kept appending first") from error
+
+
+def _add(
+    fs: FileSystem,
+    transaction: _native.Transaction,
+    path: str,
+    parts: list[File],
+    extended: dict[str, int | None],
+) -> None:
+    """Adds the steps that write one path. `extended` gets the inode of the version that they append to."""
+    replace, base = parts[0].mode != "xb", None
+    if rewrites := [position for position, part in enumerate(parts) if part.mode != "ab"]:
+        parts = parts[rewrites[-1] :]
+    else:
+        try:
+            base = fs._connection.open(path)
+            extended[path] = inode = base.stat[1]
+            transaction.expect(path, inode)
+        except FileNotFoundError:
+            extended[path], replace = None, False
+    size = (base.size if base else 0) + sum(part.tell() for part in parts)
+    writer = transaction.create(path, size, replace)
+    for piece in itertools.chain(pieces_of(base) if base else (), *(part._spooled() for part in parts)):
+        writer.write(piece)
+    writer.commit()

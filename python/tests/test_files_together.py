@@ -1,0 +1,235 @@
+"""What fsspec would do in several steps, with another client in between."""
+
+import concurrent.futures
+import errno
+import gzip
+import os
+import pickle
+
+import pytest
+
+import tablestack
+
+
+@pytest.fixture
+def files(cluster):
+    with tablestack.Client() as client:
+        yield client.files
+
+
+@pytest.fixture
+def other(cluster):
+    return cluster.files
+
+
+def contents(files, folder):
+    return {path.removeprefix(folder): files.cat_file(path) for path in files.find(folder)}
+
+
+def after_each(monkeypatch, owner, method, action):
+    """Has `action` come between a look and what is done about it."""
+    look = getattr(owner, method)
+
+    def interleaved(*args, **kwargs):
+        try:
+            return look(*args, **kwargs)
+        finally:
+            action()
+
+    monkeypatch.setattr(owner, method, interleaved)
+
+
+@pytest.mark.parametrize("source", ["day/", "day/*", ["day/a", "day/deep"]])
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_a_move_loses_nothing_that_is_saved_meanwhile(files, other, name, monkeypatch, source, is_merged):
+    other.pipe({f"/{name}/day/a": b"0", f"/{name}/day/deep/b": b"b"})
+    if is_merged:
+        other.pipe(f"/{name}/archive/deep/old", b"old")
+    saves = []
+
+    def save():
+        if other.exists(f"/{name}/day/a"):
+            saves.append(b"%d" % (len(saves) + 1))
+            other.pipe(f"/{name}/day/a", saves[-1])
+
+    after_each(monkeypatch, files, "info", save)
+    source = [f"/{name}/{each}" for each in source] if isinstance(source, list) else f"/{name}/{source}"
+    files.mv(source, f"/{name}/archive", recursive=True)
+    moved = {"/archive/a": saves[-1], "/archive/deep/b": b"b"}
+    assert contents(other, f"/{name}") == moved | ({"/archive/deep/old": b"old"} if is_merged else {})
+
+
+def test_moves_and_removals_of_several_names_are_whole_or_refused(files, name):
+    paths = [f"/{name}/{each}" for each in ["a", "b", "missing"]]
+    files.pipe(dict.fromkeys(paths[:2], b"x"))
+    for refused in [
+        lambda: files.mv(paths, f"/{name}/to/"),
+        lambda: files.mv(paths, f"/{name}/to/", recursive=True),
+        lambda: files.rm([f"/{name}/0", *paths[:2]]),
+    ]:
+        with pytest.raises(FileNotFoundError):
+            refused()
+    with pytest.raises(ValueError):
+        files.mv(paths[:2], [f"/{name}/only"])
+    assert files.find(name) == paths[:2]
+    files.mv(paths[:2], [f"/{name}/d/1/a", f"/{name}/d/2/b"])
+    files.mv(f"/{name}/d/*/?", f"/{name}/e")
+    files.mv(f"/{name}/e/", f"/{name}/f")
+    assert list(contents(files, f"/{name}")) == ["/f/1/a", "/f/2/b"]
+    files.rm(f"/{name}/**", recursive=True)
+    assert not files.find(name)
+
+
+@pytest.mark.parametrize("start", [None, b"", bytes(3 << 20)], ids=["missing", "empty", "large"])
+def test_an_append_goes_after_one_that_has_overtaken_it(files, other, name, monkeypatch, start):
+    if start is not None:
+        files.pipe(name, start)
+    rivals = [b"first ", b"second "]
+
+    def overtake():
+        monkeypatch.undo()
+        with other.open(name, "ab") as file:
+            file.write(rivals.pop(0))
+
+    with files.open(name, "ab", block_size=4) as file:
+        file.write(b"mine")
+        overtake()
+        after_each(monkeypatch, tablestack.open_files, "_add", overtake)
+    assert files.cat(name) == (start or b"") + b"first second mine"
+
+
+def test_appends_side_by_side_are_all_kept(files, name):
+    def append(number):
+        with files.open(name, "a") as file:
+            print(number, file=file)
+
+    with concurrent.futures.ThreadPoolExecutor(3) as threads:
+        list(threads.map(append, range(18)))
+    assert sorted(map(int, files.cat(name).split())) == list(range(18))
+
+
+def test_to_create_replaces_nothing(files, other, name, monkeypatch):
+    after_each(monkeypatch, files, "exists", lambda: other.pipe(name, b"winner"))
+    for create, refusal in [
+        (lambda: files.pipe_file(name, b"loser", mode="create"), FileExistsError),
+        (lambda: files.put_file(__file__, name, mode="create"), FileExistsError),
+        (lambda: files.touch(name, truncate=False), NotImplementedError),
+    ]:
+        with pytest.raises(refusal):
+            create()
+        assert other.cat(name) == b"winner"
+        other.rm(name)
+
+
+def test_a_transaction_saves_all_that_it_wrote_in_order(files, name):
+    parts = {f"/{name}/parts/{number}": os.urandom(60_000) for number in range(20)}
+    parts[f"/{name}/parts/large"] = os.urandom(7 << 20)
+    files.pipe({f"/{name}/log": b"0", f"/{name}/anew": b"old"})
+    with files.transaction:
+        for path, mode, text in [("log", "a", 1), ("log", "a", 2), ("anew", "w", 1), ("anew", "a", 2)]:
+            with files.open(f"/{name}/{path}", mode) as file:
+                file.write(str(text))
+        with files.open(f"/{name}/zipped", "wb", compression="gzip") as file:
+            file.write(b"zipped")
+        files.pipe(parts)
+        files.cp(f"/{name}/log", f"/{name}/copy")
+        assert contents(files, f"/{name}") == {"/log": b"0", "/anew": b"old"}
+    assert [files.cat(f"/{name}/{path}") for path in ["log", "anew", "copy"]] == [b"012", b"12", b"0"]
+    assert gzip.decompress(files.cat(f"/{name}/zipped")) == b"zipped"
+    assert files.cat(list(parts)) == parts
+
+
+def test_a_transaction_that_cannot_be_whole_saves_nothing(files, other, name):
+    files.pipe(f"/{name}/first", b"old")
+    kept = []
+
+    def lose_a_name():
+        files.pipe_file(f"/{name}-taken", b"", mode="create")
+        other.touch(f"/{name}-taken")
+
+    for flaw, refusal in [
+        (lambda: kept.append(files.open(f"/{name}/open", "w")), ValueError),
+        (lose_a_name, FileExistsError),
+        (files.start_transaction, tablestack.Error),
+        (lambda: files.mv(f"/{name}/first", f"/{name}/moved"), tablestack.Error),
+        (lambda: files.rm(f"/{name}", recursive=True), tablestack.Error),
+    ]:
+        with pytest.raises(refusal), files.transaction:
+            files.pipe(f"/{name}/first", b"new")
+            flaw()
+        assert contents(files, f"/{name}") == {"/first": b"old"}
+    with pytest.raises(ValueError):
+        kept[0].write("late")
+
+
+def test_a_transaction_that_fails_undoes_no_other_threads_write(files, name):
+    with pytest.raises(KeyError), files.transaction, concurrent.futures.ThreadPoolExecutor() as threads:
+        threads.submit(files.pipe, name, b"confirmed").result()
+        raise KeyError
+    assert files.cat(name) == b"confirmed"
+
+
+def test_a_file_is_committed_by_hand_only_when_it_is_whole(files, name):
+    file = files.open(name, "wb", autocommit=False, block_size=2)
+    file.write(b"whole")
+    with pytest.raises(ValueError):
+        file.commit()
+    file.close()
+    assert not files.exists(name)
+    file.commit()
+    assert files.cat(name) == b"whole"
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+def test_closing_a_compressed_file_saves_it_or_raises(files, name, compression):
+    with files.open(name, "w", compression=compression) as file:
+        file.write("text")
+    assert files.read_text(name, compression=compression) == "text"
+    files.mkdir(f"{name}-folder")
+    with pytest.raises(IsADirectoryError), files.open(f"{name}-folder", "w", compression=compression) as file:
+        file.write("text")
+
+
+def test_a_block_that_ends_well_saves_its_file_while_another_fails(files, name):
+    class Reporter:
+        def __enter__(self):
+            self.report = files.open(name, "wb")
+
+        def __exit__(self, *_):
+            with self.report:
+                self.report.write(b"it failed")
+
+    with pytest.raises(KeyError), Reporter():
+        raise KeyError
+    assert files.cat(name) == b"it failed"
+
+
+def test_a_reader_never_goes_on_in_another_version(files, name):
+    files.pipe(name, b"old")
+    with files.open(name) as file:
+        file.read(1)
+        pickled = pickle.dumps(file)
+        assert pickle.loads(pickled).read() == b"ld"
+        files.pipe(name, b"newer")
+        assert file.info()["size"] == 3
+    with pytest.raises(OSError) as caught:
+        pickle.loads(pickled)
+    assert caught.value.errno == errno.ESTALE
+    assert files.cat_ranges([name, name], [0, -2], [2, None]) == [b"ne", b"er"]
+
+
+def test_a_mapping_removes_just_what_it_is_told_or_raises(files, name, monkeypatch):
+    mapping = files.get_mapper(name)
+    mapping.update({"a1": b"plain", "a[1]": b"odd"})
+    assert mapping.pop("a[1]") == b"odd" and dict(mapping) == {"a1": b"plain"}
+
+    def fail(*_):
+        raise tablestack.Unavailable
+
+    with monkeypatch.context() as outage:
+        outage.setattr(files, "_change_names", fail)
+        for remove in [mapping.clear, lambda: mapping.pop("a1")]:
+            with pytest.raises(tablestack.Unavailable):
+                remove()
+    mapping.clear()
+    assert not mapping
