@@ -11,7 +11,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _native
-from .errors import Unavailable
+from .errors import Error, Unavailable
 from .job import Job
 from .mail import Mailbox
 
@@ -48,15 +48,15 @@ class Client:
     def executor(self, name: str | None = None) -> Job:
         """Begins a job. With a name, it outlives this program, and keeps its results until it is removed."""
         job = self._connection.begin(f"python-{os.urandom(6).hex()}" if name is None else name)
-        return Job(job, owners=self._jobs, is_named=name is not None)
+        return Job(job, self._jobs, is_ours=True, is_named=name is not None)
 
     def attach(self, name: str) -> Job:
         """A job that exists, whoever began it."""
-        return Job(self._connection.attach(name))
+        return Job(self._connection.attach(name), self._jobs)
 
     def submit_file(self, file: str | os.PathLike[str], name: str) -> Job:
         """Submits a job file, and returns once it is saved."""
-        return Job(self._connection.submit_file(name, file))
+        return Job(self._connection.submit_file(name, file), self._jobs)
 
     def mailbox(self, name: str) -> Mailbox:
         return Mailbox(name, self._connection.mailbox(name))
@@ -75,7 +75,10 @@ class Client:
         return to_arrow(self._connection.query(sql))
 
     def close(self) -> None:
-        """Waits for the jobs that it began without a name. Those with one are closed, and run on."""
+        """Waits for the jobs that it began without a name. Those with one are closed, and run on.
+
+        It raises if a task that was submitted through it has not been saved.
+        """
         self._close(is_interrupted=False)
 
     def __enter__(self: Self) -> Self:
@@ -92,12 +95,17 @@ class Client:
 
     def _close(self, is_interrupted: bool) -> None:
         atexit.unregister(self._close_at_exit)
-        jobs = list(self._jobs)
+        jobs, errors = list(self._jobs), []
         try:
             for job in jobs:
-                job._leave(is_interrupted)
+                try:
+                    job._leave(is_interrupted)
+                except Error as error:
+                    errors.append(error)
         except KeyboardInterrupt:
             if not is_interrupted:
                 for job in jobs:
                     job._leave(is_interrupted=True)
             raise
+        if errors:
+            raise errors[0]

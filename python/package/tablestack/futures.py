@@ -29,13 +29,19 @@ class _Unfetched:
     """A large value. Most of those in a graph are wanted only by other tasks."""
 
     def __init__(self, stored: _native.LargeValue) -> None:
-        self._stored: _native.LargeValue | None = stored
+        self._stored: _native.LargeValue | bytes | None = stored
         self._lock = threading.Lock()
 
-    def get(self) -> Any:
+    def fetch(self) -> None:
         with self._lock:
-            if self._stored is not None:
-                self._value, self._stored = pickling.load_value(self._stored.read()), None
+            if isinstance(self._stored, _native.LargeValue):
+                self._stored = self._stored.read()
+
+    def get(self) -> Any:
+        self.fetch()
+        with self._lock:
+            if isinstance(self._stored, bytes):
+                self._value, self._stored = pickling.load_value(self._stored), None
             return self._value
 
 
@@ -193,9 +199,7 @@ class Resolver:
     def fetch_large(self) -> None:
         """Fetches the values that somebody can still ask for, since the job is about to be removed."""
         for value in list(self._large):
-            # One that cannot be loaded fails again for whoever wants it.
-            with contextlib.suppress(Exception, SystemExit):
-                value.get()
+            value.fetch()
 
     def _resolve(self, endings: list[_Ending]) -> None:
         for ending in endings:

@@ -106,14 +106,17 @@ class Submitter:
 class Job(Submitter, concurrent.futures.Executor):
     """Made by `Client.executor`, `Client.attach` or `Client.submit_file`."""
 
-    def __init__(self, job: _native.Job, *, owners: set[Job] | None = None, is_named: bool = True) -> None:
+    def __init__(
+        self, job: _native.Job, in_use: set[Job], *, is_ours: bool = False, is_named: bool = True
+    ) -> None:
+        """It is among `in_use` while its client must see to it at the end: if it is ours, or has been added to."""
         super().__init__(self, DEFAULTS)
-        self._native, self._is_named, self._owners = job, is_named, owners
+        self._native, self._in_use, self._is_ours, self._is_named = job, in_use, is_ours, is_named
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
-        if owners is not None:
-            owners.add(self)
+        if is_ours:
+            in_use.add(self)
 
     @property
     def name(self) -> str:
@@ -146,7 +149,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def completed(self) -> Iterator[Future[Any]]:
         """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
-        self._close_if_ours()
+        self._hand_over()
         follower, seen = self._native.follow(), set()
         while (endings := follower.next()) is not None:
             for ending in endings:
@@ -170,17 +173,16 @@ class Job(Submitter, concurrent.futures.Executor):
         """Lets the job end when its tasks have. From now on, only they can add to it."""
         self._takes_tasks = False
         if self._native.grows and not self._is_closed:
-            try:
-                self.flush()
-            except Error:
-                if self.report().state == "running":
-                    raise
+            self._require_saved()
             self._native.close()
             self._is_closed = True
 
     def wait(self, timeout: float | None = None) -> Report:
         """Waits for the job's end. It closes a job that is ours."""
-        self._close_if_ours()
+        self._hand_over()
+        return self._await_end(timeout)
+
+    def _await_end(self, timeout: float | None = None) -> Report:
         if (report := self._native.wait(timeout)) is None:
             raise TimeoutError(f"job {self.name} is still running")
         self._resolver.finish()
@@ -205,11 +207,11 @@ class Job(Submitter, concurrent.futures.Executor):
         """Frees a job that has ended, with its results. Its files stay."""
         if self.report().state == "running":
             raise Error(f"job {self.name} is running; wait for it, or cancel it")
-        self.wait()
+        self._await_end()
         self._resolver.fetch_large()
         self._native.remove()
         self._is_closed = self._is_removed = True
-        self._disown()
+        self._in_use -= {job for job in list(self._in_use) if job.name == self.name}
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Closes the job, and waits for its end.
@@ -248,7 +250,7 @@ class Job(Submitter, concurrent.futures.Executor):
         # An error here would hide the interruption.
         with contextlib.suppress(Error) if is_interrupted else contextlib.nullcontext():
             if self._is_named:
-                self._close_if_ours()
+                self._hand_over()
                 return
             if is_interrupted and not self._is_removed:
                 self.cancel()
@@ -275,16 +277,30 @@ class Job(Submitter, concurrent.futures.Executor):
             self._conclude(spared)
 
     def _disown(self) -> None:
-        if self._owners is not None:
-            self._owners.discard(self)
+        self._in_use.discard(self)
 
-    def _close_if_ours(self) -> None:
-        if self._owners is not None:
+    def _hand_over(self) -> None:
+        """Leaves the job to the cluster, with all that this program has added."""
+        if self._is_ours:
             self.close()
+        elif self._takes_tasks and not self._is_closed:
+            self._require_saved()
+
+    def _require_saved(self) -> None:
+        """Only a job that was cancelled may lack a task without an error, since it runs none anyway."""
+        try:
+            self.flush()
+        except Error:
+            # Whoever hears of it now need not hear of it again when the client closes.
+            if not self._is_ours:
+                self._disown()
+            if self.report().state != "cancelled":
+                raise
 
     def _open_caller(self) -> Caller:
         if self._is_closed or not self._takes_tasks:
             raise RuntimeError(f"job {self.name} takes no more tasks")
+        self._in_use.add(self)
         return self._caller
 
     def _stem(self, fn: object) -> str:

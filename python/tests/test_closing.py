@@ -1,0 +1,73 @@
+"""A program that is done with a job hears of every task that was not saved, and keeps every result."""
+
+import threading
+
+import pytest
+from helpers import program
+
+import tablestack
+
+ENDS = {
+    "close": lambda client, job: job.close(),
+    "shutdown": lambda client, job: job.shutdown(),
+    "wait": lambda client, job: job.wait(),
+    "completed": lambda client, job: list(job.completed()),
+    "client": lambda client, job: client.close(),
+}
+
+
+@pytest.mark.parametrize("end", ENDS)
+def test_a_task_that_an_ended_job_has_refused_is_an_error(cluster, name, end):
+    client, first = tablestack.Client(), cluster.executor(name)
+    job = client.attach(name)
+    # With the function saved, the next `submit` is one step, which its own refusal cannot overtake.
+    job.submit(abs, 1).result()
+    first.shutdown()
+    job.submit(abs, 1)
+    with pytest.raises(tablestack.Error, match="closed"):
+        ENDS[end](client, job)
+    job.remove()
+    client.close()
+
+
+def test_a_cancelled_job_closes_quietly(cluster, name):
+    first = cluster.executor(name)
+    with cluster.attach(name) as job:
+        job.submit(abs, 1).result()
+        first.cancel()
+        job.submit(abs, 1)
+    assert job.report().state == "cancelled"
+
+
+def test_a_client_that_closes_saves_what_it_added_to_anothers_job(cluster, name):
+    source = """
+        import os, sys, tablestack
+        client = tablestack.Client()
+        client.attach(sys.argv[1]).map(len, [bytes(4000)] * 1000)
+        client.close()
+        os._exit(0)
+    """
+    job = cluster.executor(name)
+    with program(source, name) as process:
+        assert process.communicate() == ("", "")
+    assert job.wait().done == 1000
+
+
+def test_a_job_is_kept_if_a_large_result_cannot_be_fetched(cluster, monkeypatch):
+    class Outage:
+        def __enter__(self):
+            raise tablestack.Unavailable
+
+        def __exit__(self, *_):
+            pass
+
+    executor = cluster.executor()
+    future = executor.submit(bytes, 100_000)
+    assert future.exception() is None
+    future._result._lock = Outage()
+    with pytest.raises(tablestack.Unavailable):
+        executor.shutdown()
+    future._result._lock = threading.Lock()
+    assert cluster.attach(executor.name).report().state == "done"
+    executor.shutdown()
+    assert future.result() == bytes(100_000)
