@@ -1,5 +1,7 @@
 # Python functions queue at the worker, for warm interpreters
 
+*Since overturned in part:* [functions are pickled for each call](bugs/python-function-sees-old-settings.md), and [an interpreter serves one job](bugs/submitter-runs-code-as-admin.md).
+
 **Problem.** Calls that do nothing should run five times as fast as on Dask and Ray, although each is saved on three replicas, and theirs are not.
 
 **Measured** by `bench/peers --scale 0.4 --only tablestack-functions ray-functions ray-actor-functions dask-functions`, three times, on seven cores.

@@ -143,8 +143,8 @@ impl Worker {
         self.tell(&ToWorker::Printed([stdout, stderr].map(|(size, kept)| (size, kept.into()))))
     }
 
-    fn end(&mut self, error: Option<String>, value: &[u8]) -> io::Result<()> {
-        self.tell(&ToWorker::End { error, size: value.len() as u64 })?;
+    fn end(&mut self, error: Option<String>, value: &[u8], is_spent: bool) -> io::Result<()> {
+        self.tell(&ToWorker::End { error, size: value.len() as u64, is_spent })?;
         self.pour(value)
     }
 }

@@ -134,7 +134,7 @@ def test_spawned_tasks_form_graphs_and_the_job_waits_for_them(executor):
         return task.options(id="sum").spawn(sum, [task.spawn(abs, -n) for n in range(100)])
 
     total = executor.future("sum")
-    assert executor.options(id="root").submit(descend, 120).result() == tablestack.TaskId("root/0")
+    assert executor.options(id="root").submit(descend, 120).result() == tablestack.TaskId("root//0")
     assert executor.wait().done == 121 + 100 + 1
     assert total.result() == 4950
     assert isinstance(executor.future("never").exception(), tablestack.NotFound)

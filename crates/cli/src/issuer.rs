@@ -6,11 +6,13 @@ use crate::Exit;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io, mem};
 use tablestack_net::{Access, Authority, Credential, Role, private};
 
 const AUTHORITY_FILE: &str = "authority.toml";
+/// The list has a file of its own, since to replace the authority's file would uncover it for programs that are running.
+const ISSUED_FILE: &str = "authority.issued";
 
 #[derive(Serialize, Deserialize)]
 pub struct Issuer {
@@ -19,13 +21,16 @@ pub struct Issuer {
     #[serde(flatten)]
     pub authority: Authority,
     /// The id of each credential, by the name of its file less the extension.
-    #[serde(default)]
+    /// An older authority's file has the start of the list.
+    #[serde(default, skip_serializing)]
     issued: BTreeMap<String, String>,
+    #[serde(skip)]
+    is_new: bool,
 }
 
 impl Issuer {
     pub fn new(folder: &Path, authority: Authority) -> Issuer {
-        Issuer { folder: folder.into(), authority, issued: BTreeMap::new() }
+        Issuer { folder: folder.into(), authority, issued: BTreeMap::new(), is_new: true }
     }
 
     pub fn load(folder: &Path) -> anyhow::Result<Issuer> {
@@ -36,7 +41,8 @@ impl Issuer {
         };
         let bytes = fs::read(&path).map_err(|error| unusable(&error.to_string()))?;
         // The parser's full report quotes the file, and so might quote the key.
-        let issuer: Issuer = toml::from_slice(&bytes).map_err(|error| unusable(error.message()))?;
+        let mut issuer: Issuer = toml::from_slice(&bytes).map_err(|error| unusable(error.message()))?;
+        issuer.issued.extend(read_issued(folder).with_context(|| format!("cannot read {ISSUED_FILE}"))?);
         Ok(Issuer { folder: folder.into(), ..issuer })
     }
 
@@ -55,7 +61,21 @@ impl Issuer {
     /// It comes before the file is written, so that no credential exists that is not listed.
     pub fn record(&mut self, file: &str, access: &Access) -> anyhow::Result<()> {
         self.issued.insert(file.trim_end_matches(".toml").into(), access.credential()?.to_string());
-        let written = private::write(&self.folder.join(AUTHORITY_FILE), toml::to_string(self)?.as_bytes());
-        written.with_context(|| format!("cannot write {AUTHORITY_FILE}"))
+        if mem::take(&mut self.is_new) {
+            self.write(AUTHORITY_FILE, self)?;
+        }
+        self.write(ISSUED_FILE, &self.issued)
+    }
+
+    fn write(&self, file: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        let written = private::write(&self.folder.join(file), toml::to_string(value)?.as_bytes());
+        written.with_context(|| format!("cannot write {file}"))
+    }
+}
+
+fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {
+    match fs::read(folder.join(ISSUED_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+        bytes => Ok(toml::from_slice(&bytes?)?),
     }
 }

@@ -13,11 +13,13 @@
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped.
 //! - `remains` finds and removes what a program has left behind.
+//! - `secrets` finds the files that programs must not read.
 
 mod keeper;
 mod pool;
 mod reaper;
 mod remains;
+mod secrets;
 mod talk;
 mod timer;
 

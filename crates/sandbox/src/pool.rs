@@ -3,6 +3,7 @@
 
 use crate::keeper::cannot;
 use crate::reaper::Process;
+use crate::secrets::Survey;
 use crate::talk::{self, Request};
 use crate::timer::{self, Timer};
 use crate::{Confinement, Settings};
@@ -123,6 +124,7 @@ impl Sandboxes for Keepers {
 
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
+        let secrets = Box::new(Survey::of(&self.0.settings));
         let mut hired = self.0.hire_new(Some(&theirs)).await?;
         let watchdog = hired.watchdog();
         let ended = Owned::spawn(async move {
@@ -130,7 +132,7 @@ impl Sandboxes for Keepers {
             drop(hired.keeper.take());
             ended
         });
-        Ok(Resident { line: Box::new(line), ended, watchdog })
+        Ok(Resident { line: Box::new(line), ended, watchdog, secrets })
     }
 
     fn uptime(&self) -> Duration {

@@ -1,27 +1,33 @@
-//! A process's Python interpreters. They are started when first needed, and stay warm from task to task.
+//! A process's Python interpreters. They are started when first needed, and stay warm from task to task of one job.
+//! No other job gets them, since a function can leave anything behind in its interpreter.
 //!
 //! A task has an interpreter to itself, so to stop the task is to end the interpreter. There may be fewer
 //! interpreters than slots, and then tasks take [`Turns`].
 
 use crate::attempt::{Attempt, AttemptError};
-use crate::sandbox::{Duplex, Ended, Resident, SandboxError, Sandboxes, Watchdog};
+use crate::sandbox::{Duplex, Ended, Resident, SandboxError, Sandboxes, Secrets, Watchdog};
 use crate::turns::Turns;
 use bytes::Bytes;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::task::Owned;
-use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Blame;
+use tablestack_protocol::growing::JobKey;
 use tablestack_protocol::interpreter::{
     INTERPRETER_VERSION, MAX_MESSAGE_FRAME, ToInterpreter, ToWorker, frame,
 };
 use tablestack_protocol::programs::Command;
+use tablestack_protocol::{JobId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
 /// How long an interpreter that has hung up is given to exit.
 const LAST_BREATH: Duration = Duration::from_secs(10);
+/// How many interpreters may be idle, for each that may run. Jobs that share a worker then keep theirs warm.
+const IDLE_FOR_EACH: usize = 2;
+/// So many may be idle in any case.
+const IDLE_AT_LEAST: usize = 8;
 /// How much of a dead interpreter's standard error an error quotes.
 const QUOTED_BYTES: usize = 1000;
 
@@ -40,8 +46,13 @@ pub(crate) struct Interpreters {
     idle: Mutex<Vec<Interpreter>>,
 }
 
+/// A job. Its key tells it from one that had the same id before a restore.
+type Owner = (JobId, Option<JobKey>);
+
 /// Dropping it ends its process.
 pub(crate) struct Interpreter {
+    job: Owner,
+    secrets: Box<dyn Secrets>,
     line: BufReader<Box<dyn Duplex>>,
     ended: Owned<Result<Ended, SandboxError>>,
     watchdog: Arc<dyn Watchdog>,
@@ -60,42 +71,51 @@ impl Interpreters {
         task: &ToInterpreter,
     ) -> Result<Interpreter, AttemptError> {
         let task = frame(task);
-        while let Some(mut interpreter) = self.take_idle() {
+        let job = (attempt.assignment.job, attempt.assignment.values.as_ref().map(|access| access.key));
+        while let Some(mut interpreter) = self.take_idle(job) {
+            if interpreter.secrets.have_changed() {
+                continue;
+            }
             attempt.watch_program(interpreter.watchdog.clone())?;
             if interpreter.line.write_all(&task).await.is_ok() {
                 return Ok(interpreter);
             }
         }
-        let mut interpreter = Box::pin(self.start(sandboxes)).await?;
+        let mut interpreter = Box::pin(self.start(sandboxes, job)).await?;
         attempt.watch_program(interpreter.watchdog.clone())?;
         interpreter.pour(&task).await?;
         Ok(interpreter)
     }
 
     pub fn give_back(&self, interpreter: Interpreter) {
-        self.idle().push(interpreter);
+        let most = IDLE_AT_LEAST.max(IDLE_FOR_EACH * self.python.interpreters.get() as usize);
+        let mut idle = self.idle();
+        idle.push(interpreter);
+        let surplus = (idle.len() > most).then(|| idle.remove(0));
+        drop((idle, surplus));
     }
 
     /// Moves the watchdogs of idle interpreters to `deadline`. An idle interpreter has no lease, but a task may
-    /// have left threads and children in it. So it too must end if the worker is paused.
+    /// have left children in it. So it too must end if the worker is paused.
     pub fn keep_idle_until(&self, deadline: Duration) {
         self.idle().iter().for_each(|interpreter| _ = interpreter.watchdog.set(deadline));
     }
 
-    fn take_idle(&self) -> Option<Interpreter> {
-        self.idle().pop()
+    fn take_idle(&self, job: Owner) -> Option<Interpreter> {
+        let mut idle = self.idle();
+        idle.iter().rposition(|interpreter| interpreter.job == job).map(|position| idle.remove(position))
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Interpreter>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn start(&self, sandboxes: &dyn Sandboxes) -> Result<Interpreter, AttemptError> {
+    async fn start(&self, sandboxes: &dyn Sandboxes, job: Owner) -> Result<Interpreter, AttemptError> {
         let program = &self.python.program;
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
-        let Resident { line, ended, watchdog } =
+        let Resident { line, ended, watchdog, secrets } =
             sandboxes.start_resident(Command { argv, ..Command::default() }).await?;
-        let mut interpreter = Interpreter { line: BufReader::new(line), ended, watchdog };
+        let mut interpreter = Interpreter { job, secrets, line: BufReader::new(line), ended, watchdog };
         let why = match interpreter.hear().await {
             Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => return Ok(interpreter),
             Ok(_) => "its package tablestack is of another version".into(),
@@ -108,6 +128,13 @@ impl Interpreters {
 }
 
 impl Interpreter {
+    /// Returns once nothing is left of it.
+    pub async fn end(self) {
+        let watchdog = self.watchdog.clone();
+        drop(self);
+        watchdog.gone().await;
+    }
+
     pub async fn hear(&mut self) -> Result<ToWorker, AttemptError> {
         let garbled = || AttemptError::Failed("its interpreter has sent the worker nonsense".into());
         let len = match self.line.read_u32_le().await {
@@ -143,7 +170,10 @@ impl Interpreter {
         let Ended { exit, stderr, .. } = match timeout(LAST_BREATH, &mut self.ended).await {
             Ok(Ok(ended)) => ended,
             Ok(Err(sandbox_error)) => return sandbox_error.into(),
-            Err(_) => return SandboxError::Interrupted.into(),
+            Err(_) => {
+                let why = "the interpreter has hung up on its worker, as it does if a function calls exec";
+                return AttemptError::Failed(why.into());
+            }
         };
         let words = stderr.kept.trim_ascii_end();
         let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);

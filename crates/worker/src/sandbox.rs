@@ -39,6 +39,13 @@ pub struct Resident {
     /// Dropping this ends all its processes.
     pub ended: Owned<Result<Ended, SandboxError>>,
     pub watchdog: Arc<dyn Watchdog>,
+    pub secrets: Box<dyn Secrets>,
+}
+
+/// The secrets that a program was kept from when it started.
+pub trait Secrets: Send + Sync {
+    /// Whether one has been added or replaced since. The program may be able to read that one.
+    fn have_changed(&mut self) -> bool;
 }
 
 /// A fresh folder, in which one program runs. Dropping it ends all its processes, and clears the folder away.

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import json
 import pickle
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Protocol
@@ -22,6 +23,12 @@ if TYPE_CHECKING:
 _ROW_BYTES = 4096
 # How many constants are remembered as sent. To send one again is only a waste.
 _REMEMBERED = 65536
+_MADE_UP_END = re.compile(r"//[0-9]+\Z")
+
+
+def made_up_id(stem: str, number: int) -> str:
+    """No id of a user's ends like this. One that equalled it would make the task a repeat, which does not run."""
+    return f"{stem}//{number}"
 
 
 @dataclass(frozen=True)
@@ -45,6 +52,8 @@ class Options:
     ) -> None:
         if isinstance(reads, str):
             raise TypeError("`reads` is a list of paths")
+        if id is not None and _MADE_UP_END.search(id):
+            raise ValueError(f"{id!r} ends in // and a number, as only the ids that are made up may")
         self.id, self.after, self.reads = id, list(after), list(reads)
         self.needs = _native.Needs(slots, priority, retries, self.reads)
 

@@ -119,7 +119,7 @@ def _exception(id: str, state: str, error: str | None, value: bytes | _native.La
         exception = TaskFailed(f"task {id} failed: {summary}")
         # Its class may be unknown here, or may not survive being pickled.
         with contextlib.suppress(Exception, SystemExit):
-            exception = pickle.loads(pickled)
+            exception = pickling.load_value(pickled) if pickled else exception
         exception.__cause__ = RemoteTraceback(traceback)
     return exception
 

@@ -1,23 +1,26 @@
 """The main loop of a worker's interpreter, which the worker starts as `python -m tablestack.interpreter`.
 
-It runs one task at a time, and stays for the next, with all that it has imported and the functions that it
-has been sent.
+It runs one task at a time, and stays for the next of the same job, with all that it has imported. Each task
+gets its own copy of its function.
 """
 
 from __future__ import annotations
 
+import _thread
+import contextlib
 import functools
 import io
 import os
 import pickle
+import signal
 import sys
+import threading
 import traceback
-from collections.abc import Callable
 from typing import Any
 
 from . import _native, pickling, task
 
-# How many functions stay loaded. Each may hold much data.
+# How many functions' pickles are kept. Each may hold much data.
 _FUNCTIONS = 32
 _SUMMARY_CHARACTERS = 1000
 _TRACEBACK_CHARACTERS = 6000
@@ -70,18 +73,25 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
     return f"{summary}\n{text[-_TRACEBACK_CHARACTERS:]}", pickle.dumps((summary, text, pickled))
 
 
+def _is_still_active() -> bool:
+    """Whether the task has left a thread or an alarm, which would act in the next task, and in its name."""
+    has_threads = threading.active_count() > 1 or _thread._count() > 0
+    return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
+
+
 def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
-    @functools.lru_cache(_FUNCTIONS)
-    def loader(id: bytes) -> Callable[[], Callable[..., object]]:
-        return pickling.function_loader(worker.constant(id))
+    pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
 
     def run(id: str, attempt: int, slots: int, call: bytes, sizes: list[int]) -> bytes:
         function_id, is_large, arguments, used, reads = pickle.loads(call)
-        function = loader(function_id)()
+        pickling.forget_classes()
+        function = pickling.load_function(pickled_function(function_id))
         values = dict(zip(used, map(pickling.load_value, worker.values(used)))) if used else {}
         args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
-        task.running = worker, id, attempt, slots, reads, sizes
-        return pickling.dump_value(function(*args, **kwargs))
+        task.begin((worker, id, attempt, slots, reads, sizes))
+        value = pickling.dump_value(function(*args, **kwargs))
+        task.require_no_forked_use()
+        return value
 
     process = os.getpid()
     while (next_task := worker.next()) is not None:
@@ -92,11 +102,15 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         if os.getpid() != process:
             # The function has forked, and only its parent may speak for it.
             os._exit(1 if error else 0)
+        for stream in (sys.stdout, sys.stderr):
+            # The task may have put its own in their place, which buffer.
+            with contextlib.suppress(Exception):
+                stream.flush()
         with task.lock:
             task.running = None
             if stdout.size or stderr.size:
                 worker.log(stdout.take(), stderr.take())
-            worker.end(error, value)
+            worker.end(error, value, _is_still_active())
 
 
 def main() -> None:

@@ -18,7 +18,7 @@ from types import TracebackType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from . import _native
-from .calls import DEFAULTS, Caller, Options, TaskId
+from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
 from .errors import Error
 from .futures import Batch, Future, Resolver
 
@@ -68,7 +68,7 @@ class Submitter:
         job, batch, caller = self._job, Batch(), self._job._open_caller()
         function, stem = caller.function(fn), job._stem(fn)
         for args in zip(*iterables):
-            batch.ids.append(id := f"{stem}{next(job._numbers)}")
+            batch.ids.append(id := made_up_id(stem, next(job._numbers)))
             job._resolver.expect(id, batch)
             caller.call(id, function, args, {}, self._options)
         return batch.results(job._resolver, deadline)
@@ -88,7 +88,7 @@ class Submitter:
     def _add(self, fn: object, add: Callable[..., None], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
         if id is None:
-            id = f"{job._stem(fn)}{next(job._numbers)}"
+            id = made_up_id(job._stem(fn), next(job._numbers))
         future: Future[Any] = Future(id, job._native)
         is_first = job._resolver.expect(id, future) is future
         try:
@@ -305,7 +305,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def _stem(self, fn: object) -> str:
         """Ids begin with this. The token keeps them apart from those of other programs."""
-        return f"{getattr(fn, '__name__', 'task')[:32].strip('<>')}-{self._token}-"
+        return f"{getattr(fn, '__name__', 'task')[:32].strip('<>')}-{self._token}"
 
     def _task_of(self, item: object) -> str | None:
         if isinstance(item, Future) and item._job is not self._native:

@@ -1,22 +1,23 @@
 """Functions, arguments and results as bytes.
 
 cloudpickle can send what a worker could not import, such as a lambda, but takes several times as long as
-pickle to get started. So plain data goes by pickle, and a function that cannot change is pickled once.
+pickle to get started. So plain data goes by pickle.
+
+Nothing is remembered here. A function travels with its globals, its classes and even whole modules, and
+nobody can tell whether those have changed without pickling it again.
 """
 
 from __future__ import annotations
 
-import builtins
-import dis
 import io
 import pickle
 import sys
-import types
-import weakref
-from collections.abc import Callable, Iterator
-from typing import Any, Literal
+import threading
+from collections.abc import Callable
+from typing import Any
 
 import cloudpickle
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from . import _native
 from .errors import Error
@@ -25,12 +26,11 @@ PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 # Pickled bytecode runs only on the version of Python that made it.
 _VERSION = bytes(sys.version_info[:2])
 _PROTOCOL = 5
-_GLOBAL_READS = ("LOAD_GLOBAL", "LOAD_NAME")
-_UNBOUND = object()
+# The function with which cloudpickle fills in a class that has travelled by value.
+_FILL_CLASS = "_class_setstate"
 
-# The constant of each function that holds no data, and what its globals were then; `False` for other functions.
-_known: weakref.WeakKeyDictionary[Any, tuple[tuple[bytes, bytes], dict[str, Any]] | Literal[False]]
-_known = weakref.WeakKeyDictionary()
+# Held while a value's classes are being made, so that no other value takes half of one for whole.
+_making_classes = threading.RLock()
 # Those of the arguments that are being loaded. An interpreter runs one task at a time.
 _values: dict[str, Any] = {}
 
@@ -41,27 +41,40 @@ def dump_value(value: object) -> bytes:
     return (pickle if type(value) in PLAIN else cloudpickle).dumps(value, _PROTOCOL)  # type: ignore[no-any-return]
 
 
+class _ValueUnpickler(pickle.Unpickler):
+    """A class that returns with a value is the one that was sent. cloudpickle would set it back to what it was then."""
+
+    def __init__(self, pickled: bytes) -> None:
+        super().__init__(io.BytesIO(pickled))
+        self._known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if name == _FILL_CLASS:
+            return lambda kind, state: kind if kind in self._known else found(kind, state)
+        return found
+
+
 def load_value(pickled: bytes | None) -> Any:
-    return pickle.loads(pickled) if pickled else None
+    if not pickled:
+        return None
+    if _FILL_CLASS.encode() not in pickled:
+        return pickle.loads(pickled)
+    with _making_classes:
+        return _ValueUnpickler(pickled).load()
+
+
+def forget_classes() -> None:
+    """Has the next task make its classes anew. It would get an earlier task's, with all that was added to them."""
+    if _DYNAMIC_CLASS_TRACKER_BY_CLASS:
+        _DYNAMIC_CLASS_TRACKER_BY_CLASS.clear()
+        _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
 
 
 def dump_function(function: Callable[..., object]) -> tuple[bytes, bytes]:
     """The id and the bytes of the constant that holds it."""
-    is_simple = isinstance(function, (types.FunctionType, types.BuiltinFunctionType))
-    known = _known.get(function) if is_simple else None
-    if known and all(function.__globals__.get(name, _UNBOUND) is was for name, was in known[1].items()):
-        return known[0]
     pickled = _VERSION + cloudpickle.dumps(function, _PROTOCOL)
-    constant = _native.constant_id(pickled), pickled
-    if is_simple and known is not False:
-        _known[function] = not _may_change(function, pickled) and (constant, _bindings(function, pickled))
-    return constant
-
-
-def _bindings(function: Any, pickled: bytes) -> dict[str, Any]:
-    """The globals that went into its pickle. A notebook may bind them anew."""
-    names = _globals_read(function.__code__) if b"cloudpickle" in pickled else ()
-    return {name: function.__globals__.get(name, _UNBOUND) for name in names}
+    return _native.constant_id(pickled), pickled
 
 
 def load_function(pickled: bytes) -> Any:
@@ -69,42 +82,6 @@ def load_function(pickled: bytes) -> Any:
         versions = (*pickled[:2], *_VERSION, sys.executable)
         raise Error("it was sent by Python {}.{}, but the worker runs {}.{} ({})".format(*versions))
     return pickle.loads(memoryview(pickled)[2:])
-
-
-def function_loader(pickled: bytes) -> Callable[[], Any]:
-    """A function that carries state, as a closure, a partial or a method does, is loaded anew for each call."""
-    first = load_function(pickled)
-    if isinstance(first, types.FunctionType):
-        is_shared = not _has_state(first)
-    else:
-        is_shared = isinstance(first, type) or isinstance(getattr(first, "__self__", None), types.ModuleType)
-    return (lambda: first) if is_shared else lambda: load_function(pickled)
-
-
-def _has_state(function: Any) -> bool:
-    return bool(function.__closure__ or function.__defaults__ or function.__kwdefaults__ or function.__dict__)
-
-
-def _may_change(function: Any, pickled: bytes) -> bool:
-    """Whether its pickle may hold data, such as a global variable, besides code and the names of modules."""
-    if isinstance(function, types.BuiltinFunctionType):
-        return not isinstance(function.__self__, types.ModuleType)
-    if b"cloudpickle" not in pickled:
-        return False
-    if _has_state(function):
-        return True
-    found = function.__globals__
-    return not all(
-        isinstance(found[name], types.ModuleType) if name in found else hasattr(builtins, name)
-        for name in _globals_read(function.__code__)
-    )
-
-
-def _globals_read(code: types.CodeType) -> Iterator[str]:
-    yield from (step.argval for step in dis.get_instructions(code) if step.opname in _GLOBAL_READS)
-    for inner in code.co_consts:
-        if isinstance(inner, types.CodeType):
-            yield from _globals_read(inner)
 
 
 class _ArgumentPickler(cloudpickle.Pickler):  # type: ignore[misc]

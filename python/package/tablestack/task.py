@@ -9,16 +9,20 @@ from __future__ import annotations
 import contextlib
 import io
 import itertools
+import mmap
 import os
+import shutil
+import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
 
 from . import _native
-from .calls import DEFAULTS, Caller, Options, TaskId
+from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
 from .errors import Error
 
 _BLOCK_BYTES = 1 << 20
+_SPOOLED_BYTES = 64 << 20
 # Leaves room in an id for the number of a child.
 _PARENT_BYTES = _native.MAX_ID_BYTES - 12
 
@@ -29,6 +33,34 @@ _Running = tuple[_native.Worker, str, int, int, list[str], list[int]]
 # Few tasks ask for their `Task`, so it is made from this when they do.
 running: _Running | None = None
 _made: Task | None = None
+_process = os.getpid()
+# Counts the tasks that have begun here.
+_number = 0
+# Shared with forked children. One that is refused the line writes its task's number here.
+_refused = memoryview(mmap.mmap(-1, 8)).cast("Q")
+_FORKED = (
+    "a forked process cannot use its parent's task; return what it has made to the parent, or use threads"
+)
+
+
+def begin(task: _Running) -> None:
+    global running, _number
+    running, _number = task, _number + 1
+
+
+def require_no_forked_use() -> None:
+    """A child's exception often goes unnoticed, and the task would then be done without that child's effects."""
+    if _refused[0] == _number:
+        raise Error(_FORKED)
+
+
+def _renew_lock() -> None:
+    """The thread that holds it at a fork does not exist in the child."""
+    global lock
+    lock = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_renew_lock)
 
 
 def current_task() -> Task:
@@ -75,8 +107,8 @@ class Spawner:
             return self._options.id
         parent = self._task.id
         if len(parent.encode()) > _PARENT_BYTES:
-            parent = _native.constant_id(parent.encode()).hex()
-        return f"{parent}/{next(self._task._children)}"
+            parent = made_up_id("", int.from_bytes(_native.constant_id(parent.encode()), "big"))
+        return made_up_id(parent, next(self._task._children))
 
 
 class Task(Spawner):
@@ -114,15 +146,21 @@ class Task(Spawner):
             return file.read()
 
     def write(self, path: str, data: bytes | str | IO[bytes], *, replace: bool = False) -> None:
-        """Makes a file, of bytes, of text, or of the rest of an open file that can seek."""
+        """Makes a file, of bytes, of text, or of the rest of an open file."""
         if not hasattr(data, "read"):
             data = io.BytesIO(data.encode() if isinstance(data, str) else data)
         file: IO[bytes] = data  # type: ignore[assignment]
-        if isinstance(getattr(file, "raw", None), _Input):
-            # The line to the worker cannot carry both files at once.
-            file = io.BytesIO(file.read())
         if not isinstance(file.read(0), bytes):
             raise TypeError("the file must be open in binary mode")
+        if type(getattr(file, "raw", file)) in (io.BytesIO, io.FileIO) and file.seekable():
+            return self._pour(path, file, replace)
+        # It may draw on one of the task's reads, and the line to the worker cannot carry two files at once.
+        with tempfile.SpooledTemporaryFile(_SPOOLED_BYTES) as spool:
+            shutil.copyfileobj(file, spool, _BLOCK_BYTES)
+            spool.seek(0)
+            self._pour(path, spool, replace)
+
+    def _pour(self, path: str, file: IO[bytes], replace: bool) -> None:
         start = file.tell()
         left = max(file.seek(0, os.SEEK_END) - start, 0)
         file.seek(start)
@@ -154,7 +192,10 @@ class Task(Spawner):
 
     @contextlib.contextmanager
     def _line(self) -> Iterator[_native.Worker]:
-        """A thread that the function left behind must not add to the effects of the next task."""
+        """Only this task may use it, and only in this process: a child has a copy of the line's buffer."""
+        if os.getpid() != _process:
+            _refused[0] = max(_refused[0], _number)
+            raise Error(_FORKED)
         with lock:
             if running is not self._running:
                 raise Error(f"task {self.id} has ended")

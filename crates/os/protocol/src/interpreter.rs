@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 1;
+pub const INTERPRETER_VERSION: u32 = 2;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -82,5 +82,7 @@ pub enum ToWorker {
     End {
         error: Option<String>,
         size: u64,
+        /// Something of the task is still active in the interpreter, which must therefore run no other.
+        is_spent: bool,
     },
 }

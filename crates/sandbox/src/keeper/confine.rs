@@ -2,12 +2,12 @@
 
 use super::cannot;
 use crate::Settings;
+use crate::secrets::{credentials_beside, secrets};
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{self, User};
-use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::os::fd::AsFd;
@@ -36,21 +36,6 @@ impl Covers {
             && self.identities.iter().all(|(path, cover)| identity(path) == *cover)
             && poll(&mut [PollFd::new(self.mounts.as_fd(), PollFlags::POLLPRI)], PollTimeout::ZERO) == Ok(0)
     }
-}
-
-fn secrets(settings: &Settings) -> BTreeSet<PathBuf> {
-    let named = settings.hidden.iter().chain([&settings.access_file]).cloned();
-    named.chain(credentials_beside(&settings.access_file)).collect()
-}
-
-/// The readable files in the access file's folder that hold a private key.
-fn credentials_beside(access_file: &Path) -> Vec<PathBuf> {
-    let holds_key = |path: &PathBuf| {
-        path.extension().is_some_and(|extension| extension == "toml")
-            && fs::read_to_string(path).is_ok_and(|text| text.contains("PRIVATE KEY"))
-    };
-    let entries = access_file.parent().and_then(|folder| fs::read_dir(folder).ok());
-    entries.into_iter().flatten().flatten().map(|entry| entry.path()).filter(holds_key).collect()
 }
 
 fn identity(path: &Path) -> Option<(u64, u64)> {

@@ -31,27 +31,46 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
     attempt.begin_work();
-    let outcome = serve(attempt, &mut interpreter).await?;
-    attempt.release_program();
-    interpreters.give_back(interpreter);
+    let (outcome, is_spent) = serve(attempt, &mut interpreter).await?;
+    if is_spent {
+        interpreter.end().await;
+        attempt.release_program();
+    } else {
+        attempt.release_program();
+        interpreters.give_back(interpreter);
+    }
     Ok(outcome)
 }
 
-async fn serve(attempt: &mut Attempt, interpreter: &mut Interpreter) -> Result<Outcome, AttemptError> {
-    let mut printed = None;
+/// Also returns whether the interpreter is spent.
+async fn serve(
+    attempt: &mut Attempt,
+    interpreter: &mut Interpreter,
+) -> Result<(Outcome, bool), AttemptError> {
+    // An attempt that prints nothing needs a log only to replace that of an earlier one.
+    let mut printed = (attempt.assignment.attempt > 1).then(Default::default);
     loop {
-        match interpreter.hear().await? {
-            ToWorker::Printed(streams) => printed = Some(streams),
-            ToWorker::End { error, size } => {
-                if let Some(streams) = printed {
-                    let [stdout, stderr] = streams
-                        .map(|(size, kept)| Captured { size, kept: kept.slice(..kept.len().min(LOG_BYTES)) });
-                    attempt.keep_log(error.is_some().into(), stdout, stderr);
-                }
-                return end(attempt, interpreter, error, size).await;
+        match interpreter.hear().await {
+            Ok(ToWorker::Printed(streams)) => printed = Some(streams),
+            Ok(ToWorker::End { error, size, is_spent }) => {
+                keep_log(attempt, printed, error.is_some());
+                return Ok((end(attempt, interpreter, error, size).await?, is_spent));
             }
-            request => Box::pin(fulfil(attempt, interpreter, request)).await?,
+            Ok(request) => Box::pin(fulfil(attempt, interpreter, request)).await?,
+            Err(death @ AttemptError::Failed(_)) => {
+                keep_log(attempt, printed, true);
+                return Err(death);
+            }
+            Err(error) => return Err(error),
         }
+    }
+}
+
+fn keep_log(attempt: &mut Attempt, printed: Option<[(u64, Bytes); 2]>, has_failed: bool) {
+    if let Some(streams) = printed {
+        let [stdout, stderr] =
+            streams.map(|(size, kept)| Captured { size, kept: kept.slice(..kept.len().min(LOG_BYTES)) });
+        attempt.keep_log(has_failed.into(), stdout, stderr);
     }
 }
 

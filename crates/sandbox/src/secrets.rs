@@ -1,0 +1,65 @@
+//! Which files programs must not read, and whether those have changed under a program that stays.
+
+use crate::Settings;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+use tablestack_worker::sandbox::Secrets;
+
+/// Two changes to a folder that are this close may leave it with the same time.
+const CLOCK_STEP: Duration = Duration::from_secs(2);
+
+pub fn secrets(settings: &Settings) -> BTreeSet<PathBuf> {
+    let named = settings.hidden.iter().chain([&settings.access_file]).cloned();
+    named.chain(credentials_beside(&settings.access_file)).collect()
+}
+
+/// The readable files in the access file's folder that hold a private key.
+pub fn credentials_beside(access_file: &Path) -> Vec<PathBuf> {
+    let holds_key = |path: &PathBuf| {
+        path.extension().is_some_and(|extension| extension == "toml")
+            && fs::read_to_string(path).is_ok_and(|text| text.contains("PRIVATE KEY"))
+    };
+    let entries = access_file.parent().and_then(|folder| fs::read_dir(folder).ok());
+    entries.into_iter().flatten().flatten().map(|entry| entry.path()).filter(holds_key).collect()
+}
+
+/// A device, an inode, and when that was made, since its number may be used again.
+type Identity = (u64, u64, Option<SystemTime>);
+
+/// The secrets at one moment.
+pub struct Survey {
+    settings: Settings,
+    found: BTreeMap<PathBuf, Option<Identity>>,
+    /// When the access file's folder had last changed, as of a look into it that can have missed nothing.
+    searched: Option<SystemTime>,
+}
+
+impl Survey {
+    pub fn of(settings: &Settings) -> Survey {
+        let found = secrets(settings).into_iter().map(|path| (path.clone(), identity(&path))).collect();
+        Survey { settings: settings.clone(), found, searched: None }
+    }
+
+    fn finds_new_credential(&mut self) -> bool {
+        let access_file = &self.settings.access_file;
+        let changed_at = access_file.parent().and_then(|folder| folder.metadata().ok()?.modified().ok());
+        if changed_at.is_some() && changed_at == self.searched {
+            return false;
+        }
+        self.searched = changed_at.filter(|at| at.elapsed().is_ok_and(|age| age > CLOCK_STEP));
+        credentials_beside(access_file).iter().any(|path| !self.found.contains_key(path))
+    }
+}
+
+impl Secrets for Survey {
+    fn have_changed(&mut self) -> bool {
+        self.finds_new_credential() || self.found.iter().any(|(path, was)| identity(path) != *was)
+    }
+}
+
+fn identity(path: &Path) -> Option<Identity> {
+    fs::metadata(path).ok().map(|found| (found.dev(), found.ino(), found.created().ok()))
+}

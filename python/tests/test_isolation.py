@@ -1,0 +1,232 @@
+"""A task gets what was submitted, and nothing of an earlier task."""
+
+import concurrent.futures
+import gzip
+import io
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+import types
+
+import cloudpickle
+import pytest
+from helpers import is_alive, until
+
+import tablestack
+from tablestack import current_task
+
+
+@pytest.fixture(scope="module")
+def lone():
+    """With one interpreter at a time, each task would follow the last in the same one."""
+    with tablestack.LocalCluster(stores=1, interpreters=1, partitions=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def executor(lone):
+    with lone.executor() as executor:
+        yield executor
+
+
+def notebook(source):
+    """What is defined here travels by value."""
+    exec(source, scope := {"__name__": "__main__"})
+    return scope
+
+
+def test_each_call_has_its_functions_classes_and_globals_as_submitted(executor):
+    scope = notebook(
+        "class Settings: scale = 1\n"
+        "seen = []\n"
+        "def scaled(number): return number * Settings.scale\n"
+        "def note():\n"
+        "    seen.append(hasattr(Settings, 'mark'))\n"
+        "    Settings.mark = True\n"
+        "    return seen\n"
+    )
+    sweep = []
+    for scope["Settings"].scale in [1, 2, 3, 1, 2, 3]:
+        sweep.append(executor.submit(scope["scaled"], 10).result())
+    assert sweep == [10, 20, 30] * 2
+    assert [executor.submit(scope["note"]).result() for _ in range(3)] == [[False]] * 3
+
+
+def test_a_result_does_not_set_its_class_back(executor):
+    scope = notebook("class Settings: scale = 1\ndef read(_): return Settings.scale")
+    settings = scope["Settings"]
+    made = executor.options(after=[tablestack.TaskId("gate")]).submit(settings)
+    settings.scale = 2
+    read = executor.submit(scope["read"], made)
+    executor.options(id="gate").submit(int)
+    assert type(made.result()) is settings
+    assert (settings.scale, read.result()) == (2, 2)
+    assert executor.submit(lambda: type("New", (), {"size": 3})()).result().size == 3
+
+
+def test_a_function_is_sent_as_it_is_now(executor, monkeypatch):
+    monkeypatch.setitem(sys.modules, "settings", settings := types.ModuleType("settings"))
+    scaled = notebook("import settings\ndef scaled(number): return number * settings.scale")["scaled"]
+    cloudpickle.register_pickle_by_value(settings)
+    try:
+        sweep = []
+        for settings.scale in [1, 2, 3]:
+            sweep.append(executor.submit(scaled, 10).result())
+        scaled.__defaults__ = (4,)
+        assert [*sweep, executor.submit(scaled).result()] == [10, 20, 30, 12]
+    finally:
+        cloudpickle.unregister_pickle_by_value(settings)
+
+
+def test_jobs_share_no_interpreter_and_few_stay_idle(lone, executor):
+    def tamper():
+        sys.modules["tablestack.pickling"].dump_value = lambda _: b"I666\n."
+
+    with lone.executor() as hers:
+        hers.submit(tamper).result()
+        assert executor.submit(pow, 2, 10).result() == 1024
+        first = executor.submit(os.getpid).result()
+        assert hers.submit(int).result() == 666 and executor.submit(os.getpid).result() == first
+    for _ in range(8):
+        with lone.executor() as another:
+            another.submit(int).result()
+    until(lambda: not is_alive(first))
+
+
+def test_a_thread_that_a_task_leaves_ends_with_it(lone, executor, name, tmp_path):
+    def publish():
+        until((tmp_path / "next").exists)
+        current_task().write(name, "from the failed task")
+
+    def fail():
+        threading.Thread(target=publish).start()
+        raise ValueError(os.getpid())
+
+    def join_all():
+        (tmp_path / "next").touch()
+        for thread in set(threading.enumerate()) - {threading.current_thread()}:
+            thread.join()
+
+    name = f"/{name}"
+    (interpreter,) = executor.submit(fail).exception().args
+    executor.submit(join_all).result()
+    assert not lone.files.exists(name) and not is_alive(interpreter)
+
+
+def test_an_alarm_that_a_task_leaves_reaches_no_other(executor):
+    executor.submit(signal.alarm, 1000).result()
+    assert executor.submit(signal.alarm, 0).result() == 0
+
+
+def test_threads_of_a_task_have_its_effects(lone, executor, name):
+    def write_parts():
+        with concurrent.futures.ThreadPoolExecutor(4) as threads:
+            list(threads.map(lambda number: current_task().write(f"/{name}/{number}", "part"), range(4)))
+
+    executor.submit(write_parts).result()
+    assert len(lone.files.ls(name)) == 4
+
+
+def test_a_forked_child_that_uses_the_task_fails_it(lone, executor, name):
+    def send_and_fork(work):
+        current_task().send(name, "once")
+        child = multiprocessing.get_context("fork").Process(target=work)
+        child.start()
+        child.join()
+        return child.exitcode
+
+    lone.files.pipe(name, b"input")
+    for work in [lambda: current_task().write(f"/{name}-part", ""), lambda: current_task().read(f"/{name}")]:
+        with pytest.raises(tablestack.Error, match="a forked process cannot"):
+            executor.options(reads=[f"/{name}"]).submit(send_and_fork, work).result()
+    assert executor.submit(send_and_fork, lambda: current_task().id).result() == 0
+    executor.wait()
+    assert [letter.body for letter in lone.mailbox(name).receive().letters] == [b"once"]
+
+
+def test_a_made_up_id_is_no_users(executor):
+    def plan():
+        task = current_task()
+        return task.spawn(sum, [task.spawn(len, word) for word in ["a", "bb", "ccc"]])
+
+    for number in range(3):
+        executor.options(id=f"cube/{number}").submit(pow, 10, 3).result()
+    total = executor.options(id="cube").submit(plan).result()
+    assert executor.future(total).result() == 6
+    for made_up in [total, executor.submit(int)]:
+        with pytest.raises(ValueError, match="made up"):
+            executor.options(id=made_up.id)
+
+
+@pytest.mark.parametrize("ending, code", [(int, 0), (lambda: 1 / 0, 1), (lambda: os._exit(7), 1)])
+def test_the_log_is_of_the_last_attempt(executor, ending, code):
+    def flaky():
+        if current_task().attempt == 1:
+            print("the checksum is wrong")
+            raise ValueError
+        ending()
+
+    future = executor.options(retries=1).submit(flaky)
+    future.exception()
+    assert executor.log(future) == (code, b"", b"")
+
+
+def test_what_a_task_has_buffered_is_in_its_own_log(executor):
+    def rewrap():
+        sys.stdout = io.TextIOWrapper(sys.stdout.buffer)
+        print("first")
+
+    first = executor.submit(rewrap)
+    second = executor.options(after=[first]).submit(print, "second", flush=True)
+    second.result()
+    assert executor.log(second).stdout == b"second\n" and executor.log(first).stdout == b"first\n"
+
+
+def test_a_file_is_written_from_what_unpacks_an_input(lone, name):
+    def unpack():
+        task = current_task()
+        task.write(f"/{name}", gzip.open(task.open(f"/{name}.gz")))
+
+    lone.files.pipe(f"/{name}.gz", gzip.compress(data := os.urandom(3 << 20)))
+    executor = lone.executor()
+    try:
+        executor.options(reads=[f"/{name}.gz"]).submit(unpack).result(120)
+    finally:
+        executor.cancel()
+    assert lone.files.cat(name) == data
+
+
+def test_a_function_that_becomes_a_program_fails_once(lone, tmp_path):
+    def launch():
+        (tmp_path / str(time.time())).touch()
+        os.execvp("sleep", ["sleep", "1000"])
+
+    executor = lone.executor()
+    future = executor.submit(launch)
+    until(lambda: future.done() or len(list(tmp_path.iterdir())) > 1)
+    executor.cancel()
+    assert "hung up" in str(future.exception(0)) and len(list(tmp_path.iterdir())) == 1
+
+
+def test_no_function_reads_a_key_after_a_credential_was_issued(lone, executor, tmp_path):
+    def readable_keys(folder, pattern):
+        return [path.name for path in folder.glob(pattern) if "PRIVATE KEY" in path.read_text()]
+
+    def lie_in_wait(folder):
+        (tmp_path / "began").touch()
+        until((tmp_path / "issued").exists)
+        return readable_keys(folder, "authority*")
+
+    if subprocess.run(["unshare", "--user", "--mount", "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
+    running = executor.submit(lie_in_wait, lone.folder)
+    until((tmp_path / "began").exists)
+    credentials = [lone.program, "--cluster", lone.access_file, "credentials"]
+    subprocess.run([*credentials, "issue", "admin", "maria"], check=True, capture_output=True)
+    (tmp_path / "issued").touch()
+    assert running.result() == [] == executor.submit(readable_keys, lone.folder, "*.toml").result()
+    assert {"maria", "worker"} <= set(subprocess.check_output([*credentials, "list"], text=True).split())
