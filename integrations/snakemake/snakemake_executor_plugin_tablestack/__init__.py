@@ -8,6 +8,7 @@ Tablestack job, a *batch*, and one query a second follows all of them.
 import os
 import secrets
 import shlex
+import time
 from dataclasses import dataclass, field
 from typing import Optional
 
@@ -19,6 +20,8 @@ from snakemake_interface_executor_plugins.settings import CommonSettings, Execut
 from .cluster import Cluster, Unavailable
 
 SECONDS_BETWEEN_QUERIES = 1
+# A query may be refused for a while, as when all sessions are taken, or for good, as when the credential is revoked.
+SECONDS_OF_REFUSALS = 600
 UNFINISHED = ("waiting", "ready", "running")
 
 
@@ -55,6 +58,7 @@ class Executor(RemoteExecutor):
         # during every check, and lacks a batch that is being submitted.
         self.unfinished: dict[str, set[str]] = {}
         self.widest = 1
+        self.refused_since: Optional[float] = None
         self.next_seconds_between_status_checks = SECONDS_BETWEEN_QUERIES
 
     def get_job_exec_prefix(self, job):
@@ -102,7 +106,7 @@ class Executor(RemoteExecutor):
             return
         try:
             [row] = self.cluster.query("select coalesce(max(slots), 0) as slots from workers")
-        except Unavailable:
+        except WorkflowError:
             return
         self.widest = max(slots, row["slots"])
         if slots > row["slots"]:
@@ -112,11 +116,7 @@ class Executor(RemoteExecutor):
             )
 
     async def check_active_jobs(self, active_jobs):
-        try:
-            rows = self.look_up({info.aux["batch"] for info in active_jobs})
-        except Unavailable as outage:
-            self.logger.warning(f"{outage}; trying again")
-            rows = None
+        rows = self.try_to_look_up({info.aux["batch"] for info in active_jobs})
         for info in active_jobs:
             batch, task = info.aux["batch"], info.aux["id"]
             row = None if rows is None else rows.get((batch, task), {"state": "removed", "error": None})
@@ -128,6 +128,19 @@ class Executor(RemoteExecutor):
                 self.report_job_success(info)
             else:
                 self.report_job_error(info, msg=self.explain(batch, task, row))
+
+    def try_to_look_up(self, batches: set[str]) -> Optional[dict]:
+        try:
+            rows = self.look_up(batches)
+        except WorkflowError as error:
+            if isinstance(error, Unavailable) or self.refused_since is None:
+                self.refused_since = time.monotonic()
+            if time.monotonic() - self.refused_since > SECONDS_OF_REFUSALS:
+                raise
+            self.logger.warning(f"{error}; trying again")
+            return None
+        self.refused_since = None
+        return rows
 
     def look_up(self, batches: set[str]) -> dict:
         if not batches:
@@ -150,3 +163,10 @@ class Executor(RemoteExecutor):
                 self.cluster.cancel(batch)
             except WorkflowError as error:
                 self.logger.warning(f"{batch} was not cancelled: {error}")
+            self.unfinished[batch].clear()
+
+    def shutdown(self):
+        """After an error of the executor's, Snakemake cancels nothing. Its next run would have a rule twice at once."""
+        if not self.workflow.remote_execution_settings.immediate_submit:
+            self.cancel_jobs([])
+        super().shutdown()

@@ -166,3 +166,35 @@ def test_a_job_that_an_operator_cancels_fails_the_workflow(lab):
     lab.run("tablestack", "job", "cancel", "last")
     assert snakemake.wait(DEADLINE) == 1
     assert "was cancelled" in lab.log()
+
+
+def with_queries_that(lab, misbehave):
+    """A flag for a `tablestack` that runs this shell command in place of a query, while the file `trouble` is there."""
+    program = lab.work / "program"
+    program.write_text(f'#!/bin/sh\ncase "$*" in *sql) [ -e trouble ] && {{ {misbehave}; }}; esac\nexec tablestack "$@"\n')
+    program.chmod(0o755)
+    return f"--tablestack-program={program}"
+
+
+def test_a_workflow_outlasts_queries_that_are_refused(lab):
+    snakefile = """
+        rule wide:
+            output: "out"
+            threads: 2
+            shell: "echo once >> starts; touch {output}"
+    """
+    (lab.work / "trouble").touch()
+    snakemake = lab.start(snakefile, with_queries_that(lab, "echo too many sessions >&2; exit 1"))
+    eventually(lambda: lab.log().count("too many sessions; trying again") >= 2 or snakemake.poll() is not None)
+    (lab.work / "trouble").unlink()
+    assert snakemake.wait(DEADLINE) == 0
+    assert (lab.work / "starts").read_text() == "once\n"
+
+
+def test_a_workflow_that_gives_up_leaves_no_rule_running(lab):
+    snakemake = lab.start(ENDLESS, with_queries_that(lab, "echo nonsense; exit 0"))
+    eventually((lab.work / "started").exists)
+    eventually(lambda: "waits for a worker with as many slots" in lab.log())
+    (lab.work / "trouble").touch()
+    assert snakemake.wait(DEADLINE) == 1
+    assert lab.query("select state from tasks") == [("cancelled",), ("cancelled",)]
