@@ -14,9 +14,12 @@ pub struct Process {
 
 /// Kills the living processes that are `wanted`. Returns whether there were any.
 pub fn kill_all(wanted: impl Fn(&Process) -> bool) -> bool {
+    living().filter(wanted).filter(|process| kill(process.id, Signal::SIGKILL).is_ok()).count() > 0
+}
+
+pub fn living() -> impl Iterator<Item = Process> {
     let names = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.file_name());
-    let processes = names.filter_map(|name| describe(name.to_str()?.parse().ok()?));
-    processes.filter(wanted).filter(|process| kill(process.id, Signal::SIGKILL).is_ok()).count() > 0
+    names.filter_map(|name| describe(name.to_str()?.parse().ok()?))
 }
 
 fn describe(id: i32) -> Option<Process> {

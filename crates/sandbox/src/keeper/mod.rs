@@ -5,6 +5,7 @@ mod capture;
 mod confine;
 mod folder;
 mod program;
+mod writers;
 
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings};
@@ -154,6 +155,9 @@ impl Keeper {
             .custom_flags(OFlag::O_NONBLOCK.bits())
             .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
+            Ok((found, _)) if self.watch.unfinished.contains(&found) => Err(SandboxError::Failed(format!(
+                "the program exited with code 0, but a process that it left was still writing the output {name:?}; have it wait for that"
+            ))),
             Ok((found, file)) if found.is_file() => Ok((file, found.len())),
             Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(SandboxError::Failed(format!(

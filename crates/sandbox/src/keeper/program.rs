@@ -6,6 +6,7 @@
 use super::alarms::{Alarms, SNOOZE};
 use super::capture::Capture;
 use super::folder::is_full;
+use super::writers::Unfinished;
 use super::{Line, cannot};
 use crate::remains::kill_all;
 use nix::errno::Errno;
@@ -37,6 +38,8 @@ pub struct Watch {
     timer: OwnedFd,
     alarms: Alarms,
     buffer: Vec<u8>,
+    /// What was still being written when the last program exited.
+    pub unfinished: Unfinished,
 }
 
 struct Stream {
@@ -49,7 +52,13 @@ impl Watch {
     pub fn new(timer: OwnedFd) -> io::Result<Watch> {
         let (deaths, handler) = UnixStream::pair()?;
         signal_hook::low_level::pipe::register(signal_hook::consts::SIGCHLD, handler)?;
-        Ok(Watch { deaths, timer, alarms: Alarms::new()?, buffer: vec![0; PIPE_BYTES] })
+        Ok(Watch {
+            deaths,
+            timer,
+            alarms: Alarms::new()?,
+            buffer: vec![0; PIPE_BYTES],
+            unfinished: Unfinished::default(),
+        })
     }
 
     pub fn run(
@@ -69,6 +78,8 @@ impl Watch {
             .map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() });
         let deadline = command.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let exit = self.follow(program, deadline, &mut streams, line);
+        let has_left_some = matches!(exit, Ok(Exit::Code(0))) && wait(WaitOptions::NOHANG).is_ok();
+        self.unfinished = if has_left_some { Unfinished::left_by(program) } else { Unfinished::default() };
         end_tree(program);
         self.alarms.switch_off();
         let exit = exit?;

@@ -5,6 +5,7 @@ mod credentials;
 mod leases;
 pub mod pipeline;
 mod trees;
+mod writers;
 
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};

@@ -1,0 +1,13 @@
+# A task was done with an output that was still being written
+
+**How it showed.** `clients/exec-done-with-unfinished-output`: `… | tee >(sort -n > sorted)` was done with 0 of 2,000,000 lines.
+
+**Cause.** When the program exits, the keeper kills what it has left, and then read the outputs as they were.
+
+**Fix.** If anything is left, the keeper first stops it, and notes the files that it has open for writing. An output among those fails the attempt.
+
+**Test.** `crates/cli/tests/cluster/programs/writers.rs`.
+
+**Cost.** A look through `/proc`, only when a program leaves a process. A program that leaves a daemon whose log is an output now fails.
+
+**Open.** A process that does not have the output open at that moment, such as a loop of `echo >> out`, cannot be told from an idle daemon.
