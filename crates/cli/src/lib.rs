@@ -27,6 +27,7 @@ pub use global::Global;
 
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 use tablestack_protocol::FORMAT_VERSION;
@@ -54,7 +55,7 @@ pub fn main() -> ExitCode {
     let CommandLine { global, command } = CommandLine::parse();
     logs::start();
     raise_open_files_limit();
-    exit::report(command.run(&global))
+    exit::report(command.run(&global).and_then(|()| Ok(output::Stdout.flush()?)))
 }
 
 /// Runs a command's asynchronous part, on as many threads as there are cores.

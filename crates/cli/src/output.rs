@@ -1,28 +1,40 @@
-//! Standard output. When its reader has left, as `head` does, the process ends quietly.
+//! Standard output. When its reader has left, as `head` does, the process ends quietly, with the code of one that
+//! `SIGPIPE` has killed. It has not done all that it was asked, and may have been about to fail.
 
 use indicatif::HumanCount;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use tablestack_protocol::Time;
+
+const READER_HAS_LEFT: i32 = 141;
 
 /// Standard output, for streams of data. Wrap it in a `BufWriter` if the writes are small.
 pub struct Stdout;
 
 impl Write for Stdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        leave_if_closed(io::stdout().write(bytes))
+        insist(|| io::stdout().write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        leave_if_closed(io::stdout().flush())
+        insist(|| io::stdout().flush())
     }
 }
 
-fn leave_if_closed<T>(outcome: io::Result<T>) -> io::Result<T> {
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
-        outcome => outcome,
+/// Whoever shares the output, as ssh and Node.js do, may have told it not to block. This waits all the same.
+fn insist<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match write() {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(READER_HAS_LEFT),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                // Whatever has gone wrong, the next write will tell.
+                let _ = poll(&mut [PollFd::new(io::stdout().as_fd(), PollFlags::POLLOUT)], PollTimeout::NONE);
+            }
+            outcome => return outcome,
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Printing the answers to queries as they stream in.
 
 use crate::output::Stdout;
-use serde_json::Value;
+use serde_json::{Number, Value};
+use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
 use tablestack_sql::client::{Column, ColumnKind, Piece};
 
@@ -52,7 +53,12 @@ impl Printer {
 
     pub fn take(&mut self, piece: Piece) -> io::Result<()> {
         match piece {
-            Piece::Columns(columns) => (self.columns, self.printed) = (Some(columns), 0),
+            Piece::Columns(mut columns) => {
+                if self.format == Format::Json {
+                    make_names_unique(&mut columns);
+                }
+                (self.columns, self.printed) = (Some(columns), 0);
+            }
             Piece::Row(row) => {
                 self.waiting.push(row);
                 if self.waiting.len() == ROWS_MEASURED {
@@ -140,14 +146,25 @@ fn comma_separated(row: &Row) -> String {
     row.iter().map(field).collect::<Vec<_>>().join(",")
 }
 
+/// Of two members of one name, a reader of JSON keeps one. So the second `state` becomes `state_2`.
+fn make_names_unique(columns: &mut [Column]) {
+    let mut taken: HashSet<String> = columns.iter().map(|column| column.name.clone()).collect();
+    let mut seen = HashSet::new();
+    for column in columns.iter_mut().filter(|column| !seen.insert(column.name.clone())) {
+        let mut names = (2..).map(|number| format!("{}_{number}", column.name));
+        column.name = names.find(|name| taken.insert(name.clone())).unwrap_or_default();
+    }
+}
+
 /// Its members keep the order of the columns.
 fn object(row: Row, columns: &[Column]) -> String {
     let member = |(cell, column): (Option<String>, &Column)| {
         let value = match (cell, column.kind) {
-            (None, _) => Value::Null,
-            (Some(text), ColumnKind::Boolean) => Value::Bool(text == "t"),
-            (Some(text), ColumnKind::Number) => text.parse().map_or(Value::String(text), Value::Number),
-            (Some(text), ColumnKind::Other) => Value::String(text),
+            (None, _) => "null".into(),
+            (Some(text), ColumnKind::Boolean) => (text == "t").to_string(),
+            // As it is, since it may have more digits than a float.
+            (Some(text), ColumnKind::Number) if text.parse::<Number>().is_ok() => text,
+            (Some(text), _) => Value::String(text).to_string(),
         };
         format!("{}:{value}", Value::from(column.name.as_str()))
     };

@@ -100,6 +100,11 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             ]
         except NotADirectoryError:
             found = [self.info(path)]
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                raise
+            # Another directory has taken its place. `walk` and `find` would take the error for an empty one.
+            return self.ls(path, detail)
         return found if detail else [details["name"] for details in found]
 
     def modified(self, path: str) -> datetime:

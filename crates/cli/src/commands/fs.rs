@@ -175,7 +175,7 @@ async fn list(files: Files<'_>, path: &Path, long: bool, json: bool) -> anyhow::
     };
     if node.is_directory() {
         let directory = path.as_str().trim_end_matches('/');
-        let mut entries = pin!(files.list_directory(node.inode));
+        let mut entries = pin!(files.list(path).await?);
         while let Some(entry) = entries.try_next().await? {
             print(Description::new(format!("{directory}/{}", entry.name), &entry.node))?;
         }

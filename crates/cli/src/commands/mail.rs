@@ -3,8 +3,8 @@
 use crate::output::{self, Stdout};
 use crate::{Global, block_on};
 use anyhow::bail;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
-use std::borrow::Cow;
 use std::io::{Read, Write};
 use tablestack_client::mail::{Letter, Mailbox};
 use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
@@ -45,7 +45,10 @@ enum Verb {
 struct Printed<'a> {
     sender: &'a str,
     seq: u64,
-    body: Cow<'a, str>,
+    /// Null unless it is UTF-8.
+    body: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    body_base64: Option<String>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
@@ -87,7 +90,9 @@ async fn receive(mailbox: &Mailbox, limit: u32, global: &Global) -> anyhow::Resu
 fn print(letters: &[Letter], global: &Global) -> anyhow::Result<()> {
     for Letter { sender, seq, body } in letters {
         if global.json {
-            output::json(&Printed { sender, seq: *seq, body: String::from_utf8_lossy(body) })?;
+            let text = str::from_utf8(body).ok();
+            let body_base64 = text.is_none().then(|| BASE64_STANDARD.encode(body));
+            output::json(&Printed { sender, seq: *seq, body: text, body_base64 })?;
         } else {
             Stdout.write_all(body)?;
             output::line("")?;

@@ -64,7 +64,7 @@ impl Console {
         let (started, only_reads) = (Instant::now(), !words.any(|word| word.eq_ignore_ascii_case("call")));
         loop {
             let mut printer = Printer::new(self.format);
-            match self.run(statements, &mut printer).await {
+            match self.run(statements, &mut printer).await? {
                 Err(Error::Broken(_))
                     if only_reads && !printer.has_printed() && started.elapsed() < self.patience => {}
                 outcome => return outcome.map_err(with_exit),
@@ -90,7 +90,7 @@ impl Console {
             if line.is_none() || is_complete(&text) {
                 let (statements, mut printer) = (std::mem::take(&mut text), Printer::new(self.format));
                 tokio::select! {
-                    outcome = self.run(&statements, &mut printer) => match outcome {
+                    outcome = self.run(&statements, &mut printer) => match outcome? {
                         Err(error) if is_prompt => eprintln!("error: {error}"),
                         outcome => outcome.map_err(with_exit)?,
                     },
@@ -103,13 +103,13 @@ impl Console {
         }
     }
 
-    /// The connection is kept only if its answer has been read to the end.
-    async fn run(&mut self, statements: &str, printer: &mut Printer) -> Result<(), Error> {
-        let mut client = match self.client.take() {
-            Some(client) => client,
-            None => Client::connect(&self.access, self.patience).await?,
+    /// The connection is kept only if its answer has been read to the end. The outer error is the output's, which no
+    /// other store would mend.
+    async fn run(&mut self, statements: &str, printer: &mut Printer) -> io::Result<Result<(), Error>> {
+        let mut client = match self.send(statements).await {
+            Ok(client) => client,
+            Err(error) => return Ok(Err(error)),
         };
-        client.send(statements).await?;
         let silent = || {
             Error::Unreachable(format!(
                 "nothing came for {:?}; a long query needs a longer --timeout",
@@ -117,15 +117,24 @@ impl Console {
             ))
         };
         loop {
-            match timeout(self.patience, client.next()).await.map_err(|_| silent())? {
+            match timeout(self.patience, client.next()).await.unwrap_or_else(|_| Err(silent())) {
                 Ok(Some(piece)) => printer.take(piece)?,
                 ended @ (Ok(None) | Err(Error::Statement { .. })) => {
                     self.client = Some(client).filter(Client::is_open);
-                    return ended.map(drop);
+                    return Ok(ended.map(drop));
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Ok(Err(error)),
             }
         }
+    }
+
+    async fn send(&mut self, statements: &str) -> Result<Client, Error> {
+        let mut client = match self.client.take() {
+            Some(client) => client,
+            None => Client::connect(&self.access, self.patience).await?,
+        };
+        client.send(statements).await?;
+        Ok(client)
     }
 }
 

@@ -14,6 +14,7 @@ mod membership;
 mod mount;
 mod nodes;
 mod outage;
+mod output;
 mod process;
 mod programs;
 mod progress;

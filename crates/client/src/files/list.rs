@@ -2,7 +2,8 @@
 //!
 //! A busy directory's names are spread over several partitions, so this merges a page from each. A
 //! listing is not a snapshot: it has every name that was there throughout, once, and may or may not have
-//! those that came or went meanwhile.
+//! those that came or went meanwhile. A directory that is deleted loses its names a few at a time, so a listing by
+//! path fails if that has begun.
 
 use super::Files;
 use crate::{Client, Error, Result};
@@ -24,12 +25,18 @@ impl<'a> Files<'a> {
         if !node.is_directory() {
             return Err(Error::refused(FileError::NotADirectory(path.to_string())));
         }
-        Ok(self.list_directory(node.inode))
+        Ok(self.merge(node.inode, Some(path.clone())))
     }
 
-    /// Lists a directory that a [`stat`](Files::stat) or another listing has found.
+    /// Lists a directory that a [`stat`](Files::stat) or another listing has found. If it is deleted meanwhile,
+    /// the listing just ends.
     pub fn list_directory(self, directory: Inode) -> impl Stream<Item = Result<Entry>> + use<'a> {
-        let merge = Merge { client: self.0, directory, cursors: vec![Cursor::new(directory.maker(), None)] };
+        self.merge(directory, None)
+    }
+
+    fn merge(self, directory: Inode, path: Option<Path>) -> impl Stream<Item = Result<Entry>> + use<'a> {
+        let merge =
+            Merge { client: self.0, directory, path, cursors: vec![Cursor::new(directory.maker(), None)] };
         let batches = stream::try_unfold(merge, |mut merge| async move {
             Ok::<_, Error>(merge.next_batch().await?.map(|batch| (batch, merge)))
         });
@@ -40,6 +47,7 @@ impl<'a> Files<'a> {
 struct Merge<'a> {
     client: &'a Client,
     directory: Inode,
+    path: Option<Path>,
     cursors: Vec<Cursor>,
 }
 
@@ -48,6 +56,8 @@ struct Cursor {
     partition: PartitionId,
     after: Option<Name>,
     more: bool,
+    /// Whether the directory was there when all of the last page had been read. Only its maker can tell.
+    is_vouched_for: bool,
     /// Read, but not yet handed out.
     entries: Vec<Entry>,
 }
@@ -66,6 +76,10 @@ impl Merge<'_> {
             self.refill().await?;
         }
 
+        if self.cursors.iter().all(|cursor| !cursor.more) {
+            self.require_whole().await?;
+        }
+
         // Beyond this name, some partition may have names that it has not told yet.
         let unfinished = self.cursors.iter().filter(|cursor| cursor.more);
         let horizon = unfinished.map(|cursor| cursor.after.clone().unwrap_or_default()).min();
@@ -77,6 +91,21 @@ impl Merge<'_> {
         }
         batch.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(Some(batch))
+    }
+
+    /// Comes after the last page. The maker frees its names first, so if it has not begun, no page has lacked one.
+    async fn require_whole(&self) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        if matches!(&self.cursors[..], [maker] if maker.is_vouched_for) {
+            return Ok(());
+        }
+        let look = List { directory: self.directory, after: None, limit: 1 };
+        let is_gone = self.client.read(self.directory.maker(), look).await?.is_gone;
+        // After an unsafe recovery, a maker may not know a directory that still has its name.
+        if is_gone && self.client.files().stat(path).await?.inode != self.directory {
+            return Err(Error::refused(FileError::Changed(path.to_string())));
+        }
+        Ok(())
     }
 
     /// Reads another page for each cursor that has few entries left. Returns the partitions that the directory is
@@ -91,7 +120,7 @@ impl Merge<'_> {
 
 impl Cursor {
     fn new(partition: PartitionId, after: Option<Name>) -> Cursor {
-        Cursor { partition, after, more: true, entries: Vec::new() }
+        Cursor { partition, after, more: true, is_vouched_for: false, entries: Vec::new() }
     }
 
     async fn advance(&mut self, client: &Client, directory: Inode) -> Result<Option<Vec<PartitionId>>> {
@@ -102,6 +131,7 @@ impl Cursor {
 
         let on_loan = page.names.iter().filter(|(_, node)| node.is_none());
         let ops: Vec<_> = on_loan.map(|(name, _)| FileOp::Peek { directory, name: name.clone() }).collect();
+        self.is_vouched_for = !page.is_gone && ops.is_empty();
         let peeked = if ops.is_empty() {
             Vec::new()
         } else {

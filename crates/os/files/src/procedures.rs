@@ -12,7 +12,7 @@ use tablestack_protocol::files::{FileMisuse, FileOp, List, Listing, Node, Transa
 use tablestack_protocol::limits::{LIGHT_WEIGHT, PAGE_ROWS, PARKED_CHANGES_WEIGHT, PARKED_LOOKUPS_WEIGHT};
 use tablestack_protocol::procedure::CallId;
 use tablestack_protocol::procedures::weight_of_ops;
-use tablestack_protocol::{Refusal, ensure};
+use tablestack_protocol::{Inode, Refusal, ensure};
 
 impl Run<Files> for Transact {
     fn run(self, files: &mut Files, txn: &mut Txn) -> Result<Vec<Option<Node>>, Refusal> {
@@ -88,7 +88,7 @@ fn has_room_for_lookup(parked: ParkedCalls, weight: usize) -> bool {
 }
 
 impl Query<Files> for List {
-    fn answer(&self, files: &Files, _: &System) -> Result<Listing, Refusal> {
+    fn answer(&self, files: &Files, system: &System) -> Result<Listing, Refusal> {
         let limit = (self.limit as usize).clamp(1, PAGE_ROWS);
         let after = Key { directory: self.directory, name: self.after.clone().unwrap_or_default() };
         let here = in_directory(files.names.entries(), &after).map(|(key, node)| (key, Some(node)));
@@ -102,6 +102,9 @@ impl Query<Files> for List {
         names.sort_by(|left, right| left.0.cmp(&right.0));
         let more = names.len() > limit;
         names.truncate(limit);
-        Ok(Listing { names, more, spread: files.spreads.get(&self.directory).cloned() })
+        let spread = files.spreads.get(&self.directory).cloned();
+        let is_known =
+            self.directory == Inode::ROOT || spread.is_some() || files.visits.contains(&self.directory);
+        Ok(Listing { names, more, is_gone: self.directory.maker() == system.here() && !is_known, spread })
     }
 }

@@ -192,6 +192,8 @@ pub struct Listing {
     /// A name without a node is on loan to another partition: [`FileOp::Peek`] tells what it is.
     pub names: Vec<(Name, Option<Node>)>,
     pub more: bool,
+    /// Only the directory's maker says so: it has been deleted, and its names are being freed.
+    pub is_gone: bool,
     pub spread: Option<Arc<Spread>>,
 }
 
