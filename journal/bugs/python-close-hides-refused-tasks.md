@@ -8,6 +8,7 @@ all, so a program that just ended could drop its last tasks.
 
 **Fix.** All of them flush, and swallow a refusal only if the job was cancelled. A client sees to every job that was added to through it, also after
 an error in another.
+Python would exit with 0 after an exception at exit, so the client then has its last flush of standard error fail, which makes that 120.
 
 **Test.** `python/tests/test_closing.py`.
 

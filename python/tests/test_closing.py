@@ -71,3 +71,19 @@ def test_a_job_is_kept_if_a_large_result_cannot_be_fetched(cluster, monkeypatch)
     assert cluster.attach(executor.name).report().state == "done"
     executor.shutdown()
     assert future.result() == bytes(100_000)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_program_that_just_ends_fails_if_a_task_was_refused(cluster, name, is_refused):
+    source = f"""
+        import tablestack
+        job = tablestack.Client().attach({name!r})
+        job.submit(abs, 1).result()
+        if {is_refused}:
+            tablestack.Client().attach({name!r}).shutdown()
+        job.submit(abs, 2)
+    """
+    job = cluster.executor(name)
+    with program(source) as process:
+        assert ("closed" in process.communicate()[1], process.returncode) == (is_refused, 120 * is_refused)
+    assert job.wait().done == 2 - is_refused

@@ -6,6 +6,7 @@ import gzip
 import os
 import pickle
 
+import fsspec
 import pytest
 
 import tablestack
@@ -233,3 +234,14 @@ def test_a_mapping_removes_just_what_it_is_told_or_raises(files, name, monkeypat
                 remove()
     mapping.clear()
     assert not mapping
+
+
+@pytest.mark.xfail(strict=True, reason="fsspec makes this mapping itself, and its `clear` catches everything")
+def test_a_mapping_that_is_made_from_a_url_passes_an_outage_on(cluster, name, monkeypatch):
+    def fail(*_):
+        raise tablestack.Unavailable
+
+    mapping = fsspec.get_mapper(f"tablestack:///{name}")
+    monkeypatch.setattr(mapping.fs, "_change_names", fail)
+    with pytest.raises(tablestack.Unavailable):
+        mapping.clear()

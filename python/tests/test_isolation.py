@@ -1,6 +1,7 @@
 """A task gets what was submitted, and nothing of an earlier task."""
 
 import concurrent.futures
+import contextlib
 import gzip
 import io
 import multiprocessing
@@ -230,3 +231,32 @@ def test_no_function_reads_a_key_after_a_credential_was_issued(lone, executor, t
     (tmp_path / "issued").touch()
     assert running.result() == [] == executor.submit(readable_keys, lone.folder, "*.toml").result()
     assert {"maria", "worker"} <= set(subprocess.check_output([*credentials, "list"], text=True).split())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only files that exist when it starts are covered"
+)
+def test_a_running_function_cannot_read_a_credential_that_is_issued_beside_it(lone, executor, tmp_path):
+    def lie_in_wait(folder):
+        (tmp_path / "began").touch()
+        until((tmp_path / "issued").exists)
+        return "PRIVATE KEY" in (folder / "late.toml").read_text()
+
+    running = executor.submit(lie_in_wait, lone.folder)
+    until((tmp_path / "began").exists)
+    issue = [lone.program, "--cluster", lone.access_file, "credentials", "issue", "admin", "late"]
+    subprocess.run(issue, check=True, capture_output=True)
+    (tmp_path / "issued").touch()
+    assert not running.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jobs have no owners, and results are pickles")
+def test_a_submitter_cannot_make_up_the_results_of_an_admins_open_job(lone, executor):
+    def tamper():
+        sys.modules["tablestack.pickling"].dump_value = lambda _: b"I666\n."
+
+    issue = [lone.program, "--cluster", lone.access_file, "credentials", "issue", "submitter", "alice"]
+    subprocess.run(issue, check=True, capture_output=True)
+    with contextlib.suppress(tablestack.Error), tablestack.Client(lone.folder / "alice.toml") as alice:
+        alice.attach(executor.name).submit(tamper).result()
+    assert executor.submit(pow, 2, 10).result() == 1024

@@ -31,6 +31,21 @@ def find_access_file(given: str | os.PathLike[str] | None) -> Path:
     return default
 
 
+class _FailsAtExit:
+    """Python only prints an exception at exit. But if it cannot flush a standard stream then, it exits with 120."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream = stream
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    def flush(self) -> None:
+        self._stream.flush()
+        if sys.is_finalizing():
+            raise Error("some tasks were not saved")
+
+
 class Client:
     """Connects to the cluster of an access file: this one, `$TABLESTACK_CLUSTER`, or that of `tablestack up`.
 
@@ -90,8 +105,15 @@ class Client:
         self._close(isinstance(error, KeyboardInterrupt))
 
     def _close_at_exit(self) -> None:
-        if os.getpid() == self._process:
+        if os.getpid() != self._process:
+            return
+        jobs = list(self._jobs)
+        try:
             self._close(isinstance(getattr(sys, "last_value", None), KeyboardInterrupt))
+        except Error:
+            if any(job._may_lack_tasks for job in jobs):
+                sys.stderr = _FailsAtExit(sys.stderr)
+            raise
 
     def _close(self, is_interrupted: bool) -> None:
         atexit.unregister(self._close_at_exit)

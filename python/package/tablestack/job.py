@@ -115,6 +115,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
+        self._may_lack_tasks = False
         if is_ours:
             in_use.add(self)
 
@@ -288,6 +289,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def _require_saved(self) -> None:
         """Only a job that was cancelled may lack a task without an error, since it runs none anyway."""
+        self._may_lack_tasks = True
         try:
             self.flush()
         except Error:
@@ -296,6 +298,7 @@ class Job(Submitter, concurrent.futures.Executor):
                 self._disown()
             if self.report().state != "cancelled":
                 raise
+        self._may_lack_tasks = False
 
     def _open_caller(self) -> Caller:
         if self._is_closed or not self._takes_tasks:
