@@ -10,6 +10,6 @@ saved by its finalizer, and a failure to save was only printed.
 **Fix.** A file's own `__exit__` decides by its own exception. A compressed file closes the file under it. After a failed write, `close` raises.
 
 **Test.** `python/tests/test_files.py`: `a_block_that_raises_leaves_the_old_file_whatever_wraps_it`. `python/tests/test_files_together.py`:
-`closing_a_compressed_file_saves_it_or_raises`, `a_block_that_ends_well`.
+`closing_a_compressed_file_saves_it_or_raises`, `a_report_of_a_failing_block`.
 
 **Cost.** None. A file that is never closed is still saved when it is collected, as Python's own are: `json.dump(x, files.open(…))` relies on that.

@@ -1,7 +1,9 @@
 """What fsspec would do in several steps, with another client in between."""
 
 import concurrent.futures
+import contextlib
 import errno
+import gc
 import gzip
 import os
 import pickle
@@ -191,18 +193,43 @@ def test_closing_a_compressed_file_saves_it_or_raises(files, name, compression):
         file.write("text")
 
 
-def test_a_block_that_ends_well_saves_its_file_while_another_fails(files, name):
-    class Reporter:
-        def __enter__(self):
-            self.report = files.open(name, "wb")
+@pytest.mark.parametrize(
+    "mode, compression", [("wb", None), ("w", None), ("a", None), ("w", "gzip"), ("wb", "zip")]
+)
+def test_a_report_of_a_failing_block_is_saved_or_refused(files, name, mode, compression):
+    @contextlib.contextmanager
+    def reporting(close):
+        report = files.open(name, mode, compression=compression)
+        try:
+            yield
+        finally:
+            report.write(b"it failed" if "b" in mode else "it failed")
+            close(report)
 
-        def __exit__(self, *_):
-            with self.report:
-                self.report.write(b"it failed")
+    def by_with(report):
+        with report:
+            pass
 
-    with pytest.raises(KeyError), Reporter():
+    with pytest.raises(OSError, match="not saved") as caught, reporting(lambda report: report.close()):
         raise KeyError
-    assert files.cat(name) == b"it failed"
+    assert isinstance(caught.value.__context__, KeyError) and not files.exists(name)
+    with pytest.raises(KeyError), reporting(by_with):
+        raise KeyError
+    assert files.read_text(name, compression=compression) == "it failed"
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+def test_a_file_that_is_given_up_makes_no_other_error(files, name, compression):
+    files.pipe(name, b"old")
+    with pytest.raises(KeyError), files.open(name, "w", compression=compression) as file:
+        file.write("half")
+        raise KeyError
+    with pytest.raises(LookupError):
+        files.open(name, "w", compression=compression, encoding="no such")
+    del file
+    gc.collect()
+    assert files.cat(name) == b"old"
 
 
 def test_a_reader_never_goes_on_in_another_version(files, name):

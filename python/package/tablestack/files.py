@@ -27,7 +27,7 @@ from fsspec.spec import AbstractFileSystem
 from . import _native
 from .client import find_access_file
 from .errors import Error
-from .open_files import Compressed, File, Transaction, details_of, lineage, pieces_of
+from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
 
 # How many names one transaction moves or removes.
 _NAMES_AT_ONCE = 1000
@@ -295,7 +295,16 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         compression: str | None = None,
         **options: Any,
     ) -> Any:
-        if compression is None or "r" in mode or "b" not in mode:
+        if "r" not in mode and "b" not in mode:
+            text = {key: options.pop(key) for key in ("encoding", "errors", "newline") if key in options}
+            binary = mode.replace("t", "") + "b"
+            file = self.open(path, binary, block_size, cache_options, compression, **options)
+            try:
+                return Text(file, **text)
+            except BaseException:
+                file.end_block(file, has_raised=True)
+                raise
+        if compression is None or "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
         compress = compr[get_compression(str(path), compression)]
         file = self.open(path, mode, block_size, cache_options, **options)

@@ -18,6 +18,7 @@ import time
 import traceback
 from collections.abc import Iterator
 from pathlib import PurePosixPath
+from types import FrameType
 from typing import IO, TYPE_CHECKING, Any
 
 import fsspec.transaction
@@ -46,10 +47,20 @@ def pieces_of(reader: _native.Reader) -> Iterator[bytes]:
         yield reader.read(start, start + _PIECE_BYTES)
 
 
-def _is_leaving_a_block() -> bool:
-    """Whether this call comes from a `with` block that has raised, and not from a handler that means to save."""
-    frames = (frame for frame, _ in traceback.walk_stack(None))
-    return any(dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START" for frame in frames)
+def _frames_since_a_failed_block() -> list[FrameType] | None:
+    """The calls that lead here from a `with` block that has raised, if this comes from one."""
+    frames: list[FrameType] = []
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START":
+            return frames
+        frames.append(frame)
+    return None
+
+
+def _is_a_librarys(frame: FrameType) -> bool:
+    package = frame.f_globals.get("__name__", "").partition(".")[0]
+    is_installed = f"-packages{os.sep}" in frame.f_code.co_filename
+    return is_installed or package in sys.stdlib_module_names or package in ("fsspec", "tablestack")
 
 
 class File(AbstractBufferedFile):  # type: ignore[misc]
@@ -57,6 +68,8 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         self._writer: _native.Writer | None = None
         self._spool: IO[bytes] | None = None
         self._has_failed = False
+        # Known once the file's own `with` block has ended.
+        self._block_has_raised: bool | None = None
         self._handled_at_open = sys.exc_info()[1]
         if mode == "rb":
             self._reader = fs._connection.open(path)
@@ -76,6 +89,8 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         return self._reader.read(start, end)
 
     def flush(self, force: bool = False) -> None:
+        if self._block_has_raised:
+            return
         if self._has_failed:
             raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
         try:
@@ -143,28 +158,52 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
             yield piece
 
     def close(self) -> None:
-        """What others wrap around a file only closes it, also when its block has raised."""
-        is_failing = sys.exc_info()[1] not in (None, self._handled_at_open)
-        self.end_block(has_raised=is_failing and _is_leaving_a_block())
+        """A library's wrapper only closes the file, also when its block has raised. That saves nothing.
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self.end_block(has_raised=kind is not None)
-
-    def end_block(self, has_raised: bool) -> None:
-        """A block that raises leaves no half of a file."""
-        if has_raised and self.writable():
+        The program's own `__exit__` may be such a wrapper, or may mean to save a report of the failure. It gets an error.
+        """
+        is_in_doubt = self._block_has_raised is None and sys.exc_info()[1] not in (
+            None,
+            self._handled_at_open,
+        )
+        if self.writable() and self._block_has_raised:
             self.discard()
+        elif self.writable() and is_in_doubt and (frames := _frames_since_a_failed_block()) is not None:
+            self.discard()
+            if not all(map(_is_a_librarys, frames)):
+                why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
+                raise OSError(errno.ECANCELED, why, self.path)
         try:
             super().close()
         finally:
             self._writer = None
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.end_block(self, has_raised=kind is not None)
+
+    def end_block(self, outermost: io.IOBase, has_raised: bool) -> None:
+        """Closes this file by what is wrapped around it. A block that raises leaves no half of a file."""
+        self._block_has_raised = has_raised
+        outermost.close()
+
+
+class Text(io.TextIOWrapper):
+    def __init__(self, buffer: File | Compressed, **options: Any) -> None:
+        super().__init__(buffer, **options)  # type: ignore[arg-type]
+        self._end_block = buffer.end_block
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._end_block(self, has_raised=kind is not None)
 
 
 class Compressed(io.BufferedIOBase):
     """Most compressors leave their file open. It would be saved only by its finalizer, whose errors nobody sees."""
 
     def __init__(self, compressor: IO[bytes], file: File) -> None:
-        self._compressor, self._file = compressor, file
+        self._compressor, self._file, self.end_block = compressor, file, file.end_block
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self.end_block(self, has_raised=kind is not None)
 
     def writable(self) -> bool:
         return True
