@@ -34,6 +34,12 @@ def parameters_and_types(connection):
     typed = "select 1::int2, 2, 3::int8, -12345.060, 0.00001, 0::numeric, date '1999-02-03', interval '-1 day 2 s'"
     assert connection.execute(typed, binary=True).fetchone() == connection.execute(typed).fetchone()
     assert connection.execute("select %s / 4, 1 + %s", [Decimal("0.1"), "2"]).fetchone() == (Decimal("0.025"), 3)
+    exact = Decimal("9007199254740993.25")
+    assert connection.execute("select %s + 0", [exact]).fetchone() == (exact,)
+    # A statement is described before its parameters are known.
+    connection.pgconn.prepare(b"part", b"select date_part($1, now()), extract(year from $2::date)")
+    described, sent = connection.pgconn.describe_prepared(b"part"), connection.pgconn.exec_prepared(b"part", [b"epoch", b"2001-02-03"])
+    assert [described.ftype(0), described.ftype(1)] == [sent.ftype(0), sent.ftype(1)] == [701, 1700]
     [(_, plan)] = connection.execute("explain select state from tasks where job = %s and id = %s", ["night", "stuck"])
     assert "id=stuck" in plan, plan
     assert sum(1 for _ in connection.cursor().stream("select * from generate_series(1, 30000)")) == 30000
@@ -61,6 +67,11 @@ def cursors(url):
         cursor.execute("select id from tasks where job = %s order by id", ["night"])
         assert cursor.fetchmany(2) == [("align",), ("broken",)]
         assert len(list(cursor)) == 6
+    with psycopg.connect(url) as connection, connection.cursor("rows", binary=True) as cursor:
+        cursor.execute("select n * 10000000, n = 1, 'x' from generate_series(1::int8, 3) n")
+        assert cursor.fetchone() == (10_000_000, True, "x")
+        assert connection.execute("fetch 1 from rows").fetchall() == [(20_000_000, False, "x")]
+        assert cursor.fetchall() == [(30_000_000, False, "x")]
 
 
 def cancelling(connection):

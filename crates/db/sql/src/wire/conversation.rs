@@ -154,26 +154,27 @@ impl Conversation {
     }
 
     async fn execute(&mut self, portal: &mut Portal, limit: Option<usize>) -> Result<()> {
-        let end = portal.execute(&mut self.session, limit, &mut self.outgoing).await?;
+        let formats = portal.formats.clone();
+        let end = portal.execute(&mut self.session, limit, &formats, &mut self.outgoing).await?;
         match portal.command() {
             Some(Statement::Deallocate(name)) => self.portals.deallocate(name.as_deref()),
             Some(Statement::Commit | Statement::Rollback) => self.portals.close_all(),
             Some(Statement::Declare { cursor, query }) => {
                 self.portals.declare(cursor, self.session.plan(Statement::Query(query.clone())).await?)?
             }
-            Some(Statement::Fetch { cursor, rows }) => return self.fetch(cursor, *rows).await,
+            Some(Statement::Fetch { cursor, rows }) => return self.fetch(cursor, *rows, &formats).await,
             Some(Statement::Close(cursor)) => drop(self.portals.take(cursor)?),
             _ => {}
         }
         self.outgoing.send(end.message()).await
     }
 
-    async fn fetch(&mut self, cursor: &str, limit: Option<usize>) -> Result<()> {
+    async fn fetch(&mut self, cursor: &str, limit: Option<usize>, formats: &[i16]) -> Result<()> {
         let mut portal = self.portals.take(cursor)?;
         if portal.command().is_some() {
             return Err(Error::Invalid(format!("{cursor} is not a query")));
         }
-        let end = portal.execute(&mut self.session, limit, &mut self.outgoing).await?;
+        let end = portal.execute(&mut self.session, limit, formats, &mut self.outgoing).await?;
         self.portals.put_back(cursor.into(), portal);
         let sent = if let End::Rows { sent, .. } = end { sent } else { 0 };
         self.outgoing.send(Told::CommandComplete(CommandComplete::new(format!("FETCH {sent}")))).await

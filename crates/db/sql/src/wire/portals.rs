@@ -2,14 +2,13 @@
 //! A cursor is a portal too.
 
 use super::messages::Outgoing;
-use super::values::{self, Encoder};
+use super::values::{self, Encoder, Row};
 use crate::error::{Error, Result};
 use crate::session::{Outcome, Planned, Session, Statement, parse};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Told;
-use pgwire::messages::data::DataRow;
 use pgwire::messages::extendedquery::{Bind, Parse, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use std::collections::HashMap;
@@ -34,13 +33,15 @@ struct Prepared {
 pub struct Portal {
     planned: Option<Planned>,
     encoder: Option<Encoder>,
+    /// As the client asked for its results. Those of a `FETCH` are the cursor's rows.
+    pub formats: Vec<i16>,
     progress: Progress,
 }
 
 enum Progress {
     Unstarted,
     /// The rest of its rows, and until when they may be fetched.
-    Suspended(BoxStream<'static, Result<DataRow>>, Instant),
+    Suspended(BoxStream<'static, Result<Row>>, Instant),
     Expired,
     Finished,
 }
@@ -128,7 +129,7 @@ impl Portals {
             Some(Statement::Fetch { cursor, .. }) => self.portals.get(cursor)?,
             _ => portal,
         };
-        Some(Told::RowDescription(source.encoder.as_ref()?.description()))
+        Some(Told::RowDescription(source.encoder.as_ref()?.with_formats(&portal.formats).description()))
     }
 
     /// A prepared statement's types of parameter, and a portal for it in which they are all null.
@@ -202,10 +203,10 @@ impl Prepared {
 impl Portal {
     pub fn new(planned: Option<Planned>, formats: &[i16]) -> Result<Portal> {
         let encoder = match &planned {
-            Some(Planned::Query(plan)) => Some(Encoder::new(plan.schema().as_arrow(), formats)?),
+            Some(Planned::Query(plan)) => Some(Encoder::new(plan.schema().as_arrow())?),
             _ => None,
         };
-        Ok(Portal { planned, encoder, progress: Progress::Unstarted })
+        Ok(Portal { planned, encoder, formats: formats.into(), progress: Progress::Unstarted })
     }
 
     pub fn command(&self) -> Option<&Statement> {
@@ -217,27 +218,28 @@ impl Portal {
         &mut self,
         session: &mut Session,
         limit: Option<usize>,
+        formats: &[i16],
         outgoing: &mut Outgoing,
     ) -> Result<End> {
         let Some(planned) = &self.planned else { return Ok(End::Empty) };
         let (deadline, too_late) = session.deadline();
         let (mut rows, deadline) = match std::mem::replace(&mut self.progress, Progress::Finished) {
-            Progress::Unstarted => match (session.run(planned).await?, self.encoder.clone()) {
-                (Outcome::Done(tag), _) => return Ok(End::Command(tag)),
-                (Outcome::Rows(batches), Some(encoder)) => {
-                    let rows = batches.map(move |batch| encoder.rows(&batch?).map(stream::iter));
+            Progress::Unstarted => match session.run(planned).await? {
+                Outcome::Done(tag) => return Ok(End::Command(tag)),
+                Outcome::Rows(batches) => {
+                    let rows = batches.map(|batch| values::rows(&batch?).map(stream::iter));
                     (rows.try_flatten().boxed(), deadline)
                 }
-                (Outcome::Rows(_), None) => unreachable!("a query has an encoder"),
             },
             Progress::Suspended(rows, deadline) => (rows, deadline),
             Progress::Expired => return Err(too_late),
             Progress::Finished => return Ok(End::Rows { sent: 0, is_suspended: false }),
         };
+        let encoder = self.encoder.as_ref().expect("a query has an encoder").with_formats(formats);
         let limit = limit.unwrap_or(usize::MAX);
         for sent in 0..limit {
             match rows.try_next().await? {
-                Some(row) => outgoing.send(Told::DataRow(row)).await?,
+                Some(row) => outgoing.send(Told::DataRow(encoder.encode(&row)?)).await?,
                 None => return Ok(End::Rows { sent, is_suspended: false }),
             }
         }

@@ -13,48 +13,57 @@ use pgwire::messages::data::{DataRow, FORMAT_CODE_BINARY, RowDescription};
 use std::fmt::Write;
 use std::sync::Arc;
 
-/// Turns batches into rows.
+/// Turns rows into messages.
 #[derive(Clone)]
 pub struct Encoder(Arc<[FieldInfo]>);
 
 impl Encoder {
-    pub fn new(schema: &Schema, formats: &[i16]) -> Result<Encoder> {
-        let fields = schema.fields().iter().enumerate().map(|(position, field)| {
-            let format = if is_binary(formats, position) { FieldFormat::Binary } else { FieldFormat::Text };
-            Ok(FieldInfo::new(
-                heading(field.name()).into(),
-                None,
-                None,
-                postgres_type(field.data_type())?,
-                format,
-            ))
+    pub fn new(schema: &Schema) -> Result<Encoder> {
+        let fields = schema.fields().iter().map(|field| {
+            let kind = postgres_type(field.data_type())?;
+            Ok(FieldInfo::new(heading(field.name()).into(), None, None, kind, FieldFormat::Text))
         });
         fields.collect::<Result<_>>().map(Encoder)
+    }
+
+    pub fn with_formats(&self, formats: &[i16]) -> Encoder {
+        let fields = self.0.iter().enumerate().map(|(position, field)| {
+            let format = if is_binary(formats, position) { FieldFormat::Binary } else { FieldFormat::Text };
+            FieldInfo::new(field.name().into(), None, None, field.datatype().clone(), format)
+        });
+        Encoder(fields.collect())
     }
 
     pub fn description(&self) -> RowDescription {
         RowDescription::new(self.0.iter().map(Into::into).collect())
     }
 
-    pub fn rows(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = Result<DataRow>> + use<>> {
-        let (columns, fields) =
-            (batch.columns().iter().map(Column::new).collect::<Result<Vec<_>>>()?, self.0.clone());
-        Ok((0..batch.num_rows()).map(move |row| {
-            let mut data = BytesMut::new();
-            for (column, field) in columns.iter().zip(fields.iter()) {
-                let (value, start) = (column.get(row), data.len());
-                data.put_i32(-1);
-                match field.format() {
-                    _ if value.is_null() => continue,
-                    FieldFormat::Text => write!(data, "{value}").map_err(Error::execution)?,
-                    FieldFormat::Binary => binary::write(value, field.datatype(), &mut data),
-                }
-                let length = (data.len() - start - size_of::<i32>()) as i32;
-                (&mut data[start..]).put_i32(length);
+    pub fn encode(&self, row: &Row) -> Result<DataRow> {
+        let mut data = BytesMut::new();
+        for (column, field) in row.columns.iter().zip(self.0.iter()) {
+            let (value, start) = (column.get(row.position), data.len());
+            data.put_i32(-1);
+            match field.format() {
+                _ if value.is_null() => continue,
+                FieldFormat::Text => write!(data, "{value}").map_err(Error::execution)?,
+                FieldFormat::Binary => binary::write(value, field.datatype(), &mut data),
             }
-            Ok(DataRow::new(data, fields.len() as i16))
-        }))
+            let length = (data.len() - start - size_of::<i32>()) as i32;
+            (&mut data[start..]).put_i32(length);
+        }
+        Ok(DataRow::new(data, self.0.len() as i16))
     }
+}
+
+/// A row that has no format yet, since each `FETCH` from a cursor can ask for another.
+pub struct Row {
+    columns: Arc<[Column]>,
+    position: usize,
+}
+
+pub fn rows(batch: &RecordBatch) -> Result<impl Iterator<Item = Result<Row>> + use<>> {
+    let columns = batch.columns().iter().map(Column::new).collect::<Result<Arc<[_]>>>()?;
+    Ok((0..batch.num_rows()).map(move |position| Ok(Row { columns: columns.clone(), position })))
 }
 
 pub fn postgres_type(data_type: &DataType) -> Result<Type> {
