@@ -1,5 +1,7 @@
 # SQL: the shapes of queries
 
+The choice for subqueries has been overturned: [all forms are answered now](bugs/correlated-subquery-wrong-rows.md), most by option 2.
+
 **Problem.** With [expressions of our own](sql-expressions.md), queries written by hand still found silent wrong answers, at an undiminished rate, in how a query is put
 together. The first grammar varies expressions inside a few fixed shapes, so it could not find them. A second one, `shapes.txt`, nests joins, set operations, groupings,
 windows, subqueries, limits and `WITH` over small tables with nulls, repeated rows and no rows. Of its first 5,000 queries, 16 had a wrong answer.

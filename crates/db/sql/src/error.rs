@@ -34,6 +34,8 @@ pub enum Error {
     TooMuchText,
     #[error("SQL can only read")]
     ReadOnly,
+    #[error("a read-only transaction can call no procedure")]
+    ReadOnlyTransaction,
     #[error(
         "there are only queries, EXPLAIN, BEGIN, COMMIT, ROLLBACK, SET name = value, SHOW name, CALL, \
          and cursors that go forward inside a transaction"
@@ -45,6 +47,9 @@ pub enum Error {
     Syntax(String),
     #[error("{0}")]
     Invalid(String),
+    /// A form that PostgreSQL has, and we do not.
+    #[error("{0}")]
+    Refused(String),
     #[error("{0}")]
     TooLarge(String),
     #[error("{0}")]
@@ -68,8 +73,8 @@ impl Error {
             Error::SnapshotTooOld(_) => "72000",
             Error::TimedOut(_) | Error::Cancelled => "57014",
             Error::OutOfMemory => "53200",
-            Error::ReadOnly => "25006",
-            Error::Unsupported => "0A000",
+            Error::ReadOnly | Error::ReadOnlyTransaction => "25006",
+            Error::Unsupported | Error::Refused(_) => "0A000",
             Error::TransactionFailed => "25P02",
             Error::Syntax(_) => "42601",
             Error::Invalid(_) => "42000",
@@ -114,8 +119,8 @@ impl From<DataFusionError> for Error {
             DataFusionError::ResourcesExhausted(_) => Error::OutOfMemory,
             root @ (DataFusionError::Plan(_)
             | DataFusionError::SchemaError(..)
-            | DataFusionError::SQL(..)
-            | DataFusionError::NotImplemented(_)) => Error::Invalid(root.message().into()),
+            | DataFusionError::SQL(..)) => Error::Invalid(root.message().into()),
+            DataFusionError::NotImplemented(what) => Error::Refused(what.clone()),
             root if root.message().contains("too large to cast to String") => Error::TooMuchText,
             root => Error::execution(root.message()),
         }

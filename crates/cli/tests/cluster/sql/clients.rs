@@ -4,7 +4,7 @@ use crate::harness::{Cluster, Outcome};
 use serde_json::{Value, json};
 use std::process::Command;
 
-fn url(cluster: &Cluster) -> String {
+pub fn url(cluster: &Cluster) -> String {
     cluster.run(&["sql", "--url"]).ok().text().trim().into()
 }
 
@@ -68,7 +68,7 @@ fn what_would_differ_from_postgresql_is_mended_or_refused() {
         session.query(&format!("select count(*) from tasks where {off} < 0.0001 and run_ms > 0")),
         "2"
     );
-    session.fails("select 'abc' similar to 'b'", "42000");
+    session.fails("select 'abc' similar to 'b'", "0A000");
     session.fails("explain (analyze) select 1", "42000");
     session.fails("savepoint here", "0A000");
 }

@@ -257,6 +257,31 @@ fn a_statement_that_is_stuck_in_planning_is_timed_out_cancelled_or_abandoned() {
     assert_eq!(cluster.session().query("select 1"), "1");
 }
 
+/// A store can stop its work only between two batches, and counts a batch's state only once it has been made.
+#[test]
+fn work_without_a_known_cost_stays_out_of_the_stores() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    cluster.with_job("submit", "job", (0..20).map(|n| json!({"id": n.to_string(), "sim": {}}))).ok();
+    let mut session = cluster.session();
+    let long = format!("'%{}x'", "_".repeat(300));
+    for (rest, work, is_sent) in [
+        ("1 from tasks where id like '%1_%'", "like(", true),
+        (&format!("1 from tasks where id like {long}"), "like(", false),
+        ("1 from tasks where id ilike job", "like(", false),
+        ("1 from tasks where id ~ '(.?){200}x'", "~(", false),
+        ("count(slots), min(attempts) from tasks group by id", "AggregateExec", true),
+        (
+            "count(distinct slots::int2), count(distinct attempts::int2) from tasks group by id",
+            "AggregateExec",
+            false,
+        ),
+    ] {
+        let plan = session.query(&format!("explain select {rest}"));
+        assert_eq!(plan.split_once("RemoteExec").unwrap().1.contains(work), is_sent, "{plan}");
+        session.query(&format!("select {rest}"));
+    }
+}
+
 #[test]
 fn a_query_stops_when_its_client_vanishes() {
     let cluster = Cluster::start(&["--workers=0", "--sql-timeout=1000"]);

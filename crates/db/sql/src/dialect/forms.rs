@@ -1,6 +1,7 @@
 //! The calls that are none of our functions, and the type of any call.
 
 use super::functions::CATALOG;
+use super::syntax::MATCHES;
 use super::types::Type;
 use crate::error::Error;
 use datafusion::logical_expr::Operator;
@@ -18,7 +19,7 @@ pub const COMPARISONS: [(&str, Operator); 8] = [
 
 /// The calls that become DataFusion's own forms again, for its optimizer to understand.
 pub fn forms() -> impl Iterator<Item = &'static str> {
-    COMPARISONS.into_iter().map(|(name, _)| name).chain(["in", "coalesce", "untyped"])
+    COMPARISONS.into_iter().map(|(name, _)| name).chain(["in", "coalesce", "untyped", MATCHES])
 }
 
 pub fn type_of_call(name: &str, given: &[Type]) -> Result<Type, Error> {

@@ -34,7 +34,7 @@ pub fn name_columns(body: &mut SetExpr) {
         };
         // A bare name could hide the column of that name from `GROUP BY` and `ORDER BY`.
         let is_bare = matches!(expr, Expr::Function(_)) && taken.insert(name.clone());
-        let alias = if is_bare { name } else { format!("{name}{SUFFIX_MARK}{position}") };
+        let alias = if is_bare { name } else { with_suffix(&name, position) };
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', alias) };
     }
 }
@@ -66,12 +66,16 @@ pub fn name_subqueries(statement: &mut Statement) {
     });
 }
 
+pub fn with_suffix(name: &str, suffix: impl std::fmt::Display) -> String {
+    format!("{name}{SUFFIX_MARK}{suffix}")
+}
+
 /// What a client is told that a column is called.
 pub fn heading(name: &str) -> &str {
     name.split(SUFFIX_MARK).next().unwrap_or(name)
 }
 
-fn name_of(expression: &Expr) -> String {
+pub fn name_of(expression: &Expr) -> String {
     match expression {
         Expr::Identifier(name) => name.value.to_lowercase(),
         Expr::CompoundIdentifier(parts) => {

@@ -28,9 +28,9 @@ pub use calls::{decode_function, encode_function};
 pub use columns::Column;
 pub use functions::SERVER_VERSION;
 pub use headings::heading;
-pub use syntax::translate;
+pub use syntax::{SHARED_MARK, Tables, translate};
 pub use types::Type;
-pub use typing::resolve;
+pub use typing::{MORE_THAN_ALL_ROWS, resolve};
 pub use values::Value;
 
 use datafusion::catalog::TableFunction;

@@ -4,7 +4,7 @@ use super::types::Type;
 use super::typing;
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, TableReference, plan_err};
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::functions_table::generate_series::GenerateSeriesFunc;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -36,7 +36,9 @@ impl TableFunctionImpl for Series {
         let constants = constants.collect::<Result<Vec<_>>>()?;
         let rows =
             GenerateSeriesFunc {}.call_with_args(TableFunctionArgs::new(&constants, call.session()))?;
-        let rows = LogicalPlanBuilder::scan(NAME, provider_as_source(rows), None)?;
+        // DataFusion takes two scans of one name for the same, and would run only one of two such subqueries.
+        let name = TableReference::bare(format!("{NAME}{constants:?}"));
+        let rows = LogicalPlanBuilder::scan(name, provider_as_source(rows), None)?;
         let value = typing::Scope(rows.schema()).call(gives.name(), vec![col("value")])?;
         Ok(Arc::new(ViewTable::new(rows.project([value.alias("value")])?.build()?, None)))
     }

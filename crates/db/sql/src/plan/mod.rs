@@ -3,7 +3,9 @@
 //! [`scan`] gives it the views, and [`remote`] moves the bottom of each plan to where the rows are,
 //! as far as it is [`tame`], and once its [`subqueries`] have their values.
 
+mod dependent;
 mod memory;
+mod once;
 mod padding;
 mod remote;
 mod scan;
@@ -30,7 +32,9 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
+use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -47,13 +51,15 @@ impl Engine {
             .with_memory_pool(Arc::new(memory::Memory::new(memory_bytes)))
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
         let mut analysis = Analyzer::new().rules;
-        analysis.insert(0, Arc::new(subqueries::Prepare));
+        analysis.insert(0, Arc::new(dependent::Unnest));
+        analysis.insert(1, Arc::new(subqueries::Prepare));
         let mut optimization = PhysicalOptimizer::new().rules;
         optimization.insert(0, Arc::new(padding::MarkPadding));
         optimization.push(Arc::new(remote::PushDown));
         let state = SessionStateBuilder::new_with_default_features()
             .with_config(configuration())
             .with_runtime_env(runtime.build_arc()?)
+            .with_query_planner(Arc::new(dependent::Planner))
             .with_analyzer_rules(analysis)
             .with_optimizer_rules(uniqueness::optimizer_rules())
             .with_physical_optimizer_rules(optimization);
@@ -69,8 +75,27 @@ impl Engine {
 
     /// Resolves names and types. This reads no partition.
     pub async fn plan(&self, mut query: ast::Statement, now: SystemTime) -> Result<LogicalPlan> {
-        dialect::translate(&mut query, now.into())?;
+        let tables = self.tables_in(&query).await;
+        dialect::translate(&mut query, &tables, now.into())?;
         Ok(dialect::resolve(self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?)?)
+    }
+
+    async fn tables_in(&self, query: &ast::Statement) -> dialect::Tables {
+        let mut tables = dialect::Tables::new();
+        let _ = ast::visit_relations(query, |name| {
+            tables.insert(name.clone(), Vec::new());
+            ControlFlow::<()>::Continue(())
+        });
+        for (name, columns) in &mut tables {
+            *columns = self.columns_of(name).await.unwrap_or_default();
+        }
+        tables
+    }
+
+    async fn columns_of(&self, name: &ast::ObjectName) -> Option<Vec<String>> {
+        let name = object_name_to_table_reference(name.clone(), true).ok()?;
+        let table = self.state.schema_for_ref(name.clone()).ok()?.table(name.table()).await.ok()??;
+        Some(table.schema().fields().iter().map(|field| field.name().clone()).collect())
     }
 
     pub async fn run(
@@ -80,6 +105,7 @@ impl Engine {
     ) -> Result<SendableRecordBatchStream> {
         let mut state = self.state.clone();
         state.config_mut().set_extension(snapshot);
+        state.config_mut().set_extension(Arc::new(once::Kept::default()));
         Ok(execute_stream(state.create_physical_plan(plan).await?, state.task_ctx())?)
     }
 }

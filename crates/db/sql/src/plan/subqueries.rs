@@ -1,8 +1,7 @@
 //! Scalar subqueries, which a store cannot run for itself.
 //!
-//! One that stands alone is run first, and a fragment is sent its value as a constant. One that depends on
-//! the row becomes a join, which DataFusion does only in a filter or a projection: so [`Prepare`] moves
-//! those of an aggregate into a projection below it.
+//! One that stands alone is run first, and a fragment is sent its value as a constant. Those that
+//! [depend on the row](super::dependent) are gone by then.
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
@@ -11,8 +10,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, ColumnarValue, Expr, JoinType, Literal, LogicalPlan, LogicalPlanBuilder, Projection, Subquery,
-    ident, try_cast,
+    ColumnarValue, Expr, JoinType, Literal, LogicalPlan, LogicalPlanBuilder, Subquery,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr::PhysicalExpr;
@@ -74,13 +72,13 @@ impl PhysicalProtoConverterExtension for AsConstants {
     }
 }
 
-/// The first rule of the analyzer. The rules after it bring the schemas above each change up to date.
+/// The second rule of the analyzer. The rules after it bring the schemas above each change up to date.
 #[derive(Debug)]
 pub struct Prepare;
 
 impl AnalyzerRule for Prepare {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(|plan| rewrite(plan, admit_null)?.transform_data(hoist)).data()
+        plan.transform_up_with_subqueries(|plan| rewrite(plan, admit_null)).data()
     }
 
     fn name(&self) -> &str {
@@ -109,33 +107,9 @@ fn admit_null(subquery: &Subquery) -> Result<Option<Expr>> {
     let [column] = &subquery.subquery.schema().fields()[..] else { return Ok(None) };
     Ok(if column.is_nullable() {
         None
-    } else if subquery.outer_ref_columns.is_empty() {
+    } else {
         let rows = LogicalPlan::clone(&subquery.subquery);
         let at_least_one = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?;
         Some(Expr::ScalarSubquery(subquery.with_plan(at_least_one.build()?.into())))
-    } else {
-        Some(try_cast(Expr::ScalarSubquery(subquery.clone()), column.data_type().clone()))
-    })
-}
-
-fn hoist(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    if !matches!(plan, LogicalPlan::Aggregate(_)) {
-        return Ok(Transformed::no(plan));
-    }
-    let mut hoisted = Vec::new();
-    let rewritten = rewrite(plan, |subquery| {
-        Ok((!subquery.outer_ref_columns.is_empty()).then(|| {
-            let name = format!("__subquery_{}", hoisted.len());
-            hoisted.push(Expr::ScalarSubquery(subquery.clone()).alias(&name));
-            ident(name)
-        }))
-    })?;
-    rewritten.map_data(|plan| match plan {
-        LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) if !hoisted.is_empty() => {
-            let columns = input.schema().columns().into_iter().map(Expr::from).chain(hoisted).collect();
-            let input = LogicalPlan::Projection(Projection::try_new(columns, input)?);
-            Aggregate::try_new(input.into(), group_expr, aggr_expr).map(LogicalPlan::Aggregate)
-        }
-        unchanged => Ok(unchanged),
     })
 }

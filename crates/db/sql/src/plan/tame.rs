@@ -36,6 +36,7 @@ const FUNCTIONS: &str = "+ - * / % ^ & | # << >> abs ascii bool btrim ceil ceili
 /// What a fragment may cost, where one number that is made for each row costs 1.
 const BUDGET: usize = 1024;
 const TEXT_COST: usize = 24;
+const PATTERN_COST: usize = 4;
 const MAX_LITERAL_BYTES: usize = 1 << 10;
 /// A sort that keeps its first rows may make room for them before it has any.
 const MAX_KEPT_ROWS: usize = 10_000;
@@ -52,7 +53,9 @@ pub fn scan_under(mut plan: &Arc<dyn ExecutionPlan>) -> Option<&ScanExec> {
 }
 
 fn keeps_nothing(operator: &Arc<dyn ExecutionPlan>) -> bool {
-    operator.is::<FilterExec>() || operator.is::<ProjectionExec>() || operator.is::<LocalLimitExec>()
+    // DataFusion encodes a limit in 32 bits.
+    operator.fetch().is_none_or(|rows| u32::try_from(rows).is_ok())
+        && (operator.is::<FilterExec>() || operator.is::<ProjectionExec>() || operator.is::<LocalLimitExec>())
 }
 
 fn counts_what_it_keeps(operator: &Arc<dyn ExecutionPlan>) -> bool {
@@ -75,10 +78,9 @@ fn cost(operator: &Arc<dyn ExecutionPlan>) -> Option<usize> {
     };
     operator.apply_expressions(&mut add).ok()?;
     let Some(aggregate) = operator.downcast_ref::<AggregateExec>() else { return Some(total) };
-    let all_tame = aggregate.aggr_expr().iter().all(|it| match it.fun().name() {
-        "count" => true,
-        name => dialect::is_running_total(name) && !it.is_distinct(),
-    });
+    // A batch's state is counted only once it has been made, so that of each group must be small and fixed.
+    let is_total = |name| name == "count" || dialect::is_running_total(name);
+    let all_tame = aggregate.aggr_expr().iter().all(|it| is_total(it.fun().name()) && !it.is_distinct());
     all_tame.then(|| total * aggregate.group_expr().groups().len().max(1))
 }
 
@@ -101,7 +103,18 @@ fn expression_cost(expression: &Arc<dyn PhysicalExpr>, input: &Schema) -> Option
         let kinds = expression.children().into_iter().map(|child| cost_of(&child.data_type(input).ok()?));
         total += kinds.sum::<Option<usize>>()?;
     }
-    Some(total)
+    Some(total + backtracking(expression)?)
+}
+
+/// For each letter of its text, `LIKE` may go through all of its pattern after the first `%`.
+fn backtracking(expression: &Arc<dyn PhysicalExpr>) -> Option<usize> {
+    match expression.downcast_ref::<ScalarFunctionExpr>() {
+        Some(call) if matches!(call.name(), "like" | "ilike") => {
+            let pattern = call.args().get(1)?.downcast_ref::<Literal>()?.value().try_as_str()?;
+            Some(PATTERN_COST * pattern.and_then(|it| it.split_once('%')).map_or(0, |(_, rest)| rest.len()))
+        }
+        _ => Some(0),
+    }
 }
 
 fn is_small(constant: &ScalarValue) -> bool {

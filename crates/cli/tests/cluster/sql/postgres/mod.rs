@@ -2,6 +2,7 @@
 //!
 //! For a longer run, or another: `SQL_SEED=7 SQL_QUERIES=100000 cargo test --workspace --test cluster postgres -- --nocapture`.
 
+mod relational;
 mod server;
 
 use super::Session;
@@ -160,22 +161,20 @@ fn clauses_that_would_have_another_meaning_are_refused() {
     for query in [
         "select sum(slots) over (w order by slots) from tasks window w as (partition by slots % 2)",
         "select rank() over v from tasks window w as (partition by slots % 2), v as (w order by slots)",
-        "select id from tasks t where exists (select count(*) from tasks u where u.slots = 2 * t.slots)",
-        "select id from tasks t where 0 in (select count(*) from tasks u where u.slots = 2 * t.slots)",
-        "select id from tasks t where exists (select 1 from tasks u where u.slots = t.slots offset 1)",
-        "select id from tasks t where 1 in (select row_number() over (order by id) from tasks u where u.slots = t.slots)",
-        "select id from tasks t where exists (select 1 from tasks left join (select 1 as x from tasks u where u.id = t.id) v on true)",
-        "select * from tasks z left join (select id from tasks where slots = 1) a using (id)",
-        "select (select 1 from tasks u where u.slots = 2 * t.slots having count(*) = 0) from tasks t",
-        "select (select max(u.slots + t.slots) from tasks u where u.id = t.id) from tasks t",
-        "select t.id from tasks t left join tasks u on exists (select 1 from tasks v where v.id = t.id)",
-        "select id from tasks t where exists (select 1 from tasks u where exists (select 1 from tasks v where v.id = t.id))",
-        "select id, n from tasks t, lateral (select slots as n from tasks u where u.id = t.id limit 1) v",
+        "select (select max(t.slots) from tasks u limit 1) from tasks t",
+        "select t.id from tasks t left join tasks u on exists (select 1 from tasks v where v.id = t.id and v.slots = u.slots)",
+        "select id from tasks except all select id from tasks where slots > 2",
+        "select slots / 2 from tasks intersect all select slots / 3 from tasks",
+        "select count(u.*) from tasks t left join tasks u on false",
+        "select count(*) from tasks tablesample bernoulli (0)",
+        "select * from generate_series(1, 3) with ordinality",
+        "select count(*) from tasks a join tasks b on (a.id, a.slots) = (b.id, b.slots)",
+        "select n / 2 from (select 1 as n) a join (select 1.0 as n) b using (n)",
         "select id, slots from tasks group by id, rollup (slots)",
-        "with r as (select random() as x) select a.x = b.x from r a, r b",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");
+        assert!(account.contains("0A000"), "{account}");
     }
 }
 

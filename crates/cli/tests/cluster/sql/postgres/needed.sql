@@ -79,3 +79,18 @@ select id, n from tasks left join (select count(distinct slots) as n from tasks)
 select v.b, count(*) from tasks left join (select b, count(*) as n from stored group by b) v on slots = n group by v.b
 select v.b, n from tasks left join (select b, count(*) as n from stored group by b) v on slots = n order by 1, 2 limit 99
 select v.b, n from tasks left join (select b, count(*) as n from stored group by b) v on slots = n order by 1, 2 desc limit 99
+
+select id from tasks t where exists (select count(*) from tasks u where u.slots = 2 * t.slots)
+select id from tasks t where 0 in (select count(*) from tasks u where u.slots = 2 * t.slots)
+select id from tasks t where exists (select 1 from tasks u where u.slots = t.slots offset 1)
+select id from tasks t where 1 in (select row_number() over (order by id) from tasks u where u.slots = t.slots)
+select id from tasks t where exists (select 1 from tasks left join (select 1 as x from tasks u where u.id = t.id) v on true)
+select * from (select slots, id from tasks) z left join (select id from tasks where slots = 1) a using (id)
+select (select 1 from tasks u where u.slots = 2 * t.slots having count(*) = 0) from tasks t
+select (select max(u.slots + t.slots) from tasks u where u.id = t.id) from tasks t
+select t.id from tasks t left join tasks u on exists (select 1 from tasks v where v.id = t.id)
+select id from tasks t where exists (select 1 from tasks u where exists (select 1 from tasks v where v.id = t.id))
+select id, n from tasks t, lateral (select slots as n from tasks u where u.id = t.id limit 1) v order by 1
+with r as (select random() as x) select a.x = b.x from r a, r b
+select (select id from tasks u where u.slots >= t.slots) from tasks t -- fails
+select sum(slots) / 8 from tasks

@@ -37,6 +37,10 @@ impl Postgres {
         Postgres { server: server.stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(), folder }
     }
 
+    pub fn url(&self) -> String {
+        format!("host={} user=postgres options=-cenable_sort=on", self.folder.path().join("data").display())
+    }
+
     pub fn session(&self) -> Session {
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         let log_in = async || {

@@ -1,9 +1,10 @@
-//! The aggregates that compute something. `count` and `string_agg` are DataFusion's.
+//! The aggregates that compute something. `count` is DataFusion's, and [`string_agg`](joined) nearly so.
 //!
 //! Most keep a [running](running) total, which a store can do beside its rows. The others [keep](kept) all
 //! their values, as does any aggregate with `DISTINCT` or over a sliding window.
 
 mod aggregate;
+mod joined;
 mod kept;
 mod running;
 
@@ -25,7 +26,10 @@ use running::{Running, Totals};
 use std::sync::Arc;
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    NAMES.into_iter().map(|(names, aggregate)| Arc::new(declare(names, aggregate)))
+    NAMES
+        .into_iter()
+        .map(|(names, aggregate)| Arc::new(declare(names, aggregate)))
+        .chain([Arc::new(joined::Joined::default().into())])
 }
 
 pub fn least(value: Expr) -> Expr {

@@ -2,6 +2,8 @@
 
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 
 pub fn signed_number(expression: &Expr) -> Option<String> {
     match expression {
@@ -28,7 +30,7 @@ pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     });
     let list = FunctionArgumentList { duplicate_treatment: None, args: args.collect(), clauses: Vec::new() };
     Expr::Function(Function {
-        name: Ident::with_quote('"', name).into(),
+        name: quoted(name).into(),
         uses_odbc_syntax: false,
         parameters: FunctionArguments::None,
         args: FunctionArguments::List(list),
@@ -53,10 +55,24 @@ pub fn string(text: impl ToString) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_string()))
 }
 
+pub fn quoted(name: &str) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+pub fn select_all_from(table: TableFactor) -> Query {
+    let parsed =
+        Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT *").and_then(|mut it| it.parse_query());
+    let mut query = *parsed.expect("this is a query");
+    if let SetExpr::Select(select) = &mut *query.body {
+        select.from.push(TableWithJoins { relation: table, joins: Vec::new() });
+    }
+    query
+}
+
 pub fn take(expression: &mut Expr) -> Expr {
     std::mem::replace(expression, Expr::value(Value::Null))
 }
 
 pub fn refuse(what: impl std::fmt::Display, advice: &str) -> Error {
-    Error::Invalid(format!("there is no {what}; {advice}"))
+    Error::Refused(format!("there is no {what}; {advice}"))
 }

@@ -1,6 +1,6 @@
 //! Clauses that DataFusion would accept, and give another meaning than PostgreSQL's.
 
-use super::build::{refuse, string};
+use super::build::{quoted, refuse, select_all_from, string};
 use super::order::folded;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
@@ -9,9 +9,11 @@ use std::ops::ControlFlow;
 /// A constant that each `GROUP BY` has while names are resolved, and that no query selects.
 pub const EXTRA_KEY: &str = "\0extra key";
 
+/// How the name of a subquery begins whose rows are to be found only once.
+pub const SHARED_MARK: &str = "\0shared";
+
 pub fn check_select(select: &Select) -> Result<()> {
-    let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
-    select.from.iter().try_for_each(|table| check_joins(table, has_star))?;
+    select.from.iter().try_for_each(check_joins)?;
     select.named_window.iter().try_for_each(|NamedWindowDefinition(_, window)| match window {
         NamedWindowExpr::WindowSpec(window) => check_window(window),
         NamedWindowExpr::NamedWindow(_) => Ok(()),
@@ -47,16 +49,16 @@ pub fn check_window(window: &WindowSpec) -> Result<()> {
     window.window_name.as_ref().map(refusal).map_or(Ok(()), Err)
 }
 
-fn check_joins(table: &TableWithJoins, has_star: bool) -> Result<()> {
-    table.joins.iter().try_for_each(|join| check_join(&join.join_operator, has_star))?;
+fn check_joins(table: &TableWithJoins) -> Result<()> {
+    table.joins.iter().try_for_each(|join| check_join(&join.join_operator))?;
     let mut sides = table.joins.iter().map(|join| &join.relation).chain([&table.relation]);
     sides.try_for_each(|side| match side {
-        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins, has_star),
+        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins),
         _ => Ok(()),
     })
 }
 
-fn check_join(join: &JoinOperator, has_star: bool) -> Result<()> {
+fn check_join(join: &JoinOperator) -> Result<()> {
     use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
     match join {
         // DataFusion would pair all rows.
@@ -65,28 +67,37 @@ fn check_join(join: &JoinOperator, has_star: bool) -> Result<()> {
         {
             Err(refuse("JOIN without a condition", "add ON or USING, or write CROSS JOIN"))
         }
-        // It would show the column of whichever table comes first in the alphabet, though that may be null.
-        Left(JoinConstraint::Using(_) | JoinConstraint::Natural)
-        | LeftOuter(JoinConstraint::Using(_) | JoinConstraint::Natural)
-            if has_star =>
-        {
-            Err(refuse("SELECT * from a LEFT JOIN with USING", "name the columns, or write ON"))
-        }
         _ => Ok(()),
     }
 }
 
-/// DataFusion runs a `WITH` query anew for each use, so each would draw other numbers.
-pub fn check_with(query: &Query) -> Result<()> {
+/// Puts a subquery with a marked name around each `WITH` query that must have the same rows for all its uses.
+pub fn mark_shared(query: &mut Query, marked: &mut usize) -> Result<()> {
     let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-    // Those after one that draws may read it.
-    let mut drawn = tables.skip_while(|table| !calls_random(&table.query));
-    match drawn.find(|table| count_uses(query, &table.alias.name) > 1) {
-        Some(table) => {
-            Err(refuse(format_args!("second use of {} after random()", table.alias.name), "read it once"))
+    let uses: Vec<_> = tables.map(|table| count_uses(query, &table.alias.name)).collect();
+    let Some(With { recursive, cte_tables, .. }) = &mut query.with else { return Ok(()) };
+    for (Cte { alias, query, .. }, uses) in cte_tables.iter_mut().zip(uses) {
+        let (own_uses, draws) = (count_uses(query, &alias.name), calls_random(query));
+        if *recursive && own_uses > 0 {
+            if draws && uses > own_uses + 1 {
+                return Err(refuse(
+                    format_args!("second use of {} after random()", alias.name),
+                    "read it once",
+                ));
+            }
+        } else if draws || uses > 1 {
+            *marked += 1;
+            let name = quoted(&format!("{SHARED_MARK} {marked}"));
+            let alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+            **query = select_all_from(TableFactor::Derived {
+                lateral: false,
+                subquery: query.clone(),
+                alias,
+                sample: None,
+            });
         }
-        None => Ok(()),
     }
+    Ok(())
 }
 
 fn calls_random(query: &Query) -> bool {

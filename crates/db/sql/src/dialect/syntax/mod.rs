@@ -9,8 +9,12 @@ mod named;
 mod operators;
 mod order;
 mod precedence;
+mod scope;
+mod using;
 
-pub use clauses::EXTRA_KEY;
+pub use clauses::{EXTRA_KEY, SHARED_MARK};
+pub use scope::MATCHES;
+pub use using::Tables;
 
 use crate::error::{Error, Result};
 use build::{arguments, call, give_type, refuse, signed_number, take};
@@ -20,16 +24,19 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 /// `now` is when the query's transaction began.
-pub fn translate(query: &mut Statement, now: DateTime<Utc>) -> Result<()> {
+pub fn translate(query: &mut Statement, tables: &Tables, now: DateTime<Utc>) -> Result<()> {
     let ControlFlow::Continue(()) = visit_expressions_mut(query, |expression| {
         precedence::mend(expression);
         ControlFlow::<Infallible>::Continue(())
     });
-    VisitMut::visit(query, &mut Translator { now }).break_value().map_or(Ok(()), Err)
+    using::write_out(query, tables)?;
+    VisitMut::visit(query, &mut Translator { now, shared: 0 }).break_value().map_or(Ok(()), Err)
 }
 
 struct Translator {
     now: DateTime<Utc>,
+    /// How many `WITH` queries have been marked as shared.
+    shared: usize,
 }
 
 impl VisitorMut for Translator {
@@ -55,11 +62,11 @@ impl VisitorMut for Translator {
     }
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        flow(clauses::check_with(query).and_then(|()| order::mend(query)))
+        flow(clauses::mark_shared(query, &mut self.shared).and_then(|()| order::mend(query)))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        flow(clauses::check_select(select))?;
+        flow(clauses::check_select(select).and_then(|()| order::mend_distinct_on(select)))?;
         let GroupByExpr::Expressions(keys, _) = &select.group_by else { return flow(Ok(())) };
         flow(keys.iter().try_for_each(order::check_key))
     }

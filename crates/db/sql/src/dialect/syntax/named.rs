@@ -127,7 +127,8 @@ fn check_clauses(function: &Function, is_aggregate: bool, is_window: bool) -> Re
 
 fn no_function(name: &str) -> Error {
     let advice = INSTEAD.iter().find(|(names, _)| is_among(name, names)).map(|&(_, advice)| advice);
-    refuse(format_args!("function {name}"), advice.unwrap_or("the manual lists those that there are"))
+    let advice = advice.unwrap_or("the manual lists those that there are");
+    Error::Invalid(format!("there is no function {name}; {advice}"))
 }
 
 fn is_among(name: &str, names: &str) -> bool {

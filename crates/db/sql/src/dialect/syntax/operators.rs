@@ -1,6 +1,7 @@
 //! Operators, casts, literals, and the functions that have a grammar of their own.
 
 use super::build::{call, give_type, refuse, string};
+use super::scope::MATCHES;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
 
@@ -119,6 +120,7 @@ fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Result<Expr> {
         BitwiseAnd | BitwiseOr | PGBitwiseXor | PGBitwiseShiftLeft | PGBitwiseShiftRight => {
             (false, op.to_string())
         }
+        Custom(name) if name == MATCHES => (false, name),
         PGRegexNotMatch => (true, "~".into()),
         PGRegexNotIMatch => (true, "~*".into()),
         _ => return Err(refuse(format_args!("operator {op}"), LISTED)),

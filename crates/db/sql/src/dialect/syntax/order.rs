@@ -24,6 +24,33 @@ pub fn mend(query: &mut Query) -> Result<()> {
     Ok(())
 }
 
+/// `DISTINCT ON` reads its keys as `ORDER BY` does. DataFusion would take a position for a constant.
+pub fn mend_distinct_on(select: &mut Select) -> Result<()> {
+    let Some(Distinct::On(mut keys)) = select.distinct.clone() else { return Ok(()) };
+    for key in &mut keys {
+        check_key(key)?;
+        match (signed_number(key).and_then(|number| number.parse().ok()), bare_name(key)) {
+            (Some(position), _) => *key = selected_at(position, select)?,
+            (_, Some(name)) => cast_named(&name, select).into_iter().for_each(|cast| *key = cast.clone()),
+            _ => qualify_hidden(key, select)?,
+        }
+    }
+    select.distinct = Some(Distinct::On(keys));
+    Ok(())
+}
+
+fn selected_at(position: usize, select: &Select) -> Result<Expr> {
+    let key = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(Expr::Identifier(alias.clone())),
+        SelectItem::UnnamedExpr(value) => Some(value.clone()),
+        _ => None,
+    };
+    let keys: Option<Vec<_>> =
+        select.projection.get(..position).and_then(|items| items.iter().map(key).collect());
+    keys.and_then(|mut keys| keys.pop())
+        .ok_or_else(|| refuse(format_args!("DISTINCT ON ({position}) here"), "name the column"))
+}
+
 /// `ORDER BY 'id'` would order nothing, and `GROUP BY 'id'` group nothing.
 pub fn check_key(key: &Expr) -> Result<()> {
     match (key, signed_number(key)) {

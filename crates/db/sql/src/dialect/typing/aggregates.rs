@@ -3,7 +3,7 @@
 use super::scope::Scope;
 use crate::dialect::aggregates::Aggregate;
 use crate::dialect::types::Type;
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{Expr, WindowFrameBound, WindowFrameUnits};
 
@@ -12,13 +12,20 @@ impl Scope<'_> {
         self,
         AggregateFunction { func, params }: &mut AggregateFunction,
     ) -> Result<()> {
+        let all = || params.args.iter().chain(params.filter.as_deref());
+        if all().any(Expr::contains_outer) && !all().any(Expr::any_column_refs) {
+            // To PostgreSQL it is an aggregate of that query.
+            return not_impl_err!("an aggregate of only the outer query's columns must stand in that query");
+        }
         self.resolve_arguments(func.name(), &mut params.args)?;
         self.coerce_all(params.filter.as_deref_mut(), Type::Bool)?;
         self.make_comparable(params.order_by.iter_mut().map(|sort| &mut sort.expr))?;
         match &mut params.args[..] {
             [counted] if params.distinct && func.name() == "count" => self.make_comparable([counted]),
             [value, ..] if params.distinct && self.type_of(value)?.has_synonyms() => {
-                plan_err!("only count takes DISTINCT values of this type; use SELECT DISTINCT in a subquery")
+                not_impl_err!(
+                    "only count takes DISTINCT values of this type; use SELECT DISTINCT in a subquery"
+                )
             }
             _ => Ok(()),
         }
@@ -35,7 +42,7 @@ impl Scope<'_> {
             .into_iter()
             .any(|bound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow);
         if frame.units == WindowFrameUnits::Range && has_offset {
-            return plan_err!("there is no RANGE with a distance; use ROWS or GROUPS, or a join");
+            return not_impl_err!("there is no RANGE with a distance; use ROWS or GROUPS, or a join");
         }
         Ok(())
     }
@@ -74,6 +81,6 @@ impl Scope<'_> {
 fn require_constant(function: &str, rows: &Expr) -> Result<()> {
     match rows.as_literal() {
         Some(ScalarValue::Int16(Some(1..)) | ScalarValue::Int32(Some(1..))) => Ok(()),
-        _ => plan_err!("{function} takes a number from 1 up, written as a constant"),
+        _ => not_impl_err!("{function} takes a number from 1 up, written as a constant"),
     }
 }

@@ -4,10 +4,8 @@
 //! sorted, grouped or joined, they are first made *comparable*: each is replaced by the one form of all its equals.
 
 mod aggregates;
-mod correlation;
-mod membership;
 mod relations;
 mod scope;
 
-pub use relations::resolve;
+pub use relations::{MORE_THAN_ALL_ROWS, resolve};
 pub use scope::Scope;

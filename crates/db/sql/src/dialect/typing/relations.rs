@@ -1,19 +1,18 @@
 //! The operators of a plan: which of their expressions must have one type, and which are compared.
 
 use super::scope::Scope;
-use super::{correlation, membership};
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, plan_err};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, not_impl_err};
 use datafusion::functions::core::coalesce;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::*;
 use std::sync::Arc;
 
-const MORE_THAN_ALL_ROWS: i64 = 1 << 48;
+pub const MORE_THAN_ALL_ROWS: i64 = 1 << 48;
 
 pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|operator| resolve_operator(operator).map(Transformed::yes)).data()
@@ -25,7 +24,6 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
-    correlation::check(&operator)?;
     let columns = merge_schema(&operator.inputs());
     let scope = Scope(&columns);
     let mut operator = resolve_expressions(operator, scope)?;
@@ -53,7 +51,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Aggregate(aggregate) => {
             let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
             let grouped = group_synonyms(aggregate)?;
-            if has_total && grouped.all_out_ref_exprs().is_empty() { fence(grouped) } else { Ok(grouped) }
+            if has_total { fence(grouped) } else { Ok(grouped) }
         }
         other => Ok(other),
     }
@@ -71,10 +69,9 @@ fn resolve_expressions(operator: LogicalPlan, scope: Scope) -> Result<LogicalPla
         LogicalPlan::Sort(_) | LogicalPlan::Values(_) | LogicalPlan::Distinct(_) => None,
         _ => Some(NamePreserver::new(&operator)),
     };
-    let mend = if let LogicalPlan::Filter(_) = operator { membership::mend_filter } else { membership::mend };
     let resolve = |expression: Expr| {
         let name = names.as_ref().map(|names| names.save(&expression));
-        let resolved = scope.resolve(mend(expression)?)?;
+        let resolved = scope.resolve(expression)?;
         Ok(Transformed::yes(name.into_iter().fold(resolved, |resolved, name| name.restore(resolved))))
     };
     let each = |expression| match expression {
@@ -97,24 +94,16 @@ fn resolve_limit(Limit { skip, fetch, .. }: &mut Limit, scope: Scope) -> Result<
 fn resolve_join(join: &mut Join, scope: Scope) -> Result<()> {
     let (left_scope, right_scope) = (Scope(join.left.schema()), Scope(join.right.schema()));
     for (left, right) in &mut join.on {
-        // These come from USING, INTERSECT and EXCEPT, whose result has the left one's type here.
+        // These come from INTERSECT and EXCEPT, whose result has the left one's type here.
         let types = [left_scope.type_of(left)?, right_scope.type_of(right)?];
         let common = Type::common(types)?;
         if types[0] != common && !Type::INTEGERS.contains(&common) {
-            return plan_err!("{} cannot be matched with {} here; cast the first", types[0], types[1]);
+            return not_impl_err!("{} cannot be matched with {} here; cast the first", types[0], types[1]);
         }
         for (scope, key) in [(left_scope, left), (right_scope, right)] {
             scope.coerce_all([&mut *key], common)?;
             scope.make_comparable([key])?;
         }
-    }
-    // DataFusion would show the left column, also where only the right one has a value.
-    if join.join_constraint == JoinConstraint::Using
-        && matches!(join.join_type, JoinType::Right | JoinType::Full)
-    {
-        return plan_err!(
-            "there is no RIGHT or FULL JOIN with USING; write ON, and coalesce the two columns"
-        );
     }
     scope.coerce_all(&mut join.filter, Type::Bool)
 }
@@ -140,10 +129,10 @@ fn resolve_union(Union { inputs, schema }: &mut Union) -> Result<()> {
 fn resolve_recursion(query: &mut RecursiveQuery) -> Result<()> {
     let types = types_of(query.static_term.schema())?;
     if types != types_of(&query.schema)? || types.contains(&Type::Unknown) {
-        return plan_err!("cast each column of the first term of {} to its type", query.name);
+        return not_impl_err!("cast each column of the first term of {} to its type", query.name);
     }
     if query.is_distinct && types.iter().any(|kind| kind.has_synonyms()) {
-        return plan_err!(
+        return not_impl_err!(
             "a recursive UNION cannot tell numerics, floats or intervals apart; write UNION ALL"
         );
     }
@@ -159,7 +148,7 @@ fn group_synonyms(aggregate: Aggregate) -> Result<LogicalPlan> {
         return Ok(LogicalPlan::Aggregate(aggregate));
     }
     if matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) {
-        return plan_err!(
+        return not_impl_err!(
             "ROLLUP, CUBE and GROUPING SETS take no numeric, float or interval; cast it to text"
         );
     }

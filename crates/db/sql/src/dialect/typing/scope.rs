@@ -4,12 +4,13 @@ use crate::dialect::calls::{self, Unresolved};
 use crate::dialect::columns::array_of;
 use crate::dialect::forms::{COMPARISONS, forms};
 use crate::dialect::functions::CATALOG;
+use crate::dialect::syntax::MATCHES;
 use crate::dialect::types::Type;
 use crate::dialect::values::Value;
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::expr::{self, Case, Placeholder, ScalarFunction};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::expr::{Case, Placeholder, ScalarFunction};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlanBuilder, Operator, Subquery, binary_expr, cast, lit,
 };
@@ -40,10 +41,6 @@ impl Scope<'_> {
                     return self.hide(expression);
                 }
             }
-            // From `USING`.
-            BinaryExpr(self::BinaryExpr { left, op: Operator::Eq, right }) => {
-                self.match_up([&mut **left, right])?
-            }
             Not(it) | IsTrue(it) | IsFalse(it) | IsUnknown(it) | IsNotTrue(it) | IsNotFalse(it)
             | IsNotUnknown(it) => {
                 self.coerce_all([&mut **it], Type::Bool)?;
@@ -51,14 +48,11 @@ impl Scope<'_> {
             Case(case) => self.resolve_case(case)?,
             InSubquery(test) => self.match_with_rows(&mut test.expr, &mut test.subquery)?,
             SetComparison(test) => self.match_with_rows(&mut test.expr, &mut test.subquery)?,
-            ScalarSubquery(subquery) | Exists(expr::Exists { subquery, .. }) => {
-                self.check_references(subquery)?
-            }
             AggregateFunction(call) => self.resolve_aggregate(call)?,
             WindowFunction(call) => self.resolve_window(call)?,
             Alias(_) | Column(_) | OuterReferenceColumn(..) | Literal(..) | Placeholder(_) => {}
-            IsNull(_) | IsNotNull(_) | GroupingSet(_) => {}
-            other => return plan_err!("there is no such expression as {other}"),
+            IsNull(_) | IsNotNull(_) | GroupingSet(_) | ScalarSubquery(_) | Exists(_) => {}
+            other => return not_impl_err!("there is no such expression as {other}"),
         }
         Ok(expression)
     }
@@ -73,6 +67,13 @@ impl Scope<'_> {
         if name == "coalesce" {
             self.unify(&mut arguments)?;
             return Ok(datafusion::functions::core::coalesce().call(arguments));
+        }
+        if let (MATCHES, [shown, other]) = (name, &arguments[..]) {
+            let types = [self.type_of(shown)?, self.type_of(other)?];
+            let common = Type::common(types)?;
+            if types[0] != common && !Type::INTEGERS.contains(&common) {
+                return not_impl_err!("USING cannot match {} with {}; cast the first", types[0], types[1]);
+            }
         }
         self.match_up(&mut arguments)?;
         let first = arguments.remove(0);
@@ -122,7 +123,6 @@ impl Scope<'_> {
 
     /// Makes a value and the one column of a subquery comparable with each other.
     pub(super) fn match_with_rows(self, value: &mut Expr, subquery: &mut Subquery) -> Result<()> {
-        self.check_references(subquery)?;
         let rows = subquery.subquery.clone();
         let (inside, column) = (Scope(rows.schema()), Expr::from(rows.schema().qualified_field(0)));
         let common = Type::common([self.type_of(value)?, inside.type_of(&column)?])?;
@@ -131,23 +131,6 @@ impl Scope<'_> {
         if matched != column {
             subquery.subquery =
                 LogicalPlanBuilder::from(rows).project([matched.alias("comparable")])?.build()?.into();
-        }
-        Ok(())
-    }
-
-    /// A subquery is resolved first, with the types that the columns around it seemed to have.
-    pub(super) fn check_references(self, subquery: &Subquery) -> Result<()> {
-        for reference in &subquery.outer_ref_columns {
-            if let Expr::OuterReferenceColumn(seemed, column) = reference
-                && self
-                    .0
-                    .qualified_field_from_column(column)
-                    .is_ok_and(|(_, it)| it.data_type() != seemed.data_type())
-            {
-                return plan_err!(
-                    "a subquery cannot use {column}, which is made of values of several types; cast it"
-                );
-            }
         }
         Ok(())
     }

@@ -1,0 +1,114 @@
+-- One query to a line. Each must be answered, as PostgreSQL answers it.
+
+-- A path without its first slash
+select count(*) from files where directory || '' = 'a/d0'
+select path from files where directory = 'a/d0'
+select path from directories where path = 'never-made'
+select path, size from files where path = 'old/a/large'
+select count(*) from blocks where path like 'a/%'
+select job from jobs where job in (select path from directories) and job = 'good'
+
+-- Constants that an outer join or a ROLLUP makes null
+select j.state, count(*) from tasks t left join jobs j on j.job = t.job and j.state like 'fail%' group by j.state
+select j.state, count(*) from tasks t left join jobs j on j.job = t.job and j.state = 'failed' group by j.state
+select distinct j.state from tasks t left join jobs j on j.job = t.job and j.state = 'failed'
+select t.job, j.state from tasks t left join jobs j on j.job = t.job and j.state = 'done' order by j.state, t.job limit 1
+select job, state, count(*) from tasks where job = 'bad' group by rollup (job, state)
+
+-- Columns of one name inside a subquery
+select job from jobs j where exists (select 1 from tasks t join files f on f.writer = t.id where t.state = 'failed' and f.job = j.job)
+select job from jobs j where exists (select * from tasks t join files f on f.writer = t.id where t.state = 'failed' and f.job = j.job)
+select job from jobs j where not exists (select * from tasks t join files f on f.writer = t.id where t.state = 'failed' and f.job = j.job)
+select job, (select count(*) from tasks t join files f on f.writer = t.id where t.job = j.job and f.job = j.job) from jobs j
+select count(*) from tasks t where exists (select 1 from tasks a join tasks b on a.job = b.job where a.job = t.job and a.id = t.id and b.id > t.id)
+select job from jobs j where exists (select 1 from tasks j where j.state = 'failed') and job in (select job from tasks)
+select id from tasks where id in (select task from dependencies where job = tasks.job)
+select job from jobs where job in (select jobs.job from jobs where failed > 0)
+select (select count(*) from generate_series(1, 3)), (select count(*) as n from generate_series(1, 5)), 1 in (select * from generate_series(1, 2) g), 1 in (select * from generate_series(2, 3) g)
+select * from (select (select count(*) from generate_series(1, 3) g) as a) x, (select (select count(*) from generate_series(1, 5) g) as b) y
+
+-- NOT IN, with nulls
+select count(*) from tasks where worker not in (select worker from workers)
+select count(*) from tasks where worker not in (select worker from workers) or slots > 1
+select path from files where job not in (select job from jobs) or size > 99
+select count(*) from tasks where id not in (select writer from files where size < 4) or slots > 1
+select job from jobs j where job not in (select error from tasks t where t.job < j.job)
+select count(*) from jobs where 'x' not in (select writer from files)
+select count(*) from tasks where error not in ('a', 'b', 'c', 'd') or error not in ('e', 'f', 'g', 'h')
+select id, worker not in (select worker from leases), id in (select writer from files), slots > all (select size from files where size < 2) from tasks
+select count(*) from tasks where worker not in (select worker from leases where false)
+select count(*) from tasks t where id not in (select task from dependencies d where d.job = t.job)
+select count(*) from tasks where upper(id) not in (select upper(writer) from files where writer is not null)
+
+-- Subqueries that depend on the row
+select job from jobs j where 0 = (select count(*) from files f where f.job = j.job)
+select count(*) from (select job, (select count(*) from tasks t where t.started_at::date = j.finished_at::date) as n from jobs j) x where n >= 0
+select job from jobs j where 0 in (select count(*) from files f where f.job = j.job)
+select job from jobs j where exists (select 1 from files f where f.job = j.job having count(*) = 0)
+select job from jobs j where exists (select 1 from tasks t where t.job = j.job and t.state = 'done' offset 5)
+select j.job, x.id from jobs j, lateral (select id, row_number() over (order by id, job) as n from tasks t where t.job = j.job) x where n = 1
+select job from jobs j where exists (select 1 from tasks t left join (select * from files f where f.job = j.job) f on f.writer = t.id where f.path is null)
+select job, exists (select 1 from files f where f.job = j.job), not exists (select 1 from tasks t where t.job = j.job and error is not null) from jobs j
+select job, (select id from tasks t where t.job = j.job order by slots desc, id limit 1) from jobs j
+select job, id, (select state from jobs j where j.job = t.job) from tasks t
+select job, (select count(*) from jobs k where k.tasks < j.tasks) from jobs j
+select job, (select count(*) + j.done from files f where f.job = j.job), (select coalesce(sum(size), -1) from files f where f.job = j.job) from jobs j
+select job from jobs j where exists (select 1 from tasks t where t.job = j.job group by state having count(*) > 5)
+select job from jobs j where not exists (select 1 from tasks t where t.job = j.job and not exists (select 1 from files f where f.job = j.job and f.writer = t.id))
+select job from jobs j where exists (select 1 from tasks t where exists (select 1 from files f where f.job = j.job and f.writer = t.id))
+select state from jobs j group by state having exists (select 1 from tasks t where t.state = j.state)
+select count(*) filter (where exists (select 1 from files f where f.job = j.job)) from jobs j
+select j.job, x.id from jobs j left join lateral (select id from tasks t where t.job = j.job and state = 'failed' order by id limit 2) x on x.id > 't1'
+select j.job, x.path from jobs j left join lateral (select path from files f where f.job = j.job and f.size > j.done) x on true
+select j.job, n from jobs j, lateral (select count(*) as n from files f where f.job = j.job) x
+select j.job, t.id from jobs j left join tasks t on t.job = j.job and exists (select 1 from files f where f.job = t.job and f.writer = t.id)
+select j.job, t.id from jobs j join tasks t on t.job = j.job and t.slots = (select max(slots) from tasks u where u.job = j.job and u.state = t.state)
+
+-- USING
+select job, count(path) from jobs left join files using (job) group by job
+select job, count(path) from files right join jobs using (job) group by job
+select * from (select job, count(*) as files from files where job is not null group by job) f full join (select job, done from jobs) j using (job)
+select * from (select job from jobs) j left join (select count(*), job from files group by job) f using (job)
+select * from (select path, job from files) f right join (select state, job from jobs) j using (job)
+select * from (select 1 as a, 2 as k) z left join (select 3 as k, 4 as b) a using (k)
+select * from (select id, job from tasks) t natural full join (select job, writer as id, size from files) f
+select job, f.job, j.job, count(*) from files f full join jobs j using (job) group by job, f.job, j.job order by 1, 2, 3 -- in order
+select job, count(*) from files f full join jobs j using (job) where job is distinct from 'good' group by job having job > 'a' or job is null order by job -- in order
+select job, count(*) from jobs join tasks using (job) left join dependencies using (job) full join files using (job) group by job order by job desc -- in order
+select count(*) from files right join jobs using (job) where exists (select 1 from workers where job = 'stuck') and not exists (select 1 from tasks where job = 'none')
+select x.job, x.path from (files right join (select job from jobs) j using (job)) x
+with f as (select job, size from files) select distinct on (job) job, size from f right join jobs using (job) order by job, size desc -- in order
+select job, sum(size) over (partition by job) from files right join jobs using (job)
+
+-- Large limits
+select count(*) from (select id from tasks limit 1000 offset 2) x
+select count(*) from (select id from tasks limit 9223372036854775807 offset 2) x
+select count(*) from (select id from tasks where state = 'done' limit 9223372036854775807 offset 1) x
+select count(*) from (select path from files limit 4294967296) x
+select count(*) from (select id from tasks where state = 'done' offset 2) x
+select id, job from tasks order by 1, 2 limit 9223372036854775807 offset 9 -- in order
+select distinct id from tasks order by id limit 9999999999999999 -- in order
+
+-- Intervals
+select count(*) from jobs where finished_at + interval '30 hours' - finished_at > interval '24 hours'
+select count(*) from jobs where finished_at + interval '30 hours' - finished_at > interval '1 day'
+select count(*) from jobs where finished_at + interval '9000 hours' - finished_at < interval '1 week'
+
+-- Nulls in joins
+select count(*) from tasks a join tasks b on a.worker = b.worker where coalesce(a.error, '') = coalesce(b.error, '')
+select count(*) from tasks a join tasks b on a.error is not distinct from b.error where a.worker = b.worker
+select count(*) from tasks a join tasks b on a.error is not distinct from b.error join jobs j on j.job = b.job where a.state = 'done'
+select count(*) from tasks where state = 'done' and (error is null) is distinct from false and job = 'bad'
+select count(*) from jobs where sealed is distinct from false and failed > 0
+
+-- Clauses that are easily dropped
+select job, count(f.path) from jobs j left join files f using (job) group by job
+select count(*) from (select distinct on (1) job from tasks) x
+select count(*) from tasks having (select count(*) from jobs) = 99
+select count(*) from tasks having count(*) = 1 and count(*) = 2
+select string_agg(distinct job, '<' order by job) from (select job from jobs order by job desc limit 9) x
+with some_rows as (select random() as r from tasks) select count(*) from some_rows a join some_rows b using (r)
+select distinct on (1) job, id from tasks order by 1, 2 desc -- in order
+select string_agg(job, '<' order by job), string_agg(job, '>' order by job desc) from (select job from jobs order by job desc limit 9) x
+with some_rows as (select job, id from tasks limit 9) select count(*) from some_rows a join some_rows b using (job, id)
+with drawn as (select random() as r) select count(distinct (select r + 0 * count(*) from drawn, tasks t where t.job < j.job group by r)) from jobs j

@@ -1,0 +1,149 @@
+//! The names that a `FROM` offers, and what a join with [`USING`](super::using) makes of them.
+
+use super::build::{call, quoted, refuse};
+use crate::error::{Error, Result};
+use datafusion::sql::sqlparser::ast::*;
+
+/// The operator that compares a pair of columns, of which the first is shown.
+pub const MATCHES: &str = "using";
+
+/// What a `FROM`, or a part of one, offers.
+#[derive(Clone, Default)]
+pub struct Scope {
+    /// Those that need no table before them, in the order of `*`.
+    pub columns: Vec<Column>,
+    pub tables: Vec<Table>,
+}
+
+#[derive(Clone)]
+pub struct Table {
+    /// Empty for a subquery that has none.
+    pub name: Vec<Ident>,
+    pub columns: Vec<String>,
+}
+
+#[derive(Clone)]
+pub struct Column {
+    pub name: String,
+    origin: Origin,
+}
+
+#[derive(Clone)]
+enum Origin {
+    Table(Vec<Ident>),
+    Pair(Box<Expr>),
+}
+
+/// Which of a pair of columns a join shows.
+#[derive(Clone, Copy)]
+pub enum Shown {
+    Left,
+    Right,
+    Either,
+}
+
+impl Column {
+    pub fn is_pair(&self) -> bool {
+        matches!(self.origin, Origin::Pair(_))
+    }
+
+    pub fn value(&self) -> Result<Expr> {
+        match &self.origin {
+            Origin::Pair(value) => Ok((**value).clone()),
+            Origin::Table(table) => {
+                Ok(Expr::CompoundIdentifier([named(table)?, &[quoted(&self.name)]].concat()))
+            }
+        }
+    }
+
+    fn is_of(&self, table: &Table) -> bool {
+        matches!(&self.origin, Origin::Table(name) if *name == table.name)
+    }
+}
+
+impl Scope {
+    pub fn of(table: Table) -> Scope {
+        let column = |name: &String| Column { name: name.clone(), origin: Origin::Table(table.name.clone()) };
+        Scope { columns: table.columns.iter().map(column).collect(), tables: vec![table] }
+    }
+
+    pub fn beside(&self, right: &Scope) -> Scope {
+        Scope {
+            columns: [&self.columns[..], &right.columns].concat(),
+            tables: [&self.tables[..], &right.tables].concat(),
+        }
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.name == name)
+    }
+
+    pub fn has_pairs(&self) -> bool {
+        self.columns.iter().any(Column::is_pair)
+    }
+
+    pub fn only(&self, name: &str) -> Result<&Column> {
+        match self.columns.iter().filter(|column| column.name == name).collect::<Vec<_>>()[..] {
+            [only] => Ok(only),
+            _ => Err(Error::Invalid(format!("each side of USING must have exactly one column {name}"))),
+        }
+    }
+
+    /// What a join on the columns of these names offers, and its condition.
+    pub fn joined(&self, right: &Scope, names: &[String], shown: Shown) -> Result<(Scope, JoinConstraint)> {
+        let (mut both, mut pairs, mut conditions) = (self.beside(right), Vec::new(), Vec::new());
+        for name in names {
+            let (left, right) = (self.only(name)?.value()?, right.only(name)?.value()?);
+            let matches = || BinaryOperator::Custom(MATCHES.into());
+            let (value, condition) = match shown {
+                Shown::Left => (left.clone(), binary(left, matches(), right)),
+                Shown::Right => (right.clone(), binary(right, matches(), left)),
+                Shown::Either => {
+                    (call("coalesce", [left.clone(), right.clone()]), binary(left, BinaryOperator::Eq, right))
+                }
+            };
+            pairs.push(Column { name: name.clone(), origin: Origin::Pair(value.into()) });
+            conditions.push(condition);
+        }
+        both.columns.retain(|column| !names.contains(&column.name));
+        both.columns.splice(..0, pairs);
+        let all = conditions.into_iter().reduce(|all, next| binary(all, BinaryOperator::And, next));
+        Ok((both, JoinConstraint::On(all.unwrap_or(Expr::value(Value::Boolean(true))))))
+    }
+
+    /// What `*` stands for.
+    pub fn all(&self, show_pair: impl Fn(&str, Expr) -> SelectItem) -> Result<Vec<SelectItem>> {
+        let (mut items, mut tables) = (Vec::new(), self.tables.clone());
+        for column in &self.columns {
+            if column.is_pair() {
+                items.push(show_pair(&column.name, column.value()?));
+            } else if let Some(position) = tables.iter().position(|table| column.is_of(table)) {
+                items.push(self.rest_of(&tables.remove(position))?);
+            }
+        }
+        Ok(items)
+    }
+
+    /// Only DataFusion knows what it calls a subquery's columns that have no name.
+    fn rest_of(&self, table: &Table) -> Result<SelectItem> {
+        let is_paired = |name: &&String| !self.columns.iter().any(|it| it.name == **name && it.is_of(table));
+        let paired: Vec<_> = table.columns.iter().filter(is_paired).map(|name| quoted(name).into()).collect();
+        let opt_exclude = (!paired.is_empty()).then_some(ExcludeSelectItem::Multiple(paired));
+        Ok(SelectItem::QualifiedWildcard(
+            SelectItemQualifiedWildcardKind::ObjectName(named(&table.name)?.to_vec().into()),
+            WildcardAdditionalOptions { opt_exclude, ..Default::default() },
+        ))
+    }
+}
+
+fn named(table: &[Ident]) -> Result<&[Ident]> {
+    if table.is_empty() {
+        Err(refuse("USING beside a subquery without a name", "give it an alias"))
+    } else {
+        Ok(table)
+    }
+}
+
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}

@@ -1,0 +1,278 @@
+//! `JOIN ... USING` and `NATURAL JOIN`, written out with `ON`.
+//!
+//! Such a join has one column in the place of each pair: the left one, in a right join the right one, and in a full
+//! join whichever is not null. `*` shows these first. DataFusion picks either of the pair, and leaves it where it is.
+//! So the names that each `FROM` offers are found here, and wherever one means such a column, its value is put in.
+
+use super::build::{quoted, select_all_from};
+use super::order::folded;
+use super::scope::{Column, MATCHES, Scope, Shown, Table};
+use crate::dialect::headings::{heading, name_of, with_suffix};
+use crate::error::{Error, Result};
+use datafusion::sql::sqlparser::ast::*;
+use std::collections::HashMap;
+use std::mem::take;
+use std::ops::ControlFlow;
+
+/// The columns of each table that a statement names.
+pub type Tables = HashMap<ObjectName, Vec<String>>;
+
+pub fn write_out(statement: &mut Statement, tables: &Tables) -> Result<()> {
+    Walk { tables, named: Vec::new(), scopes: Vec::new(), depth: 0 }.visit(statement)
+}
+
+/// A column of a query's result.
+struct Output {
+    name: String,
+    is_pair: bool,
+}
+
+struct Walk<'a> {
+    tables: &'a Tables,
+    /// The `WITH` queries in sight, and the rows in sight. The nearest are last.
+    named: Vec<(String, Vec<String>)>,
+    scopes: Vec<Scope>,
+    /// How far the visitor is inside subqueries, which have been walked by then.
+    depth: usize,
+}
+
+impl VisitorMut for Walk<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        if self.depth == 0 {
+            super::flow(self.query(query).map(drop))?;
+        }
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        if let Some(pair) = self.pair_named(expression).filter(|_| self.depth == 0) {
+            *expression = pair;
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl Walk<'_> {
+    fn visit(&mut self, part: &mut impl VisitMut) -> Result<()> {
+        part.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    fn within<T>(&mut self, scope: &Scope, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push(scope.clone());
+        let outcome = work(self);
+        self.scopes.pop();
+        outcome
+    }
+
+    fn pair_named(&self, expression: &Expr) -> Option<Expr> {
+        let name = bare_name(expression)?;
+        let column = self.scopes.iter().rev().find(|scope| scope.has(&name))?.only(&name).ok()?;
+        column.value().ok().filter(|_| column.is_pair())
+    }
+
+    /// Returns the names of its columns.
+    fn query(&mut self, query: &mut Query) -> Result<Vec<String>> {
+        let in_sight = self.named.len();
+        for With { recursive, cte_tables, .. } in query.with.iter_mut() {
+            for Cte { alias, query, .. } in cte_tables {
+                if let (true, SetExpr::SetOperation { left, .. }) = (*recursive, &mut *query.body) {
+                    let first_term = self.body(left, None)?;
+                    self.named.push((folded(&alias.name), renamed(first_term, alias)));
+                }
+                let columns = self.query(query)?;
+                self.named.push((folded(&alias.name), renamed(columns, alias)));
+            }
+        }
+        let columns = self.body(&mut query.body, query.order_by.as_mut())?;
+        self.visit(&mut query.limit_clause)?;
+        self.named.truncate(in_sight);
+        Ok(columns)
+    }
+
+    fn body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>) -> Result<Vec<String>> {
+        match body {
+            SetExpr::Select(select) => {
+                let mut from = take(&mut select.from);
+                let mut scope = Scope::default();
+                for joins in &mut from {
+                    let next = self.joins(joins, &scope)?;
+                    scope = scope.beside(&next);
+                }
+                let columns = self.within(&scope, |walk| walk.select(select, order, &scope));
+                select.from = from;
+                columns
+            }
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::SetOperation { left, right, .. } => self.body(right, None).and(self.body(left, None)),
+            SetExpr::Values(values) => {
+                self.visit(values)?;
+                let width = values.rows.first().map_or(0, |row| row.len());
+                Ok((1..=width).map(|number| format!("column{number}")).collect())
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// For all but its `FROM`.
+    fn select(
+        &mut self,
+        select: &mut Select,
+        order: Option<&mut OrderBy>,
+        scope: &Scope,
+    ) -> Result<Vec<String>> {
+        let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
+        let (mut items, mut distinct) = (take(&mut select.projection), take(&mut select.distinct));
+        let mut group_by = std::mem::replace(&mut select.group_by, GroupByExpr::Expressions(vec![], vec![]));
+        self.visit(select)?;
+
+        // A name that stands alone may mean a column of the result: in GROUP BY only if no table has it.
+        let is_output = |name: &String| outputs.iter().any(|it| it.name == *name && !it.is_pair);
+        let mut keys: Vec<&mut Expr> = Vec::new();
+        if let Some(OrderBy { kind: OrderByKind::Expressions(order), .. }) = order {
+            keys.extend(order.iter_mut().map(|key| &mut key.expr));
+        }
+        if let Some(Distinct::On(on)) = &mut distinct {
+            keys.extend(on);
+        }
+        keys.retain(|key| !bare_name(key).is_some_and(|name| is_output(&name)));
+        if let GroupByExpr::Expressions(groups, _) = &mut group_by {
+            keys.extend(
+                groups
+                    .iter_mut()
+                    .filter(|key| bare_name(key).is_none_or(|it| scope.has(&it) || !is_output(&it))),
+            );
+        }
+        keys.into_iter().try_for_each(|key| self.visit(key))?;
+        (select.distinct, select.group_by) = (distinct, group_by);
+
+        for item in &mut items {
+            let show = |name: &str, value| show(name, value, &outputs);
+            match item {
+                SelectItem::Wildcard(_) if scope.has_pairs() => select.projection.extend(scope.all(show)?),
+                SelectItem::UnnamedExpr(name) if let Some(pair) = self.pair_named(name) => {
+                    select.projection.push(show(&name_of(name), pair));
+                }
+                other => {
+                    self.visit(other)?;
+                    select.projection.push(other.clone());
+                }
+            }
+        }
+        Ok(outputs.into_iter().map(|output| output.name).collect())
+    }
+
+    fn outputs(&self, item: &SelectItem, scope: &Scope) -> Vec<Output> {
+        let plain = |name: &str| Output { name: name.into(), is_pair: false };
+        match item {
+            SelectItem::UnnamedExpr(value) => {
+                vec![Output { name: name_of(value), is_pair: self.pair_named(value).is_some() }]
+            }
+            SelectItem::ExprWithAlias { alias, .. } => vec![plain(heading(&folded(alias)))],
+            SelectItem::Wildcard(_) => {
+                let output = |it: &Column| Output { name: it.name.clone(), is_pair: it.is_pair() };
+                scope.columns.iter().map(output).collect()
+            }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+                let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
+                let tables = scope.tables.iter().filter(|table| table.name.last().map(folded) == wanted);
+                tables.flat_map(|table| &table.columns).map(|name| plain(name)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// `before` is what a `LATERAL` subquery in them can see.
+    fn joins(
+        &mut self,
+        TableWithJoins { relation, joins }: &mut TableWithJoins,
+        before: &Scope,
+    ) -> Result<Scope> {
+        use JoinOperator::{FullOuter, Inner, Left, LeftOuter, Right, RightOuter};
+        let mut left = self.table(relation, before)?;
+        for Join { relation, join_operator, .. } in joins {
+            let right = self.table(relation, &before.beside(&left))?;
+            let (constraint, shown) = match join_operator {
+                JoinOperator::Join(it) | Inner(it) | Left(it) | LeftOuter(it) => (it, Shown::Left),
+                Right(it) | RightOuter(it) => (it, Shown::Right),
+                FullOuter(it) => (it, Shown::Either),
+                _ => (&mut JoinConstraint::None, Shown::Left),
+            };
+            let names: Vec<_> = match constraint {
+                JoinConstraint::Using(names) => names.iter().map(only_word).collect::<Result<_>>()?,
+                JoinConstraint::Natural => {
+                    left.columns.iter().map(|it| it.name.clone()).filter(|it| right.has(it)).collect()
+                }
+                JoinConstraint::On(_) | JoinConstraint::None => {
+                    left = left.beside(&right);
+                    self.within(&left, |walk| walk.visit(constraint))?;
+                    continue;
+                }
+            };
+            (left, *constraint) = left.joined(&right, &names, shown)?;
+        }
+        Ok(left)
+    }
+
+    fn table(&mut self, table: &mut TableFactor, before: &Scope) -> Result<Scope> {
+        let (name, columns, alias) = match table {
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let Some(alias) = alias.take() else { return self.joins(table_with_joins, before) };
+                let subquery = select_all_from(table.clone()).into();
+                *table = TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None };
+                return self.table(table, before);
+            }
+            TableFactor::Derived { lateral: true, subquery, alias, .. } => {
+                (Vec::new(), self.within(before, |walk| walk.query(subquery))?, alias)
+            }
+            TableFactor::Derived { subquery, alias, .. } => (Vec::new(), self.query(subquery)?, alias),
+            TableFactor::Table { args: Some(_), alias, .. } => {
+                (Vec::new(), vec![alias.as_ref().map_or("value".into(), |it| folded(&it.name))], alias)
+            }
+            TableFactor::Table { name, alias, .. } => {
+                let named =
+                    self.named.iter().rev().find(|(known, _)| only_word(name).is_ok_and(|it| it == *known));
+                let columns = named.map(|(_, columns)| columns).or(self.tables.get(name));
+                let words = name.0.iter().filter_map(ObjectNamePart::as_ident).cloned().collect();
+                (words, columns.cloned().unwrap_or_default(), alias)
+            }
+            _ => return Ok(Scope::default()),
+        };
+        Ok(Scope::of(match alias {
+            Some(alias) => Table { name: vec![alias.name.clone()], columns: renamed(columns, alias) },
+            None => Table { name, columns },
+        }))
+    }
+}
+
+/// DataFusion takes no two columns of one name, unless each has a table.
+fn show(name: &str, value: Expr, all: &[Output]) -> SelectItem {
+    match all.iter().filter(|it| it.name == name).count() {
+        1 if matches!(value, Expr::CompoundIdentifier(_)) => SelectItem::UnnamedExpr(value),
+        1 => SelectItem::ExprWithAlias { expr: value, alias: quoted(name) },
+        _ => SelectItem::ExprWithAlias { expr: value, alias: quoted(&with_suffix(name, MATCHES)) },
+    }
+}
+
+fn renamed(mut columns: Vec<String>, alias: &TableAlias) -> Vec<String> {
+    columns.iter_mut().zip(&alias.columns).for_each(|(name, new)| *name = folded(&new.name));
+    columns
+}
+
+fn bare_name(expression: &Expr) -> Option<String> {
+    if let Expr::Identifier(name) = expression { Some(folded(name)) } else { None }
+}
+
+fn only_word(name: &ObjectName) -> Result<String> {
+    match &name.0[..] {
+        [ObjectNamePart::Identifier(word)] => Ok(folded(word)),
+        _ => Err(Error::Syntax(format!("USING takes names without a table, and not {name}"))),
+    }
+}
