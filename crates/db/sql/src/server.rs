@@ -65,7 +65,8 @@ impl Sessions {
         let ((ours, theirs), relay) = (tokio::io::duplex(64 << 10), self.relay.clone());
         self.threads.spawn(async move {
             let (reader, writer) = tokio::io::split(theirs);
-            relay.serve(reader, writer, &Greeting { role, version: (3, 0) }, &Default::default()).await
+            let greeting = Greeting { role, version: (3, 0), settings: Vec::new() };
+            relay.serve(reader, writer, &greeting, &Default::default()).await
         });
         Client::over(ours)
     }

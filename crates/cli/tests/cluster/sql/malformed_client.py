@@ -78,6 +78,12 @@ def spoiled(kind, body):
 sound = b"".join(message(kind, body) for kind, body in SESSION.items() if kind != b"Q")
 assert Connection("session").ask(sound, until=b"D") == b"\0\1" + number(1) + b"x"
 
+# Whoever sends anything but a proof is sent away at once, and has never had one of the 100 sessions.
+strangers = [Connection("proof") for _ in range(3)]
+for stranger, kind in zip(strangers, [b"H", b"S", b"X"]):
+    stranger.socket.sendall(message(kind, b"") + message(b"p", b"c=biws"))
+    assert (b"C08P01\0" in stranger.answers.read()) == (kind != b"X"), kind
+
 for length in [0, 1, 2, 3, -1, 2**21]:
     refused("startup", number(length) + STARTUP)
 for sent in spoiled(b"", STARTUP) + spoiled(b"", CANCEL)[1:]:

@@ -5,6 +5,7 @@ mod cookbook;
 mod limits;
 mod order;
 mod postgres;
+mod settings;
 mod snapshots;
 mod stored;
 mod stuck;

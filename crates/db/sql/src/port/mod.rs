@@ -6,6 +6,7 @@ pub use relay::Relay;
 
 use crate::dialect::SERVER_VERSION;
 use crate::runner::Greeting;
+use crate::session;
 use crate::wire::framing::{self, Stage};
 use async_trait::async_trait;
 use futures::SinkExt;
@@ -36,7 +37,8 @@ const LOGINS: usize = 512;
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 
 type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
-type Admission<'a> = (Pass, SemaphorePermit<'a>);
+type Place<'a> = (Pass, SemaphorePermit<'a>);
+type Admission<'a> = (Place<'a>, Vec<(String, String)>);
 
 pub struct Port {
     tls: TlsAcceptor,
@@ -71,10 +73,11 @@ impl Port {
     }
 
     async fn serve_one(self: Arc<Self>, socket: TcpStream, seat: Seat) -> Option<()> {
-        let (socket, (pass, _place)) =
+        let (socket, ((pass, _place), settings)) =
             seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
         let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
-        let greeting = Greeting { role: pass.role(), version: socket.protocol_version().version_number() };
+        let greeting =
+            Greeting { role: pass.role(), version: socket.protocol_version().version_number(), settings };
         // The connection can be found for cancelling as long as its codec lives.
         let parts = socket.into_parts();
         let (reader, writer) = tokio::io::split(parts.io);
@@ -99,7 +102,7 @@ impl Port {
     /// Returns nothing if the client wants no session.
     async fn log_in(&self, socket: &mut Socket) -> PgWireResult<Option<Admission<'_>>> {
         let challenge = Arc::new(Challenge { gate: self.gate.clone(), asked_of: OnceLock::new() });
-        let (login, mut admission) = (self.login(challenge.clone())?, None);
+        let (login, mut settings) = (self.login(challenge.clone())?, Vec::new());
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let stage = match (socket.state(), challenge.asked_of.get()) {
                 (PgWireConnectionState::AwaitingStartup, _) => Stage::Startup,
@@ -107,7 +110,7 @@ impl Port {
                 (_, Some(_)) => Stage::Proof,
             };
             match next_message(socket, stage).await? {
-                None => return Ok(None),
+                None | Some(PgWireFrontendMessage::Terminate(_)) => return Ok(None),
                 // libpq sends this without TLS. It carries its own secret.
                 Some(PgWireFrontendMessage::CancelRequest(cancel)) => {
                     self.connections.cancel(cancel.pid, &cancel.secret_key).await;
@@ -117,18 +120,24 @@ impl Port {
                     return Err(refuse("28000", "this port needs TLS; use sslmode=require"));
                 }
                 Some(message) => {
-                    // The answer to the proof ends the login, so whatever else could refuse comes before it.
-                    if let (Some(&credential), None) = (challenge.asked_of.get(), &admission) {
-                        admission = Some(self.find_place(credential)?);
+                    if let PgWireFrontendMessage::Startup(startup) = &message {
+                        settings =
+                            session::of_login(&startup.parameters).map_err(|why| refuse("22023", why))?;
+                    }
+                    // The answer to the proof ends the login, so a client hears before it whether there is a place.
+                    // It keeps none yet.
+                    if let Some(&credential) = challenge.asked_of.get() {
+                        drop(self.find_place(credential)?);
                     }
                     login.on_startup(socket, message).await?
                 }
             }
         }
-        Ok(admission)
+        let Some(&proved) = challenge.asked_of.get() else { return Ok(None) };
+        Ok(Some((self.find_place(proved)?, settings)))
     }
 
-    fn find_place(&self, credential: Credential) -> PgWireResult<Admission<'_>> {
+    fn find_place(&self, credential: Credential) -> PgWireResult<Place<'_>> {
         let pass = credential
             .role
             .require(Right::Watch, "look at tables")

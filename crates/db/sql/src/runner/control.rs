@@ -34,6 +34,8 @@ pub struct Greeting {
     pub role: Role,
     /// The version of the PostgreSQL protocol that the client has agreed to.
     pub version: (u16, u16),
+    /// Those that it logged in with.
+    pub settings: Vec<(String, String)>,
 }
 
 #[derive(Serialize, Deserialize)]

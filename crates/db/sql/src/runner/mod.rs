@@ -98,9 +98,9 @@ async fn serve(
         if store.is_none() || socket.peer_cred()?.pid() != store {
             continue;
         }
-        let Greeting { role, version } = receive(&mut socket).await?;
-        Conversation::hold(socket, version, Session::new(engine.clone(), cluster.clone(), role), &alarm)
-            .await;
+        let Greeting { role, version, settings } = receive(&mut socket).await?;
+        let session = Session::new(engine.clone(), cluster.clone(), role, &settings);
+        Conversation::hold(socket, version, session, &alarm).await;
         ended.send(()).await.map_err(io::Error::other)?;
     }
 }

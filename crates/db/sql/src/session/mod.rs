@@ -9,6 +9,7 @@ mod settings;
 mod size;
 mod statement;
 
+pub use settings::of_login;
 pub use statement::{Statement, parse, quote};
 
 use crate::error::{Error, Result};
@@ -35,6 +36,9 @@ pub struct Session {
     cluster: Arc<Cluster>,
     role: Role,
     settings: Settings,
+    /// What those become when the transaction ends.
+    after_commit: Settings,
+    after_rollback: Settings,
     transaction: Transaction,
     /// When that began, which is `now()` until it ends.
     begun_at: SystemTime,
@@ -65,9 +69,19 @@ pub enum Outcome {
 }
 
 impl Session {
-    pub fn new(engine: Arc<Engine>, cluster: Arc<Cluster>, role: Role) -> Session {
+    pub fn new(
+        engine: Arc<Engine>,
+        cluster: Arc<Cluster>,
+        role: Role,
+        given: &[(String, String)],
+    ) -> Session {
+        let mut settings = Settings::new(cluster.limits.timeout);
+        // The port has let no login in whose settings fail.
+        given.iter().for_each(|(name, value)| drop(settings.set(name, value)));
         Session {
-            settings: Settings::new(cluster.limits),
+            after_commit: settings.clone(),
+            after_rollback: settings.clone(),
+            settings,
             engine,
             cluster,
             role,
@@ -139,22 +153,28 @@ impl Session {
 
     async fn command(&mut self, command: &Statement) -> Result<&'static str> {
         match command {
-            Statement::Begin => {
+            Statement::Begin { read_only } => {
                 if let Transaction::None = self.transaction {
                     self.transaction = Transaction::Begun;
                     self.begun_at = SystemTime::now();
+                    (self.after_commit, self.after_rollback) = (self.settings.clone(), self.settings.clone());
                 }
+                self.settings.read_only = read_only.or(self.settings.read_only);
                 Ok("BEGIN")
             }
             Statement::Commit | Statement::Rollback => {
-                let failed = matches!(
-                    std::mem::replace(&mut self.transaction, Transaction::None),
-                    Transaction::Failed
-                );
-                Ok(if failed || matches!(command, Statement::Rollback) { "ROLLBACK" } else { "COMMIT" })
+                let ended = std::mem::replace(&mut self.transaction, Transaction::None);
+                let is_undone =
+                    matches!(ended, Transaction::Failed) || matches!(command, Statement::Rollback);
+                if !matches!(ended, Transaction::None) {
+                    self.settings = if is_undone { &self.after_rollback } else { &self.after_commit }.clone();
+                }
+                self.settings.read_only = None;
+                Ok(if is_undone { "ROLLBACK" } else { "COMMIT" })
             }
             _ if matches!(self.transaction, Transaction::Failed) => Err(Error::TransactionFailed),
-            Statement::Set { name, value } => self.settings.set(name, value).map(|()| "SET"),
+            Statement::Set { name, value, is_local } => self.set(name, value, *is_local).map(|()| "SET"),
+            Statement::Call(_) if self.settings.is_read_only() => Err(Error::ReadOnlyTransaction),
             Statement::Call(call) => {
                 procedures::call(self.engine.catalog, &self.cluster, self.role, call).await.map(|()| "CALL")
             }
@@ -167,6 +187,16 @@ impl Session {
             Statement::Close(_) => Ok("CLOSE CURSOR"),
             Statement::Query(_) | Statement::Show(_) => unreachable!("these are planned as queries"),
         }
+    }
+
+    fn set(&mut self, name: &str, value: &str, is_local: bool) -> Result<()> {
+        if matches!(self.transaction, Transaction::None) && (is_local || name == "transaction_read_only") {
+            return Err(Error::Invalid(format!(
+                "this would set {name} only for a transaction; BEGIN one first"
+            )));
+        }
+        self.settings.set(name, value)?;
+        if is_local { Ok(()) } else { self.after_commit.set(name, value) }
     }
 
     async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {

@@ -2,27 +2,65 @@
 
 use crate::dialect::SERVER_VERSION;
 use crate::error::{Error, Result};
-use crate::limits::Limits;
 use crate::snapshot::Isolation;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Drivers set these when they connect. None would change an answer.
-const WITHOUT_EFFECT: [&str; 5] =
-    ["application_name", "client_min_messages", "extra_float_digits", "search_path", "transaction_isolation"];
+const WITHOUT_EFFECT: [&str; 4] =
+    ["application_name", "client_min_messages", "default_transaction_isolation", "transaction_isolation"];
+/// What a login has beside its settings.
+const OF_THE_LOGIN: [&str; 2] = ["user", "database"];
 
+#[derive(Clone)]
 pub struct Settings {
     pub timeout: Duration,
     pub isolation: Isolation,
+    /// Of this transaction, if it has said so, and of any other.
+    pub read_only: Option<bool>,
+    read_only_by_default: bool,
     longest_timeout: Duration,
 }
 
+/// The settings among a login's parameters, and in its `options`. None is dropped: one that cannot be met is an error.
+pub fn of_login(parameters: &BTreeMap<String, String>) -> Result<Vec<(String, String)>> {
+    let mut all = parameters.get("options").map_or(Ok(Vec::new()), |options| of_options(options))?;
+    let is_setting =
+        |name: &str| name != "options" && !OF_THE_LOGIN.contains(&name) && !name.starts_with("_pq_.");
+    all.extend(parameters.clone().into_iter().filter(|(name, _)| is_setting(name)));
+    let mut trial = Settings::new(Duration::MAX);
+    for (name, value) in &mut all {
+        *name = name.to_lowercase().replace('-', "_");
+        trial.set(name, value)?;
+    }
+    Ok(all)
+}
+
+/// `-c name=value` or `--name=value`, in which a backslash keeps a space.
+fn of_options(options: &str) -> Result<Vec<(String, String)>> {
+    let options = options.replace("\\ ", "\0");
+    let setting = |word: &str| {
+        let plain = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word);
+        let unknown = || Error::Invalid(format!("there is no option {word}; write -c name=value"));
+        plain.split_once('=').map(|(name, value)| (name.into(), value.replace('\0', " "))).ok_or_else(unknown)
+    };
+    options.split_whitespace().filter(|word| *word != "-c").map(setting).collect()
+}
+
 impl Settings {
-    pub fn new(limits: Limits) -> Settings {
+    pub fn new(timeout: Duration) -> Settings {
+        let isolation = Isolation::Serializable;
         Settings {
-            timeout: limits.timeout,
-            isolation: Isolation::Serializable,
-            longest_timeout: limits.timeout,
+            timeout,
+            isolation,
+            read_only: None,
+            read_only_by_default: false,
+            longest_timeout: timeout,
         }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.read_only.unwrap_or(self.read_only_by_default)
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
@@ -32,8 +70,15 @@ impl Settings {
             ("tablestack.snapshot", "serializable" | "default") => self.isolation = Isolation::Serializable,
             #[cfg(debug_assertions)]
             ("tablestack.snapshot", "torn") => self.isolation = Isolation::Torn,
-            _ if WITHOUT_EFFECT.contains(&name) || self.show(name)?.eq_ignore_ascii_case(value) => {}
-            _ => return Err(Error::Invalid(format!("{name} cannot be set to {value}"))),
+            ("transaction_read_only", value) => self.read_only = Some(switch(value)?),
+            ("default_transaction_read_only", value) => self.read_only_by_default = switch(value)?,
+            (_, value) if changes_nothing(name, value) || self.show(name)?.eq_ignore_ascii_case(value) => {}
+            _ => {
+                return Err(Error::Invalid(format!(
+                    "{name} is always {}, and cannot be {value}",
+                    self.show(name)?
+                )));
+            }
         }
         Ok(())
     }
@@ -49,11 +94,34 @@ impl Settings {
             "server_version" => SERVER_VERSION.into(),
             "client_encoding" | "server_encoding" => "UTF8".into(),
             "datestyle" => "ISO".into(),
+            "intervalstyle" => "postgres".into(),
+            "extra_float_digits" => "1".into(),
             "search_path" => "public".into(),
             "standard_conforming_strings" => "on".into(),
             "timezone" => "UTC".into(),
             _ => return Err(Error::Invalid(format!("there is no setting {name}"))),
         })
+    }
+}
+
+fn changes_nothing(name: &str, value: &str) -> bool {
+    let is_among =
+        |harmless: &[&str]| value.split(',').all(|it| harmless.contains(&it.trim_matches([' ', '\'', '"'])));
+    match name {
+        "client_encoding" => is_among(&["utf-8", "utf8", "unicode", "sql_ascii"]),
+        "datestyle" => is_among(&["iso", "mdy", "dmy", "ymd"]),
+        "extra_float_digits" => is_among(&["1", "2", "3"]),
+        "search_path" => is_among(&["public", "pg_catalog", "$user", "default", ""]),
+        "timezone" => is_among(&["utc", "etc/utc", "gmt"]),
+        _ => WITHOUT_EFFECT.contains(&name),
+    }
+}
+
+fn switch(text: &str) -> Result<bool> {
+    match text {
+        "on" | "true" | "yes" | "1" => Ok(true),
+        "off" | "false" | "no" | "0" | "default" => Ok(false),
+        _ => Err(Error::Invalid(format!("{text} is neither on nor off"))),
     }
 }
 

@@ -4,7 +4,8 @@ use super::{psql, size};
 use crate::dialect::headings;
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    self, CloseCursor, Expr, FetchDirection, Ident, Set, Value, visit_expressions_mut,
+    self, CloseCursor, ContextModifier, Expr, FetchDirection, Ident, Set, TransactionAccessMode,
+    TransactionMode, Value, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -14,12 +15,15 @@ use std::ops::ControlFlow;
 pub enum Statement {
     /// A query, or the `EXPLAIN` of one.
     Query(Box<ast::Statement>),
-    Begin,
+    Begin {
+        read_only: Option<bool>,
+    },
     Commit,
     Rollback,
     Set {
         name: String,
         value: String,
+        is_local: bool,
     },
     Show(String),
     Call(Box<ast::Function>),
@@ -65,16 +69,23 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
             fetch(&name, direction).ok_or(Error::Unsupported)?
         }
         Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(cursor_name(&name)),
-        Parsed::StartTransaction { .. } => Statement::Begin,
+        Parsed::StartTransaction { modes, .. } => Statement::Begin { read_only: is_read_only(&modes) },
         Parsed::Commit { chain: false, .. } => Statement::Commit,
         Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
-        Parsed::Set(Set::SingleAssignment { variable, values, .. }) => {
-            let value = values.first().map(|value| text_of(value).unwrap_or_else(|| value.to_string()));
-            Statement::Set { name: variable.to_string().to_lowercase(), value: value.unwrap_or_default() }
+        Parsed::Set(Set::SingleAssignment { scope, variable, values, .. }) => {
+            let values: Vec<_> =
+                values.iter().map(|value| text_of(value).unwrap_or_else(|| value.to_string())).collect();
+            let is_local = scope == Some(ContextModifier::Local);
+            Statement::Set { name: variable.to_string().to_lowercase(), value: values.join(", "), is_local }
         }
-        // Whichever level is asked for, it is met.
-        Parsed::Set(Set::SetTransaction { snapshot: None, .. }) => {
-            Statement::Set { name: "transaction_isolation".into(), value: String::new() }
+        Parsed::Set(Set::SetTransaction { modes, snapshot: None, session }) => {
+            let (name, value) = match is_read_only(&modes) {
+                Some(is_on) if session => ("default_transaction_read_only", is_on.to_string()),
+                Some(is_on) => ("transaction_read_only", is_on.to_string()),
+                // Whichever level is asked for, it is met.
+                None => ("transaction_isolation", String::new()),
+            };
+            Statement::Set { name: name.into(), value, is_local: false }
         }
         Parsed::ShowVariable { variable } => {
             let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
@@ -95,6 +106,13 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         | Parsed::Close { .. }
         | Parsed::ShowTables { .. } => return Err(Error::Unsupported),
         _ => return Err(Error::ReadOnly),
+    })
+}
+
+fn is_read_only(modes: &[TransactionMode]) -> Option<bool> {
+    modes.iter().rev().find_map(|mode| match mode {
+        TransactionMode::AccessMode(access) => Some(*access == TransactionAccessMode::ReadOnly),
+        TransactionMode::IsolationLevel(_) => None,
     })
 }
 
