@@ -141,5 +141,7 @@ fn configuration() -> SessionConfig {
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     // This allocates for ten times its LIMIT at once, and does not count it.
     optimizer.enable_topk_aggregation = false;
+    // This fails on some orders.
+    optimizer.enable_distinct_aggregation_soft_limit = false;
     config
 }

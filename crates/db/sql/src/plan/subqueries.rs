@@ -105,11 +105,13 @@ fn rewrite(
 /// DataFusion takes a subquery for never null if its column is, though it may have no row at all.
 fn admit_null(subquery: &Subquery) -> Result<Option<Expr>> {
     let [column] = &subquery.subquery.schema().fields()[..] else { return Ok(None) };
-    Ok(if column.is_nullable() {
-        None
-    } else {
-        let rows = LogicalPlan::clone(&subquery.subquery);
-        let at_least_one = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?;
-        Some(Expr::ScalarSubquery(subquery.with_plan(at_least_one.build()?.into())))
-    })
+    let mut rows = LogicalPlan::clone(&subquery.subquery);
+    if !column.is_nullable() {
+        rows = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?.build()?;
+    }
+    // What it lists as outer references were those of a `LATERAL` inside it.
+    Ok(Some(Expr::ScalarSubquery(Subquery {
+        outer_ref_columns: Vec::new(),
+        ..subquery.with_plan(rows.into())
+    })))
 }

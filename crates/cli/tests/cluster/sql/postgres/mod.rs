@@ -163,8 +163,6 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select rank() over v from tasks window w as (partition by slots % 2), v as (w order by slots)",
         "select (select max(t.slots) from tasks u limit 1) from tasks t",
         "select t.id from tasks t left join tasks u on exists (select 1 from tasks v where v.id = t.id and v.slots = u.slots)",
-        "select id from tasks except all select id from tasks where slots > 2",
-        "select slots / 2 from tasks intersect all select slots / 3 from tasks",
         "select count(u.*) from tasks t left join tasks u on false",
         "select count(*) from tasks tablesample bernoulli (0)",
         "select * from generate_series(1, 3) with ordinality",

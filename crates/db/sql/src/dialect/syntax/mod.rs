@@ -108,13 +108,6 @@ impl VisitorMut for Translator {
 fn translate_body(body: &mut SetExpr) -> Result<()> {
     match body {
         SetExpr::Values(values) => translate_values(values),
-        // DataFusion would not count repeated rows.
-        SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. } if *op != SetOperator::Union => {
-            return Err(refuse(
-                format_args!("{op} ALL"),
-                "leave out ALL, or number the repeats with row_number()",
-            ));
-        }
         SetExpr::SetOperation { left, right, .. } => return translate_body(left).and(translate_body(right)),
         _ => {}
     }

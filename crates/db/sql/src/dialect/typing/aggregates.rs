@@ -20,11 +20,12 @@ impl Scope<'_> {
         self.resolve_arguments(func.name(), &mut params.args)?;
         self.coerce_all(params.filter.as_deref_mut(), Type::Bool)?;
         self.make_comparable(params.order_by.iter_mut().map(|sort| &mut sort.expr))?;
+        params.distinct &= !matches!(func.name(), "min" | "max");
         match &mut params.args[..] {
             [counted] if params.distinct && func.name() == "count" => self.make_comparable([counted]),
             [value, ..] if params.distinct && self.type_of(value)?.has_synonyms() => {
                 not_impl_err!(
-                    "only count takes DISTINCT values of this type; use SELECT DISTINCT in a subquery"
+                    "only count, min and max take DISTINCT values of this type; use SELECT DISTINCT in a subquery"
                 )
             }
             _ => Ok(()),

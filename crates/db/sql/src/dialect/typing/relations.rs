@@ -5,8 +5,9 @@ use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, not_impl_err};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, not_impl_err};
 use datafusion::functions::core::coalesce;
+use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::*;
@@ -48,6 +49,12 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         _ => {}
     }
     match operator.recompute_schema()? {
+        LogicalPlan::Join(join)
+            if join.null_equality == NullEquality::NullEqualsNull
+                && !matches!(*join.left, LogicalPlan::Distinct(_)) =>
+        {
+            count_repeats(join)
+        }
         LogicalPlan::Aggregate(aggregate) => {
             let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
             let grouped = group_synonyms(aggregate)?;
@@ -55,6 +62,23 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => Ok(other),
     }
+}
+
+/// `EXCEPT ALL` and `INTERSECT ALL`, which DataFusion takes for plain joins. Here the repeats of a row are numbered
+/// on each side, so that each has at most one partner.
+fn count_repeats(mut join: Join) -> Result<LogicalPlan> {
+    let shown: Vec<_> = join.schema.columns().into_iter().map(Expr::from).collect();
+    let (left_keys, right_keys) = join.on.iter().cloned().unzip();
+    let [left, right] =
+        [(&mut join.left, left_keys, "\0left repeat"), (&mut join.right, right_keys, "\0right repeat")].map(
+            |(rows, keys, name)| {
+                let number = row_number().partition_by(keys).build()?.alias(name);
+                *rows = LogicalPlan::Window(Window::try_new(vec![number], rows.clone())?).into();
+                Result::<_>::Ok(Expr::from(Column::from_name(name)))
+            },
+        );
+    join.on.push((left?, right?));
+    LogicalPlanBuilder::from(LogicalPlan::Join(join).recompute_schema()?).project(shown)?.build()
 }
 
 /// No filter is moved below a limit. DataFusion would move one that names no column below a total, which has a

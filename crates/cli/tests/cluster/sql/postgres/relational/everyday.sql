@@ -112,3 +112,11 @@ select distinct on (1) job, id from tasks order by 1, 2 desc -- in order
 select string_agg(job, '<' order by job), string_agg(job, '>' order by job desc) from (select job from jobs order by job desc limit 9) x
 with some_rows as (select job, id from tasks limit 9) select count(*) from some_rows a join some_rows b using (job, id)
 with drawn as (select random() as r) select count(distinct (select r + 0 * count(*) from drawn, tasks t where t.job < j.job group by r)) from jobs j
+
+-- Repeated rows
+select id from tasks except all select writer from files
+select id from tasks intersect all select writer from files
+select worker, error from tasks except all (select worker, error from tasks where slots > 1)
+select slots / 2.0 from tasks intersect all select round(slots / 2.0, 1) from tasks where state = 'done'
+select min(distinct run_ms), max(distinct run_ms) from tasks
+select (select min(size) from files f join lateral (select job from jobs j where j.job < f.job) x on true) from jobs
