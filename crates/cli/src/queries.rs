@@ -77,4 +77,8 @@ impl tablestack_sql::Snapshots for StoreSnapshots {
     fn release(&self, epoch: Epoch) {
         self.0.release(epoch);
     }
+
+    fn memory(&self) -> (u64, u64) {
+        self.0.memory()
+    }
 }

@@ -20,6 +20,10 @@ impl Share {
     pub const SUBMITTER: Share = Share(4);
     /// Likewise for one observer's.
     pub const OBSERVER: Share = Share(2);
+    /// Of those, what SQL sessions and their lines to the stores may have.
+    pub const QUERIES: Share = Share(4);
+    /// Of that, what any but an admin's may fill.
+    pub const QUERIES_BUT_ADMINS: Share = Share(3);
     /// For the far ends of tunnels. The near end is a client's connection.
     pub const TUNNELS: Share = Share(1);
 

@@ -33,6 +33,14 @@ struct State {
     passes_given: u64,
     /// How many passes of other roles than a store's have not been dropped.
     clients: usize,
+    /// The files that queries have, which count among those.
+    query_files: usize,
+}
+
+/// Files that queries have open on this store, until this is dropped.
+pub struct QueryFiles {
+    count: usize,
+    gate: Gate,
 }
 
 struct Holder {
@@ -124,17 +132,7 @@ impl Gate {
     /// Lets in a credential that has been proved.
     pub fn admit(&self, credential: Credential) -> Result<Pass, Refusal> {
         let (allowance, mut state) = (Allowance::of(credential.role), self.state());
-        if state.revoked.contains(&credential) {
-            return Err(Refusal::Revoked(credential));
-        }
-        let is_client = credential.role != Role::Store;
-        let share = if credential.role == Role::Admin { Share::CLIENTS } else { Share::CLIENTS_BUT_ADMINS };
-        if is_client && state.clients >= share.at_most(usize::MAX) {
-            let clients = state.clients;
-            return Err(Refusal::Full(format!(
-                "this store has {clients} connections, and its limit on open files allows no more"
-            )));
-        }
+        state.check(credential)?;
         state.passes_given += 1;
         let number = state.passes_given;
         let holder = state.holders.entry(credential).or_insert_with(|| Holder {
@@ -145,15 +143,35 @@ impl Gate {
                 fetching: Semaphore::new(allowance.fetching_bytes).into(),
             },
         });
-        if holder.passes.len() >= allowance.connections {
-            let limit = allowance.connections;
-            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
-        }
         let (valid, revoked) = oneshot::channel();
         holder.passes.insert(number, valid);
         let budget = holder.budget.clone();
-        state.clients += usize::from(is_client);
+        state.clients += usize::from(credential.role != Role::Store);
         Ok(Pass { credential, budget, number, revoked, gate: self.clone() })
+    }
+
+    /// Whether a credential would be let in. This keeps nothing, so it may come before the proof.
+    pub fn would_admit(&self, credential: Credential) -> Result<(), Refusal> {
+        self.state().check(credential)
+    }
+
+    /// Counts files that are opened for a query of this role.
+    pub fn open_for_query(&self, role: Role, count: usize) -> Result<QueryFiles, Refusal> {
+        let (of_queries, of_all) = match role {
+            Role::Admin | Role::Store => (Share::QUERIES, Share::CLIENTS),
+            _ => (Share::QUERIES_BUT_ADMINS, Share::CLIENTS_BUT_ADMINS),
+        };
+        let mut state = self.state();
+        let files = state.query_files;
+        if files + count > of_queries.at_most(usize::MAX)
+            || state.clients + count > of_all.at_most(usize::MAX)
+        {
+            return Err(Refusal::Full(format!(
+                "queries have {files} files of a store open, and its limit on open files allows no more"
+            )));
+        }
+        (state.query_files, state.clients) = (files + count, state.clients + count);
+        Ok(QueryFiles { count, gate: self.clone() })
     }
 
     /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.
@@ -183,6 +201,41 @@ impl Gate {
     }
 }
 
+impl State {
+    fn check(&self, credential: Credential) -> Result<(), Refusal> {
+        if self.revoked.contains(&credential) {
+            return Err(Refusal::Revoked(credential));
+        }
+        let share = if credential.role == Role::Admin { Share::CLIENTS } else { Share::CLIENTS_BUT_ADMINS };
+        if credential.role != Role::Store && self.clients >= share.at_most(usize::MAX) {
+            let clients = self.clients;
+            return Err(Refusal::Full(format!(
+                "this store has {clients} connections, and its limit on open files allows no more"
+            )));
+        }
+        let limit = Allowance::of(credential.role).connections;
+        if self.holders.get(&credential).is_some_and(|holder| holder.passes.len() >= limit) {
+            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
+        }
+        Ok(())
+    }
+}
+
+impl QueryFiles {
+    /// Whether so many are open that none should be kept for later.
+    pub fn are_scarce(&self) -> bool {
+        self.gate.state().query_files > Share::QUERIES_BUT_ADMINS.at_most(usize::MAX) / 3
+    }
+}
+
+impl Drop for QueryFiles {
+    fn drop(&mut self) {
+        let mut state = self.gate.state();
+        state.query_files -= self.count;
+        state.clients -= self.count;
+    }
+}
+
 impl Pass {
     pub fn role(&self) -> Role {
         self.credential.role
@@ -205,5 +258,20 @@ impl Drop for Pass {
         if let Some(holder) = state.holders.get_mut(&self.credential) {
             holder.passes.remove(&self.number);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_credential_that_is_only_asked_about_leaves_nothing() {
+        let gate = Gate(Arc::new(Shared { secret: [0; 32], state: Mutex::default() }));
+        let credential = "observer-0123456789abcdef".parse().unwrap();
+        gate.would_admit(credential).unwrap();
+        assert!(gate.state().holders.is_empty());
+        gate.revoke(&[credential].into());
+        assert!(gate.would_admit(credential).is_err());
     }
 }

@@ -24,7 +24,7 @@ mod tls;
 pub use access::{Access, AccessError};
 pub use authority::Authority;
 pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
-pub use gate::{Allowance, Budget, Gate, Pass};
+pub use gate::{Allowance, Budget, Gate, Pass, QueryFiles};
 pub use lobby::{Lobby, Seat};
 pub use tablestack_wire::roles::{Credential, Right, Role};
 pub use tls::{

@@ -27,6 +27,8 @@ pub enum Error {
         "the query needs more memory than queries may have; narrow it, or raise the store's --sql-memory"
     )]
     OutOfMemory,
+    #[error("{0}; close cursors and transactions, read fewer tables at once, or raise that limit")]
+    OutOfFiles(String),
     #[error(
         "one column's text may have at most 2 GiB in a batch of up to 8,192 rows, and a constant counts once \
          for each row; use shorter values, or fewer rows"
@@ -72,6 +74,7 @@ impl Error {
             Error::SnapshotLost { .. } => "40001",
             Error::SnapshotTooOld(_) => "72000",
             Error::TimedOut(_) | Error::Cancelled => "57014",
+            Error::OutOfFiles(_) => "53000",
             Error::OutOfMemory => "53200",
             Error::ReadOnly | Error::ReadOnlyTransaction => "25006",
             Error::Unsupported | Error::Refused(_) => "0A000",

@@ -13,21 +13,27 @@ use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 use tablestack_engine::Database;
-use tablestack_net::{Connection, FrameError, Writer};
+use tablestack_net::{Connection, FrameError, Gate, Writer};
+use tablestack_wire::roles::Role;
 use tablestack_wire::{Epoch, PartitionId, Refusal, codec};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How far a scan may run ahead of its line.
 const BATCHES_AHEAD: usize = 2;
 /// A coordinator that is alive gives up this much sooner, and so can say why.
 const GRACE: Duration = Duration::from_secs(10);
+
+/// How often a snapshot looks whether its store still has room for it.
+const WEIGH_EVERY: Duration = Duration::from_millis(100);
 
 /// The snapshots of the partitions that this store leads.
 pub trait Snapshots: Send + Sync {
@@ -36,6 +42,9 @@ pub trait Snapshots: Send + Sync {
 
     /// Says that nobody will ask for a snapshot of this epoch again.
     fn release(&self, epoch: Epoch);
+
+    /// The bytes that the store uses, and beyond which it refuses new work.
+    fn memory(&self) -> (u64, u64);
 }
 
 /// What a line keeps alive: a partition's snapshot, or an open epoch.
@@ -57,17 +66,22 @@ pub struct Holder {
     dialer: Dialer,
     context: Arc<TaskContext>,
     threads: Handle,
+    gate: Gate,
+    /// By this much all snapshots together may make even a full store grow.
+    allowed_bytes: u64,
     /// How long a request or a hold may last, should its coordinator be paused.
     patience: Duration,
     held: Mutex<BTreeMap<(Epoch, PartitionId), Weak<Database>>>,
 }
 
 impl Holder {
-    pub fn new(engine: &Engine, threads: Handle, cluster: Cluster) -> Holder {
+    pub fn new(engine: &Engine, threads: Handle, gate: Gate, cluster: Cluster) -> Holder {
         Holder {
             catalog: engine.catalog,
             context: engine.context(),
             threads,
+            gate,
+            allowed_bytes: cluster.limits.memory_bytes as u64,
             patience: cluster.limits.timeout + GRACE,
             dialer: cluster.dialer().clone(),
             epochs: Arc::new(Epochs::new(cluster)),
@@ -80,23 +94,87 @@ impl Holder {
         mut connection: Connection,
         snapshots: &dyn Snapshots,
     ) -> Result<(), FrameError> {
-        let mut holding = None;
-        while let Ok(request) = timeout(self.patience, connection.reader.receive()).await {
-            let work = match request? {
-                Request::Detour { to, service } => return self.dialer.relay(connection, to, service).await,
-                request => self.begin(request, snapshots, &mut holding).await,
-            };
-            let replied = match work {
-                Ok(Begun::Work(work)) => {
-                    timeout(self.patience, self.relay(work, &mut connection.writer)).await
-                }
-                Ok(Begun::Done) => Ok(connection.writer.send(&Reply::Done).await),
-                Ok(Begun::Silent) => continue,
-                Err(refusal) => Ok(connection.writer.send(&Reply::Refused(refusal)).await),
-            };
-            replied.unwrap_or(Err(FrameError::Closed))?;
+        let mut request = self.receive(&mut connection).await?;
+        let (mut role, mut count) = (Role::Store, 2);
+        // Only a detour, which takes two files, does not say whose it is.
+        if let Request::For(whose) = request {
+            (role, count, request) = (whose, 1, self.receive(&mut connection).await?);
         }
-        Ok(())
+        let files = match self.gate.open_for_query(role, count) {
+            Ok(files) => files,
+            Err(_) if matches!(request, Request::Detour { .. }) => return Ok(()),
+            Err(full) => {
+                return connection.writer.send(&Reply::Failed(Error::OutOfFiles(full.to_string()))).await;
+            }
+        };
+        let mut holding = None;
+        loop {
+            let epoch = match request {
+                Request::Detour { to, service } => return self.dialer.relay(connection, to, service).await,
+                Request::Hold { epoch, .. } | Request::Ask { epoch, .. } | Request::Run { epoch, .. } => {
+                    Some(epoch)
+                }
+                _ => None,
+            };
+            let mut too_costly = pin!(self.too_costly(epoch, snapshots));
+            let begun = self.begin(request, snapshots, &mut holding).await;
+            if files.are_scarce() && !matches!(begun, Ok(Begun::Silent)) {
+                connection.writer.send(&Reply::HangUpAfterwards).await?;
+            }
+            match begun {
+                Ok(Begun::Work(work)) => tokio::select! {
+                    replied = timeout(self.patience, self.relay(work, &mut connection.writer)) => {
+                        replied.unwrap_or(Err(FrameError::Closed))?
+                    }
+                    () = &mut too_costly => return Ok(()),
+                },
+                Ok(Begun::Done) => connection.writer.send(&Reply::Done).await?,
+                Ok(Begun::Silent) => {}
+                Err(refusal) => connection.writer.send(&Reply::Refused(refusal)).await?,
+            }
+            let mut next = pin!(self.receive(&mut connection));
+            request = tokio::select! {
+                next = &mut next => next?,
+                () = too_costly, if holding.is_some() => {
+                    self.let_go(&mut holding);
+                    next.await?
+                }
+            };
+        }
+    }
+
+    async fn receive(&self, connection: &mut Connection) -> Result<Request, FrameError> {
+        timeout(self.patience, connection.reader.receive()).await.unwrap_or(Err(FrameError::Closed))
+    }
+
+    /// A snapshot keeps every page that has changed since it was taken, and nothing else counts those. So it is
+    /// blamed for the store's growth, and this returns when it is to be given up.
+    async fn too_costly(&self, epoch: Option<Epoch>, snapshots: &dyn Snapshots) {
+        let Some(epoch) = epoch else { return pending().await };
+        let (at_first, _) = snapshots.memory();
+        loop {
+            sleep(WEIGH_EVERY).await;
+            let (used, limit) = snapshots.memory();
+            if has_outgrown(at_first, used, limit, self.allowed_bytes / self.epochs_from(epoch)) {
+                tracing::warn!(used, limit, "gave up a snapshot of a query, to stay below --memory-limit");
+                return snapshots.release(epoch);
+            }
+        }
+    }
+
+    /// How many epochs are held, from this one on. So the oldest have the least allowance.
+    fn epochs_from(&self, epoch: Epoch) -> u64 {
+        let held = lock(&self.held);
+        let alive =
+            held.iter().filter(|((other, _), snapshot)| *other > epoch && snapshot.strong_count() > 0);
+        1 + alive.map(|((epoch, _), _)| epoch).collect::<BTreeSet<_>>().len() as u64
+    }
+
+    fn let_go(&self, holding: &mut Holding) {
+        if let Some(snapshot) = holding.take() {
+            // The last to drop a snapshot frees every page that has changed since.
+            self.threads.spawn(async move { drop(snapshot) });
+        }
     }
 
     async fn begin(
@@ -105,10 +183,7 @@ impl Holder {
         snapshots: &dyn Snapshots,
         holding: &mut Holding,
     ) -> Result<Begun, Refusal> {
-        if let Some(snapshot) = holding.take() {
-            // The last to drop a snapshot frees every page that has changed since.
-            self.threads.spawn(async move { drop(snapshot) });
-        }
+        self.let_go(holding);
         Ok(Begun::Work(match request {
             Request::Open => {
                 let (epochs, kept) = (self.epochs.clone(), Arc::new(OnceLock::new()));
@@ -120,7 +195,7 @@ impl Holder {
                 };
                 open.into_stream().boxed()
             }
-            Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
+            Request::For(_) | Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
             Request::Release(epoch) => {
                 snapshots.release(epoch);
                 return Ok(Begun::Silent);
@@ -196,4 +271,9 @@ impl Holder {
             }
         }
     }
+}
+
+/// Whether a store that is nearly full has used up a quarter of the room that it had at first, and more than it is `allowed` to.
+fn has_outgrown(at_first: u64, used: u64, limit: u64, allowed: u64) -> bool {
+    used > limit / 4 * 3 && used.saturating_sub(at_first) > allowed.max(limit.saturating_sub(at_first) / 4)
 }

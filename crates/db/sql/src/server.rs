@@ -82,8 +82,12 @@ impl Server {
         listener.set_nonblocking(true)?;
         let number = listener.local_addr()?.port();
         let engine = Engine::new(catalog, limits.memory_bytes).map_err(io::Error::other)?;
-        let holder =
-            Holder::new(&engine, threads.handle().clone(), Cluster::new(&access, node, &map, limits)?);
+        let holder = Holder::new(
+            &engine,
+            threads.handle().clone(),
+            gate.clone(),
+            Cluster::new(&access, node, &map, limits)?,
+        );
         let pool = Pool::new(Setup { access: access.clone(), node, map, limits })?;
         let relay = Arc::new(Relay::new(pool, limits.timeout));
         let port = Port::new(&access, gate.clone(), relay.clone())?;

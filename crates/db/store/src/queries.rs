@@ -1,6 +1,7 @@
 //! What a store lends to its SQL service and its HTTP port, of which it knows nothing else.
 
 use crate::Instruments;
+use crate::machine::resident_memory;
 use crate::node::{Input, Node};
 use std::io;
 use std::pin::Pin;
@@ -34,6 +35,11 @@ impl Snapshots {
         let (reply, snapshot) = oneshot::channel();
         self.0.inbox_of(partition).push(Input::SnapshotWanted(partition, epoch, reply));
         snapshot.await.unwrap_or(Err(Refusal::Busy))
+    }
+
+    /// The bytes that the store uses, and beyond which it refuses new work.
+    pub fn memory(&self) -> (u64, u64) {
+        (resident_memory().unwrap_or(0), self.0.settings.memory_limit)
     }
 
     /// Says that nobody will ask for a snapshot of this epoch again.

@@ -2,6 +2,7 @@
 
 mod clients;
 mod cookbook;
+mod crowding;
 mod limits;
 mod order;
 mod postgres;
@@ -62,9 +63,13 @@ impl Cluster {
     }
 
     fn session_with(&self, access_file: &str) -> Session {
+        self.try_session_with(access_file).unwrap()
+    }
+
+    fn try_session_with(&self, access_file: &str) -> Result<Session, Error> {
         let access = self.access(access_file);
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-        Session { client: runtime.block_on(Client::connect(&access, DEADLINE)).unwrap(), runtime }
+        Ok(Session { client: runtime.block_on(Client::connect(&access, DEADLINE))?, runtime })
     }
 
     /// A cluster at rest in the middle of the job `night`, with a task in nearly every state.

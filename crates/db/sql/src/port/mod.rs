@@ -21,7 +21,7 @@ use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tablestack_net::{Access, AccessError, Gate, Lobby, Pass, Seat};
+use tablestack_net::{Access, AccessError, Gate, Lobby, Pass, QueryFiles, Seat};
 use tablestack_wire::roles::{Credential, Right};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -31,13 +31,16 @@ use tokio_util::codec::{Decoder, Framed};
 
 /// Connections that have logged in. More are refused.
 const SESSIONS: usize = 100;
+const TOO_MANY: &str = "this store has too many SQL sessions";
 const KEPT_FOR_ADMINISTRATORS: usize = 5;
+/// The sockets between a store and the runner of a session.
+const RUNNER_FILES: usize = 2;
 /// Connections that have not logged in.
 const LOGINS: usize = 512;
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 
 type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
-type Place<'a> = (Pass, SemaphorePermit<'a>);
+type Place<'a> = (Pass, SemaphorePermit<'a>, QueryFiles);
 type Admission<'a> = (Place<'a>, Vec<(String, String)>);
 
 pub struct Port {
@@ -73,7 +76,7 @@ impl Port {
     }
 
     async fn serve_one(self: Arc<Self>, socket: TcpStream, seat: Seat) -> Option<()> {
-        let (socket, ((pass, _place), settings)) =
+        let (socket, ((pass, _place, _files), settings)) =
             seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
         let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
         let greeting =
@@ -127,7 +130,7 @@ impl Port {
                     // The answer to the proof ends the login, so a client hears before it whether there is a place.
                     // It keeps none yet.
                     if let Some(&credential) = challenge.asked_of.get() {
-                        drop(self.find_place(credential)?);
+                        self.check_place(credential)?;
                     }
                     login.on_startup(socket, message).await?
                 }
@@ -137,15 +140,26 @@ impl Port {
         Ok(Some((self.find_place(proved)?, settings)))
     }
 
+    fn check_place(&self, credential: Credential) -> PgWireResult<()> {
+        let right = credential.role.require(Right::Watch, "look at tables");
+        right.and_then(|()| self.gate.would_admit(credential)).map_err(|refusal| refuse("28000", refusal))?;
+        let kept = if credential.role.may(Right::Administer) { 0 } else { KEPT_FOR_ADMINISTRATORS };
+        if self.sessions.available_permits() <= kept {
+            return Err(refuse("53300", TOO_MANY));
+        }
+        self.files_for(credential).map(drop)
+    }
+
+    /// Only for a credential that has been proved.
     fn find_place(&self, credential: Credential) -> PgWireResult<Place<'_>> {
-        let pass = credential
-            .role
-            .require(Right::Watch, "look at tables")
-            .and_then(|()| self.gate.admit(credential));
-        let pass = pass.map_err(|refusal| refuse("28000", refusal))?;
-        let kept = if pass.role().may(Right::Administer) { 0 } else { KEPT_FOR_ADMINISTRATORS };
-        let place = self.sessions.try_acquire().ok().filter(|_| self.sessions.available_permits() >= kept);
-        Ok((pass, place.ok_or_else(|| refuse("53300", "this store has too many SQL sessions"))?))
+        self.check_place(credential)?;
+        let pass = self.gate.admit(credential).map_err(|refusal| refuse("28000", refusal))?;
+        let place = self.sessions.try_acquire().map_err(|_| refuse("53300", TOO_MANY))?;
+        Ok((pass, place, self.files_for(credential)?))
+    }
+
+    fn files_for(&self, credential: Credential) -> PgWireResult<QueryFiles> {
+        self.gate.open_for_query(credential.role, RUNNER_FILES).map_err(|refusal| refuse("53300", refusal))
     }
 
     fn login(&self, challenge: Arc<Challenge>) -> PgWireResult<impl StartupHandler + use<>> {

@@ -99,6 +99,7 @@ async fn serve(
             continue;
         }
         let Greeting { role, version, settings } = receive(&mut socket).await?;
+        cluster.work_for(role);
         let session = Session::new(engine.clone(), cluster.clone(), role, &settings);
         Conversation::hold(socket, version, session, &alarm).await;
         ended.send(()).await.map_err(io::Error::other)?;

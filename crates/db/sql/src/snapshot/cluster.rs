@@ -12,6 +12,7 @@ use std::time::Duration;
 use tablestack_driver::{Driver, Options};
 use tablestack_net::{Access, AccessError, Connector};
 use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::roles::Role;
 use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, codec};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
@@ -72,6 +73,10 @@ impl Cluster {
         Ok(self.driver.get_or_try_init(connect).await?)
     }
 
+    pub(crate) fn work_for(&self, role: Role) {
+        self.peers.work_for(role);
+    }
+
     pub(crate) fn dialer(&self) -> &Dialer {
         &self.peers.dialer
     }
@@ -106,6 +111,7 @@ impl Cut {
                         lock(&self.cluster.leaders).insert(partition, store);
                         return Err(lost.losing(partition));
                     }
+                    Err(Broken::Failed(error)) => return Err(error),
                     Err(Broken::Refused(Refusal::NotLeader { leader })) => named = leader.or(named),
                     Err(broken) => drop(failures.insert(store, broken)),
                 }

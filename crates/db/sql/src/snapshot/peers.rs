@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_net::{Connection, Service};
+use tablestack_wire::roles::Role;
 use tablestack_wire::{NodeId, PartitionId, Refusal};
 use tokio::time::{Instant, timeout};
 
@@ -37,6 +38,10 @@ impl Broken {
     pub fn losing(self, partition: PartitionId) -> Error {
         match self {
             Broken::Failed(error) => error,
+            Broken::Refused(Refusal::NoSnapshot) => Error::SnapshotLost {
+                partition,
+                cause: "it has expired, or its store was near --memory-limit".into(),
+            },
             other => Error::SnapshotLost { partition, cause: other.to_string() },
         }
     }
@@ -47,6 +52,8 @@ pub struct Peers {
     /// The other end closes a line that has been idle for longer than this.
     idle_limit: Duration,
     parked: Mutex<BTreeMap<NodeId, Vec<Parked>>>,
+    /// Whose queries the lines are for.
+    role: Mutex<Role>,
 }
 
 struct Parked {
@@ -58,21 +65,34 @@ pub struct Line {
     pub store: NodeId,
     connection: Connection,
     /// A detour is not parked, so that the direct way is used again as soon as it works.
-    is_detour: bool,
+    may_be_parked: bool,
+    role: Role,
     peers: Arc<Peers>,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, idle_limit: Duration) -> Peers {
-        Peers { dialer, idle_limit, parked: Mutex::default() }
+        Peers { dialer, idle_limit, parked: Mutex::default(), role: Mutex::new(Role::Store) }
+    }
+
+    /// The stores count the lines that are parked against the role that they were dialed for.
+    pub fn work_for(&self, role: Role) {
+        if std::mem::replace(&mut *lock(&self.role), role) != role {
+            lock(&self.parked).clear();
+        }
     }
 
     pub async fn send(self: &Arc<Self>, store: NodeId, request: &Request) -> Result<Line, Broken> {
-        let Dialed { connection, is_detour } = match self.unpark(store) {
+        let (role, parked) = (*lock(&self.role), self.unpark(store));
+        let is_new = parked.is_none();
+        let Dialed { connection, is_detour } = match parked {
             Some(connection) => Dialed { connection, is_detour: false },
             None => self.dialer.dial(store, Service::Queries).await.map_err(|why| self.broken(store, why))?,
         };
-        let mut line = Line { store, connection, is_detour, peers: self.clone() };
+        let mut line = Line { store, connection, may_be_parked: !is_detour, role, peers: self.clone() };
+        if is_new {
+            line.send(&Request::For(role)).await?;
+        }
         line.send(request).await?;
         Ok(line)
     }
@@ -112,6 +132,10 @@ impl Line {
         loop {
             return match timeout(SILENCE, self.connection.reader.receive()).await {
                 Ok(Ok(Reply::Working)) => continue,
+                Ok(Ok(Reply::HangUpAfterwards)) => {
+                    self.may_be_parked = false;
+                    continue;
+                }
                 Ok(Ok(Reply::Data(data))) => Ok(Some(data)),
                 Ok(Ok(Reply::Done)) => Ok(None),
                 Ok(Ok(Reply::Refused(refusal))) => Err(Broken::Refused(refusal)),
@@ -135,7 +159,7 @@ impl Line {
     pub fn park(self) {
         let mut parked = lock(&self.peers.parked);
         let lines = parked.entry(self.store).or_default();
-        if lines.len() < PARKED_LINES && !self.is_detour {
+        if lines.len() < PARKED_LINES && self.may_be_parked && self.role == *lock(&self.peers.role) {
             lines.push(Parked { since: Instant::now(), connection: self.connection });
         }
     }

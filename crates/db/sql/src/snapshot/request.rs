@@ -5,10 +5,13 @@ use crate::error::Error;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_net::Service;
+use tablestack_wire::roles::Role;
 use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
+    /// The first on a line, whose file is counted against this role. It has no reply.
+    For(Role),
     /// Is answered with a new epoch and the map, and keeps that epoch open until this line's next request.
     Open,
     /// Keeps the snapshot until this line's next request.
@@ -43,6 +46,8 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Working,
+    /// The store is short of files, so this line is not to be parked.
+    HangUpAfterwards,
     Data(Bytes),
     Done,
     Refused(Refusal),
