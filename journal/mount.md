@@ -12,7 +12,7 @@ another. So a save names the version that it began from (`FileOp::Expect`). An a
 winner, an edit fails with `ESTALE`, and only a writer that emptied the file wins regardless.
 
 **Looking up.** Any time for which Linux may remember a file's name would break "opened afterwards, anywhere, shows it". So
-files have none. Directories have a second, which is harmless because each lookup sends its whole path.
+files have none. Nor have directories, since [another may take the name](bugs/mount-rm-in-moved-directory-deletes-other-files.md).
 
 **Times.** A version's time of creation is its time of modification, and `FileOp::SetTime` sets it, so no row has grown.
 Modes would have added to every file's row, and are not kept.

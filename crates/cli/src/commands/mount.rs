@@ -1,6 +1,6 @@
 //! `tablestack mount`
 
-use crate::{Exit, Global, OrExit, block_on};
+use crate::{Exit, Global, OrExit, block_on, output};
 use anyhow::Context;
 use std::env;
 use std::path::{self, PathBuf};
@@ -39,12 +39,23 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         })?;
         eprintln!("the cluster's files are in {folder}");
 
-        let mut unmounter = mount.unmounter();
-        let mut served = tokio::task::spawn_blocking(|| mount.serve());
-        tokio::select! { ended = &mut served => return Ok(ended??), () = told_to_stop() => {} }
-        unmounter.unmount().with_context(|| format!("cannot unmount {folder}"))?;
-        eprintln!("unmounted; this ends when nothing in it is open, or at a second signal");
-        tokio::select! { ended = served => Ok(ended??), () = told_to_stop() => Ok(()) }
+        let (mut unmounter, unsaved) = (mount.unmounter(), mount.unsaved());
+        let served = async {
+            let ended = tokio::task::spawn_blocking(|| mount.serve()).await;
+            unsaved.save().await;
+            anyhow::Ok(ended??)
+        };
+        let stopped = async {
+            told_to_stop().await;
+            unmounter.unmount().with_context(|| format!("cannot unmount {folder}"))?;
+            eprintln!("unmounted; this ends when nothing in it is open, or at a second signal");
+            told_to_stop().await;
+            anyhow::Ok(())
+        };
+        tokio::select! { biased; ended = served => ended?, ended = stopped => ended? }
+        let lost = unsaved.count() as u64;
+        anyhow::ensure!(lost == 0, "the changes to {} could not be saved", output::counted(lost, "file"));
+        Ok(())
     })
 }
 

@@ -23,7 +23,12 @@ pub struct Staged {
 impl Files<'_> {
     /// Runs `ops` atomically, on the partition that most likely holds `near`. Returns the last node that they read.
     pub async fn transact(self, near: &Path, ops: Vec<FileOp>) -> Result<Option<Node>> {
-        Ok(self.0.call(self.near(near), Transact { ops }).await?.pop().flatten())
+        Ok(self.transact_for_all(near, ops).await?.pop().flatten())
+    }
+
+    /// Like [`transact`](Files::transact), and returns all that they read.
+    pub async fn transact_for_all(self, near: &Path, ops: Vec<FileOp>) -> Result<Vec<Option<Node>>> {
+        self.0.call(self.near(near), Transact { ops }).await
     }
 
     /// Sends `size` bytes ahead, which come in whole blocks, for a file that will be at or near `near`.

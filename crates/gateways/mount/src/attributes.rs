@@ -3,7 +3,7 @@
 use crate::Volume;
 use crate::entries::{Entry, Kind};
 use crate::errors::Result;
-use fuser::{Errno, FileAttr, FileType, TimeOrNow};
+use fuser::{Errno, FileAttr, FileHandle, FileType, TimeOrNow};
 use rustix::process::{getegid, geteuid};
 use std::time::{Duration, UNIX_EPOCH};
 use tablestack_protocol::Time;
@@ -20,8 +20,8 @@ pub struct Changes {
     pub group: Option<u32>,
     pub size: Option<u64>,
     pub time: Option<TimeOrNow>,
-    /// Whether the changes come through an open file, which will be closed.
-    pub is_open: bool,
+    /// The open file through which the changes come, if they do.
+    pub handle: Option<FileHandle>,
 }
 
 impl Entry {
@@ -67,13 +67,12 @@ impl Volume {
             return Ok(());
         }
         let mut file = self.lock(entry).await?;
-        if let Some(size) = changes.size {
-            file.resize(size)?;
+        match (changes.size, changes.handle) {
+            (Some(size), Some(handle)) => file.resize(handle, size)?,
+            (Some(size), None) => return file.truncate(size, time.flatten()).await,
+            (None, _) => {}
         }
-        if let Some(at) = time {
-            file.set_time(at).await?;
-        }
-        if changes.size.is_some() && !changes.is_open { file.save_or_discard().await } else { Ok(()) }
+        if let Some(at) = time { file.set_time(at).await } else { Ok(()) }
     }
 }
 

@@ -20,13 +20,16 @@ use tablestack_client::Result;
 pub struct Draft {
     pub base: Arc<Version>,
     pub size: u64,
+    /// What has been appended up to here is saved. It lies beyond the end of `base` once some of those bytes have
+    /// gone after another machine's, which this draft never shows.
+    pub saved: u64,
     shared: u64,
     local: Option<fs::File>,
 }
 
 impl Draft {
     pub fn new(base: Arc<Version>) -> Draft {
-        Draft { size: base.size(), shared: base.size(), base, local: None }
+        Draft { size: base.size(), saved: base.size(), shared: base.size(), base, local: None }
     }
 
     pub async fn read(&self, volume: &Volume, offset: u64, len: u64) -> Result<Vec<u8>> {
@@ -41,9 +44,11 @@ impl Draft {
         Ok(bytes)
     }
 
-    pub fn blocks<'a>(&'a self, volume: &'a Volume) -> impl Stream<Item = Result<Bytes>> + 'a {
-        let read = move |block| async move { Ok(self.read(volume, block * BLOCK, BLOCK).await?.into()) };
-        stream::iter(0..self.size.div_ceil(BLOCK)).then(read)
+    /// The bytes up to `end`.
+    pub fn blocks<'a>(&'a self, volume: &'a Volume, end: u64) -> impl Stream<Item = Result<Bytes>> + 'a {
+        let read =
+            move |start| async move { Ok(self.read(volume, start, BLOCK.min(end - start)).await?.into()) };
+        stream::iter((0..end).step_by(BLOCK as usize)).then(read)
     }
 
     pub async fn write(&mut self, volume: &Volume, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -73,11 +78,11 @@ impl Draft {
         Ok(())
     }
 
-    /// A new draft: the version `base`, followed by the bytes that this draft has appended to its own version.
-    pub async fn rebased(&self, volume: &Volume, base: Arc<Version>) -> Result<Draft> {
+    /// A new draft: the version `base`, followed by this draft's unsaved appends, up to `end`.
+    pub async fn rebased(&self, volume: &Volume, base: Arc<Version>, end: u64) -> Result<Draft> {
         let mut draft = Draft::new(base);
-        for start in (self.base.size()..self.size).step_by(BLOCK as usize) {
-            draft.write(volume, draft.size, &self.read(volume, start, BLOCK).await?).await?;
+        for start in (self.saved..end).step_by(BLOCK as usize) {
+            draft.write(volume, draft.size, &self.read(volume, start, BLOCK.min(end - start)).await?).await?;
         }
         Ok(draft)
     }

@@ -1,8 +1,10 @@
 //! The files and directories that Linux knows, by the numbers that it was given for them.
 //!
-//! The cluster goes by paths, so each entry knows its parent and its name. A directory is no more than
-//! that. A file keeps its number through all the versions that are saved from here. One that was
-//! replaced from elsewhere gets a new number, as if by a rename, so that Linux never mixes their pages.
+//! The cluster goes by paths, so each entry knows its parent and its name. Another machine can give that path to
+//! something else, so each entry also knows its [identity](Entry::identity), and every call checks that.
+//!
+//! A file keeps its number through all the versions that are saved from here. A version from elsewhere gets a new
+//! number, so that Linux never mixes their pages. So one place can have several entries, while the older are open.
 
 use crate::errors::Result;
 use crate::file::File;
@@ -10,11 +12,14 @@ use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::MAX_PATH_BYTES;
-use tablestack_protocol::{Name, Path, Time};
+use tablestack_protocol::{Inode, Name, Path, Time};
 
 pub struct Entry {
     pub number: INodeNo,
+    /// The cluster's inode for a directory, or for a file's first version.
+    pub identity: Inode,
     /// `None` for the root, and once it has been removed from here.
     place: Mutex<Option<ChildName>>,
     pub kind: Kind,
@@ -22,7 +27,7 @@ pub struct Entry {
 
 pub enum Kind {
     Directory { time: Mutex<Time> },
-    File(File),
+    File(Box<File>),
 }
 
 /// A name in a directory, which may or may not be taken.
@@ -55,6 +60,12 @@ impl Entry {
 }
 
 impl ChildName {
+    /// The step that fails a transaction unless the parent is still at its path. The root always is.
+    pub fn guard(&self) -> Result<Option<FileOp>> {
+        let (path, inode) = (self.parent.path()?, self.parent.identity);
+        Ok((inode != Inode::ROOT).then_some(FileOp::Expect { path, inode }))
+    }
+
     pub fn path(&self) -> Result<Path> {
         let (mut path, mut parent) = (format!("/{}", self.name), self.parent.clone());
         while parent.number != INodeNo::ROOT && path.len() <= MAX_PATH_BYTES {
@@ -72,14 +83,16 @@ impl ChildName {
 pub struct Entries {
     /// Each entry with its FUSE lookup count: how often Linux has been told of it, less what Linux has forgotten.
     by_number: HashMap<INodeNo, (Arc<Entry>, u64)>,
-    by_place: HashMap<(INodeNo, Name), Arc<Entry>>,
+    /// In the order of their numbers, which is also that in which they are locked.
+    by_place: HashMap<(INodeNo, Name), Vec<Arc<Entry>>>,
     last_number: u64,
 }
 
 impl Entries {
     pub fn new() -> Entries {
         let kind = Kind::Directory { time: Mutex::default() };
-        let root = Arc::new(Entry { number: INodeNo::ROOT, place: Mutex::new(None), kind });
+        let root =
+            Arc::new(Entry { number: INodeNo::ROOT, identity: Inode::ROOT, place: Mutex::new(None), kind });
         let by_number = HashMap::from([(INodeNo::ROOT, (root, 1))]);
         Entries { by_number, by_place: HashMap::new(), last_number: INodeNo::ROOT.0 }
     }
@@ -88,17 +101,26 @@ impl Entries {
         Ok(self.by_number.get(&number).ok_or(Errno::ESTALE)?.0.clone())
     }
 
-    pub fn at(&self, place: &ChildName) -> Option<Arc<Entry>> {
-        self.by_place.get(&place.key()).cloned()
+    pub fn at(&self, place: &ChildName) -> Vec<Arc<Entry>> {
+        self.by_place.get(&place.key()).cloned().unwrap_or_default()
+    }
+
+    pub fn files(&self) -> Vec<Arc<Entry>> {
+        self.by_number
+            .values()
+            .map(|(entry, _)| entry)
+            .filter(|entry| entry.file().is_ok())
+            .cloned()
+            .collect()
     }
 
     /// Makes an entry that Linux is about to be told of. One that was at its place can still be used by
     /// whoever has it open.
-    pub fn add(&mut self, place: &ChildName, kind: Kind) -> Arc<Entry> {
+    pub fn add(&mut self, place: &ChildName, identity: Inode, kind: Kind) -> Arc<Entry> {
         self.last_number += 1;
         let number = INodeNo(self.last_number);
-        let entry = Arc::new(Entry { number, place: Mutex::new(Some(place.clone())), kind });
-        self.by_place.insert(place.key(), entry.clone());
+        let entry = Arc::new(Entry { number, identity, place: Mutex::new(Some(place.clone())), kind });
+        self.by_place.entry(place.key()).or_default().push(entry.clone());
         self.tell(entry)
     }
 
@@ -113,23 +135,32 @@ impl Entries {
         *told = told.saturating_sub(times);
         if *told == 0
             && let Some(place) = self.by_number.remove(&number).and_then(|(entry, _)| entry.place())
-            && self.at(&place).is_some_and(|entry| entry.number == number)
         {
-            self.by_place.remove(&place.key());
+            self.take(&place, |entry| entry.number == number);
         }
     }
 
-    pub fn remove(&mut self, place: &ChildName) {
-        if let Some(entry) = self.by_place.remove(&place.key()) {
+    /// The file or directory with this identity has been deleted from here.
+    pub fn remove(&mut self, place: &ChildName, identity: Inode) {
+        for entry in self.take(place, |entry| entry.identity == identity) {
             *entry.place.lock() = None;
         }
     }
 
-    pub fn rename(&mut self, from: &ChildName, to: &ChildName) {
-        self.remove(to);
-        if let Some(entry) = self.by_place.remove(&from.key()) {
+    pub fn rename(&mut self, from: &ChildName, to: &ChildName, identity: Inode) {
+        for entry in self.take(from, |entry| entry.identity == identity) {
             *entry.place.lock() = Some(to.clone());
-            self.by_place.insert(to.key(), entry);
+            let there = self.by_place.entry(to.key()).or_default();
+            there.insert(there.partition_point(|other| other.number.0 < entry.number.0), entry);
         }
+    }
+
+    fn take(&mut self, place: &ChildName, is_wanted: impl Fn(&Entry) -> bool) -> Vec<Arc<Entry>> {
+        let all = self.by_place.remove(&place.key()).unwrap_or_default();
+        let (taken, left): (Vec<_>, Vec<_>) = all.into_iter().partition(|entry| is_wanted(entry));
+        if !left.is_empty() {
+            self.by_place.insert(place.key(), left);
+        }
+        taken
     }
 }

@@ -3,8 +3,8 @@
 use fuser::Errno;
 use tablestack_client::Error;
 use tablestack_client::files::Unreadable;
-use tablestack_protocol::Refusal;
 use tablestack_protocol::files::FileError;
+use tablestack_protocol::{Path, Refusal};
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
@@ -17,8 +17,27 @@ pub enum Failure {
 impl Failure {
     /// Whether the name has gone, or leads to something else now.
     pub fn is_stale(&self) -> bool {
-        use FileError::{Changed, IsADirectory, NotADirectory, NotFound};
-        matches!(self.refusal(), Some(Changed(_) | NotFound(_) | NotADirectory(_) | IsADirectory(_)))
+        use FileError::{IsADirectory, NotADirectory, NotFound};
+        matches!(self, Failure::Plain(errno) if *errno == Errno::ESTALE)
+            || self.was_replaced()
+            || matches!(self.refusal(), Some(NotFound(_) | NotADirectory(_) | IsADirectory(_)))
+    }
+
+    /// `ESTALE`, if the name has gone. Linux then walks the path again, if the call has one.
+    pub fn or_stale(self) -> Failure {
+        if self.is_stale() { Errno::ESTALE.into() } else { self }
+    }
+
+    /// `ESTALE`, if it is the directory at this path that has gone, and not a name in it.
+    pub fn within(self, directory: &Path) -> Failure {
+        match self.refusal() {
+            Some(FileError::NotFound(path) | FileError::NotADirectory(path))
+                if path.parse().is_ok_and(|path: Path| path.contains(directory)) =>
+            {
+                Errno::ESTALE.into()
+            }
+            _ => self,
+        }
     }
 
     pub fn refusal(&self) -> Option<FileError> {

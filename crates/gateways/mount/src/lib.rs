@@ -7,7 +7,8 @@
 //!
 //! - `requests` takes what Linux asks, and answers.
 //! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows.
-//! - `file` is one file: opening, writing and saving it. Its bytes are in its `draft`, or in the `cache`.
+//! - `file` is one file: opening, writing and closing it, and `file::saving` makes its next version. Its bytes are in
+//!   its `draft`, or in the `cache`.
 //! - `attributes` are what `stat` says, and `errors` chooses each errno.
 
 mod attributes;
@@ -27,6 +28,7 @@ use requests::Requests;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use tablestack_client::Client;
 use tokio::sync::RwLock;
 
@@ -49,22 +51,36 @@ struct Volume {
     /// Shared by whoever sends a path to the cluster, so that no rename from here changes it on the way.
     /// A file's own lock is taken first.
     paths: RwLock<()>,
+    /// Shared by the requests that are being answered.
+    answering: Arc<RwLock<()>>,
+    writers_opened: AtomicU64,
+    /// How often changes were lost with no call left that could fail for it.
+    losses: AtomicUsize,
 }
 
 /// A folder that is mounted. Requests wait until it is [served](Mount::serve).
-pub struct Mount(Session<Requests>);
+pub struct Mount(Session<Requests>, Arc<Volume>);
+
+/// What a mount has accepted, and has yet to save. It outlasts the folder.
+pub struct Unsaved(Arc<Volume>);
 
 impl Mount {
     /// Requests will be answered on the present runtime.
     pub fn new(client: Client, folder: &Path, settings: Settings) -> io::Result<Mount> {
         let Settings { scratch, cache_bytes, read_only, allow_other } = settings;
         let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
-        let volume = Arc::new(Volume { client, scratch, cache, entries, paths: RwLock::new(()) });
+        let (paths, answering, writers_opened, losses) = Default::default();
+        let volume =
+            Arc::new(Volume { client, scratch, cache, entries, paths, answering, writers_opened, losses });
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("tablestack".into()), MountOption::NoAtime];
         config.mount_options.extend(read_only.then_some(MountOption::RO));
         config.acl = if allow_other { SessionACL::All } else { SessionACL::Owner };
-        Session::new(Requests::new(volume), folder, &config).map(Mount)
+        Session::new(Requests::new(volume.clone()), folder, &config).map(|session| Mount(session, volume))
+    }
+
+    pub fn unsaved(&self) -> Unsaved {
+        Unsaved(self.1.clone())
     }
 
     pub fn unmounter(&mut self) -> SessionUnmounter {
@@ -74,5 +90,26 @@ impl Mount {
     /// Blocks until the folder has been unmounted, and its last file closed.
     pub fn serve(self) -> io::Result<()> {
         self.0.run()
+    }
+}
+
+impl Unsaved {
+    /// Saves it all, once the folder is no longer served. Linux does not wait for the release of a file, and may
+    /// drop it with the mount.
+    pub async fn save(&self) {
+        let _answered = self.0.answering.write().await;
+        let files = self.0.entries.lock().files();
+        for entry in files {
+            if let Ok(mut file) = self.0.lock(&entry).await {
+                file.release_all().await;
+            }
+        }
+    }
+
+    /// How many files have lost changes without any program being told, or would if the mount ended now.
+    pub fn count(&self) -> usize {
+        let files = self.0.entries.lock().files();
+        self.0.losses.load(Ordering::Relaxed)
+            + files.iter().filter(|entry| entry.has_changes_to_save()).count()
     }
 }

@@ -6,6 +6,7 @@ use crate::Volume;
 use crate::attributes::Changes;
 use crate::entries::{ChildName, Entry};
 use crate::errors::Result;
+use crate::file::{Caller, READER, Where};
 use fuser::*;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -19,11 +20,6 @@ use tablestack_protocol::Name;
 use tablestack_protocol::limits::MAX_PART_BYTES;
 use tokio::runtime::Handle;
 
-/// How long Linux may remember a directory. What is in it is asked for by its whole path anyway.
-const DIRECTORY_MEMORY: Duration = Duration::from_secs(1);
-/// A file's handle says no more than whether closing it saves the file.
-const READER: FileHandle = FileHandle(0);
-const WRITER: FileHandle = FileHandle(1);
 /// In a listing, this stands for an inode number that only `stat` can tell.
 const UNKNOWN: INodeNo = INodeNo(u32::MAX as u64);
 
@@ -41,7 +37,9 @@ pub struct Requests {
 macro_rules! answer {
     ($self:ident, $reply:ident, |$volume:ident| $work:expr, |$value:pat_param| $answer:expr) => {{
         let $volume = $self.volume.clone();
+        let answering = $volume.answering.clone().try_read_owned();
         $self.runtime.spawn(async move {
+            let _answering = answering;
             let outcome: Result<_> = async { $work }.await;
             match outcome {
                 Ok($value) => $answer,
@@ -66,9 +64,9 @@ impl Requests {
     }
 }
 
+/// Linux may remember no name, since another machine can give it to something else at any time.
 fn introduce(entry: &Entry, reply: ReplyEntry) {
-    let memory = if entry.file().is_ok() { Duration::ZERO } else { DIRECTORY_MEMORY };
-    reply.entry(&memory, &entry.attributes(), Generation(0));
+    reply.entry(&Duration::ZERO, &entry.attributes(), Generation(0));
 }
 
 fn has(flags: i32, flag: OFlags) -> bool {
@@ -76,8 +74,8 @@ fn has(flags: i32, flag: OFlags) -> bool {
 }
 
 async fn open(volume: &Volume, entry: &Entry, flags: i32) -> Result<FileHandle> {
-    volume.lock(entry).await?.open(has(flags, OFlags::TRUNC))?;
-    Ok(if has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC) { WRITER } else { READER })
+    let writes = has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC);
+    volume.lock(entry).await?.open(writes, has(flags, OFlags::TRUNC))
 }
 
 impl Filesystem for Requests {
@@ -112,7 +110,7 @@ impl Filesystem for Requests {
         handle: Option<FileHandle>, _: Option<SystemTime>, _: Option<SystemTime>, _: Option<SystemTime>,
         _: Option<BsdFileFlags>, _: bool, reply: ReplyAttr,
     ) {
-        let changes = Changes { mode, user, group, size, time, is_open: handle.is_some() };
+        let changes = Changes { mode, user, group, size, time, handle };
         let entry = self.entry(number);
         answer!(
             self,
@@ -198,30 +196,39 @@ impl Filesystem for Requests {
 
     #[rustfmt::skip]
     fn write(
-        &self, _: &Request, number: INodeNo, _: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags,
+        &self, request: &Request, number: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (entry, len, bytes) = (self.entry(number), bytes.len() as u32, bytes.to_vec());
-        let offset = Some(offset).filter(|_| !has(flags, OFlags::APPEND));
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.write(offset, &bytes).await, |()| reply.written(len))
+        let caller = Caller { handle, thread: request.pid() };
+        let at = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            true => Where::Mapped(offset),
+            false if has(flags, OFlags::APPEND) => Where::End,
+            false => Where::At(offset),
+        };
+        answer!(self, reply, |volume| volume.lock(&*entry?).await?.write(caller, at, &bytes).await, |()| reply.written(len))
     }
 
     fn flush(&self, request: &Request, number: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        if handle == READER { reply.ok() } else { self.fsync(request, number, handle, false, reply) }
+        if handle == READER {
+            return reply.ok();
+        }
+        let (entry, caller) = (self.entry(number), Caller { handle, thread: request.pid() });
+        answer!(self, reply, |volume| volume.lock(&*entry?).await?.close(caller).await, |()| reply.ok())
     }
 
-    fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, _: &Request, number: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let entry = self.entry(number);
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.save().await, |()| reply.ok())
+        answer!(self, reply, |volume| volume.lock(&*entry?).await?.sync(handle).await, |()| reply.ok())
     }
 
     #[rustfmt::skip]
     fn release(
-        &self, _: &Request, number: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, _: &Request, number: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
         let entry = self.entry(number);
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.release().await, |()| reply.ok())
+        answer!(self, reply, |volume| { volume.lock(&*entry?).await?.release(handle).await; Ok(()) }, |()| reply.ok())
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {

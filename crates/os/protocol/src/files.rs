@@ -17,18 +17,29 @@ pub struct Node {
     pub content: Option<Content>,
     /// When it was made, unless a client has set another time. A file never changes, so it has no other.
     pub created_at: Time,
-    /// The task that wrote it, or the watch on it.
+    /// The task that wrote it, the file of which it is a later version, or the watch on it.
     pub mark: Mark,
 }
 
 /// What else is known of a node. One field serves both files and directories, to keep nodes small.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
     None,
     /// The task that made it.
     Writer(JobId, TaskRef),
     /// No name has been added to this directory since the [watch](FileOp::Watch) with this number began.
     Watch(u64),
+    /// It was written over an earlier version, or has been signed.
+    Revision(Box<Revision>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// See [`Node::first_version`].
+    pub first: Inode,
+    pub writer: Option<(JobId, TaskRef)>,
+    /// See [`FileOp::Sign`].
+    pub signature: Option<u64>,
 }
 
 impl Node {
@@ -39,7 +50,20 @@ impl Node {
     }
 
     pub fn writer(&self) -> Option<(JobId, TaskRef)> {
-        if let Mark::Writer(job, task) = self.mark { Some((job, task)) } else { None }
+        match &self.mark {
+            Mark::Writer(job, task) => Some((*job, *task)),
+            Mark::Revision(revision) => revision.writer,
+            Mark::None | Mark::Watch(_) => None,
+        }
+    }
+
+    /// What all versions of a file have in common, and no other file has, even if it comes to have the same path.
+    pub fn first_version(&self) -> Inode {
+        if let Mark::Revision(revision) = &self.mark { revision.first } else { self.inode }
+    }
+
+    pub fn signature(&self) -> Option<u64> {
+        if let Mark::Revision(revision) = &self.mark { revision.signature } else { None }
     }
 
     pub fn watch(&self) -> Option<u64> {
@@ -72,6 +96,8 @@ pub enum FileOp<C = NewContent> {
     /// Deletes a directory, unless its `watch` has ended. A directory that was listed as empty during the watch is then
     /// still empty.
     DeleteWatched { path: Path, watch: u64 },
+    /// Leaves a number on this version of a file, by which a writer that gets no answer can recognize it.
+    Sign { path: Path, signature: u64 },
 }
 
 impl<C> FileOp<C> {
@@ -107,6 +133,7 @@ impl<C> FileOp<C> {
             | FileOp::Stat { path }
             | FileOp::Expect { path, .. }
             | FileOp::SetTime { path, .. }
+            | FileOp::Sign { path, .. }
             | FileOp::Watch { path }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
@@ -127,6 +154,7 @@ impl<C> FileOp<C> {
             FileOp::Peek { directory, name } => FileOp::Peek { directory, name },
             FileOp::Expect { path, inode } => FileOp::Expect { path, inode },
             FileOp::SetTime { path, at } => FileOp::SetTime { path, at },
+            FileOp::Sign { path, signature } => FileOp::Sign { path, signature },
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
         })

@@ -3,6 +3,8 @@
 //! Any process that this one starts would close, and so save, the files that this one has open. So all
 //! that opens files runs in a process of its own: a shell, or a scenario of `scenarios.py`.
 
+mod sharing;
+
 use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, STORES, eventually, noise, report_untested};
 use crate::programs::pipeline;

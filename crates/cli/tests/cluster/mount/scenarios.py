@@ -235,4 +235,5 @@ def check_written():
         assert (THERE / f"{number}").read_bytes() == content(number), number
 
 
-globals()[sys.argv[1]]()
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()

@@ -7,7 +7,7 @@ use super::parked::{MISSES_AT_ONCE, Missing};
 use crate::tables::{Files, Input, Intent, Key, Need, PathCache, TxnTimestamp};
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, FileOp, Mark, Node};
+use tablestack_protocol::files::{FileError, FileOp, Mark, Node, Revision};
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
 
 /// Why a transaction cannot take effect now.
@@ -149,6 +149,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
             FileOp::Expect { path, inode } => plan.expect(path, *inode),
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
+            FileOp::Sign { path, signature } => plan.sign(path, *signature),
             FileOp::Watch { path } => plan.watch(path),
             FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
             FileOp::Stat { path } => plan.stat(path),
@@ -177,8 +178,11 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
-        let key = self.vacate(path, replace)?;
-        let node = self.new_node(Some(content.clone()));
+        let (key, replaced) = self.vacate(path, replace)?;
+        let mut node = self.new_node(Some(content.clone()));
+        if let Some(first) = replaced {
+            node.mark = Mark::Revision(Box::new(Revision { first, writer: self.writer, signature: None }));
+        }
         self.changes.rows.insert(key, Some(node));
         Ok(())
     }
@@ -209,7 +213,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if from != to && from.contains(to) && node.is_directory() {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
-        let target = self.vacate(to, replace && !node.is_directory())?;
+        let (target, _) = self.vacate(to, replace && !node.is_directory())?;
         self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
         Ok(())
@@ -233,6 +237,17 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn set_time(&mut self, path: &'p Path, at: Option<Time>) -> Result<(), Halt> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         self.changes.rows.insert(key, Some(Node { created_at: at.unwrap_or(self.system.now()), ..node }));
+        Ok(())
+    }
+
+    fn sign(&mut self, path: &'p Path, signature: u64) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        if node.is_directory() {
+            return Err(FileError::IsADirectory(path.to_string()).into());
+        }
+        let revision =
+            Revision { first: node.first_version(), writer: node.writer(), signature: Some(signature) };
+        self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())
     }
 
@@ -269,16 +284,19 @@ impl<'a, 'p> Plan<'a, 'p> {
         Ok(())
     }
 
-    /// Frees `path` for a new node, and makes its parents.
-    fn vacate(&mut self, path: &'p Path, replace: bool) -> Result<Key, Halt> {
+    /// Frees `path` for a new node, and makes its parents. Also returns the first version of the file that was there.
+    fn vacate(&mut self, path: &'p Path, replace: bool) -> Result<(Key, Option<Inode>), Halt> {
         let key = self.locate(path.as_str(), Need::Create)?;
         match self.get_last(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
-            None => {}
-            Some(_) if !replace => return Err(FileError::Exists(path.to_string()).into()),
-            Some(node) if node.is_directory() => return Err(FileError::IsADirectory(path.to_string()).into()),
-            Some(node) => self.changes.deleted.push(node),
+            None => Ok((key, None)),
+            Some(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
+            Some(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
+            Some(node) => {
+                let first = node.first_version();
+                self.changes.deleted.push(node);
+                Ok((key, Some(first)))
+            }
         }
-        Ok(key)
     }
 
     fn new_directory(&mut self, key: Key) -> Inode {

@@ -1,0 +1,269 @@
+"""Descriptors that outlive what they were opened for: sharing.py SCENARIO HERE THERE STORE_PID..."""
+
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from scenarios import HERE, THERE, fails, outcome
+
+APPEND, EMPTY = os.O_WRONLY | os.O_CREAT | os.O_APPEND, os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+
+
+def until(holds):
+    deadline = time.monotonic() + 120
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def patiently(action, *arguments):
+    """For a mount with a short timeout, which a busy machine may outlast."""
+    for _ in range(60):
+        if (found := outcome(action, *arguments)) != "EIO":
+            assert not isinstance(found, str), found
+            return found
+    raise TimeoutError
+
+
+@contextlib.contextmanager
+def outage():
+    def has_stopped(thread):
+        return outcome(lambda: (thread / "stat").read_text().rsplit(") ", 1)[1][0]) in ["T", "ENOENT", "ESRCH"]
+
+    stores = sys.argv[4:]
+    try:
+        for store in stores:
+            os.kill(int(store), signal.SIGSTOP)
+        until(lambda: all(has_stopped(it) for store in stores for it in Path(f"/proc/{store}/task").iterdir()))
+        yield
+    finally:
+        for store in stores:
+            os.kill(int(store), signal.SIGCONT)
+
+
+def append(path, content):
+    with open(path, "ab") as file:
+        file.write(content)
+
+
+def failed_close():
+    (THERE / "file").write_bytes(b"first")
+    reader, idle, writer = (patiently(os.open, HERE / "file", it) for it in [os.O_RDONLY, os.O_RDWR, EMPTY])
+    os.write(writer, b"failed" * 20_000)
+    with outage():
+        fails(errno.EIO, os.close, writer)
+    (THERE / "file").write_bytes(b"second")
+    assert patiently((HERE / "file").read_bytes) == b"second"
+    os.fsync(reader)
+    os.close(idle)
+    os.close(reader)
+    assert (THERE / "file").read_bytes() == b"second"
+
+
+def own_timeout():
+    (THERE / "log").write_bytes(b"")
+    log, written = patiently(os.open, HERE / "log", os.O_RDWR | os.O_APPEND), bytearray()
+
+    def takes_effect_unanswered():
+        for line in b"synced ", b"in doubt ":
+            patiently(os.fsync, log)
+            os.write(log, line)
+            written.extend(line)
+        # Or the save would fail at fetching the file's start.
+        assert patiently(os.pread, log, 4096, 0) == written
+        with outage():
+            fails(errno.EIO, os.fsync, log)
+        # A new leader may have dropped it. The saves give it time.
+        for _ in range(20):
+            (THERE / "other").write_bytes(b"")
+        return outcome((THERE / "log").read_bytes) == written
+
+    until(takes_effect_unanswered)
+    os.write(log, b"end")
+    patiently(os.fsync, log)
+    assert patiently(os.pread, log, 4096, 0) == (THERE / "log").read_bytes() == written + b"end"
+    os.close(log)
+
+
+def deleted_here():
+    for remove in os.unlink, lambda path: os.rename(path, HERE / "moved"):
+        (HERE / "file").write_bytes(b"old")
+        old = os.open(HERE / "file", os.O_RDWR)
+        (THERE / "file").write_bytes(b"theirs")
+        remove(HERE / "file")
+        (HERE / "file").write_bytes(b"precious")
+        os.ftruncate(old, 0)
+        os.write(old, b"late")
+        os.close(old)
+        assert (THERE / "file").read_bytes() == b"precious"
+    assert (THERE / "moved").read_bytes() == b"late"
+
+
+def path_taken_there():
+    def move_directory(run):
+        run.rename(f"{run}-old")
+        run.mkdir()
+
+    ways = move_directory, lambda run: (run / "file").rename(run / "old"), lambda run: (run / "file").unlink()
+    for number, (flags, vacate) in enumerate((flags, way) for flags in [EMPTY, APPEND] for way in ways):
+        here, there = HERE / f"{number}", THERE / f"{number}"
+        here.mkdir()
+        monday = os.open(here / "file", flags)
+        idle = os.open(here / "file", os.O_RDONLY)
+        vacate(there)
+        (there / "file").write_bytes(b"tuesday")
+        os.write(monday, b"monday")
+        fails(errno.ESTALE, os.close, monday)
+        fails(errno.ESTALE, os.utime, idle, (1, 1))
+        assert (here / "file").read_bytes() == (there / "file").read_bytes() == b"tuesday"
+
+
+def moved_directory():
+    (HERE / "run").mkdir()
+    (HERE / "other").touch()
+    os.chdir(HERE / "run")
+    Path("file").touch()
+    (THERE / "run").rename(THERE / "archive")
+    (THERE / "run/empty").mkdir(parents=True)
+    (THERE / "run/file").write_bytes(b"tuesday")
+    for call in os.stat, os.unlink, lambda name: os.rename(name, HERE / "taken"):
+        fails(errno.ESTALE, call, "file")
+    for call in os.mknod, os.mkdir:
+        fails(errno.ESTALE, call, "new")
+    fails(errno.ENOENT, os.rmdir, "empty")
+    fails(errno.ESTALE, os.rename, HERE / "other", "file")
+    fails(errno.ESTALE, os.listdir, ".")
+    fails(errno.ESTALE, os.utime, ".")
+    assert (HERE / "run/file").read_bytes() == b"tuesday"
+    assert sorted(os.listdir(HERE / "run")) == ["empty", "file"]
+
+    # A whole path leads to the new directory at once.
+    (HERE / "run/empty/logs").mkdir()
+    (THERE / "run/empty").rename(THERE / "used")
+    (THERE / "run/empty").mkdir()
+    (HERE / "run/empty/logs").mkdir()
+
+    # A directory that is moved from here takes whoever stands in it along.
+    os.chdir(HERE / "run")
+    (HERE / "run").rename(HERE / "archive/run")
+    os.unlink("file")
+    assert os.listdir(THERE / "archive/run") == ["empty"]
+
+
+def one_version():
+    size = 8 << 20
+    (HERE / "file").write_bytes(b"1" * size)
+    reader, appender = os.open(HERE / "file", os.O_RDONLY), os.open(HERE / "file", APPEND)
+    assert os.pread(reader, 1, 0) == b"1"
+    os.write(appender, b"x")
+    (THERE / "file").write_bytes(b"2" * size)
+    os.fsync(appender)
+    os.write(appender, b"y")
+    os.close(appender)
+    assert (HERE / "file").read_bytes() == b"2" * size + b"xy"
+    assert outcome(os.pread, reader, 1, size - 1) in [b"1", "ESTALE"]
+
+
+def whole_appends():
+    """A write that ends with a page is all that the mount can see of the first part of a longer one."""
+    first_part = b"a" * 4095
+    for number, shares_descriptor in enumerate([False, True]):
+        here, there = HERE / f"{number}", THERE / f"{number}"
+        mine, neighbours = os.open(here, APPEND), os.open(here, APPEND)
+        os.write(neighbours, b"n")
+        os.write(mine, first_part)
+        if shares_descriptor:
+            subprocess.run(["true"], pass_fds=[mine], check=True)
+        else:
+            os.close(neighbours)
+        append(there, b"t")
+        here.stat()
+        os.write(mine, b"a")
+        os.close(mine)
+        assert there.read_bytes() == b"nt" + first_part + b"a"
+
+    append(HERE / "page", bytes(4096))
+    assert (THERE / "page").read_bytes() == bytes(4096)
+
+
+def last_save():
+    logger = os.open(HERE / "log", APPEND)
+    expected = b""
+    for _ in range(3):
+        os.write(logger, b"mine ")
+        append(THERE / "log", b"theirs ")
+        expected += b"theirs mine "
+        assert (HERE / "log").read_bytes() == expected
+    os.write(logger, b"end")
+    assert (HERE / "log").read_bytes() == expected + b"end"
+    os.close(logger)
+    assert (THERE / "log").read_bytes() == expected + b"end"
+
+    for flags in EMPTY, os.O_RDWR:
+        writer = os.open(HERE / "log", flags)
+        os.write(writer, b"mine")
+        (THERE / "log").write_bytes(b"theirs")
+        assert (HERE / "log").read_bytes() == b"theirs"
+        assert outcome(os.close, writer) == (None if flags == EMPTY else "ESTALE")
+        assert (HERE / "log").read_bytes() == (b"mine" if flags == EMPTY else b"theirs")
+
+
+def redirect():
+    for start in b"", b"start", b"large" * (1 << 20):
+        file = os.open(HERE / "file", EMPTY)
+        os.write(file, start)
+        os.close(os.dup(file))
+        (THERE / "file").write_bytes(b"theirs")
+        os.write(file, b"mine")
+        os.close(file)
+        assert (THERE / "file").read_bytes() == start + b"mine"
+
+
+def write_after_close(meanwhile):
+    (HERE / "file").write_bytes(b"old")
+    library, file = ctypes.CDLL(None), os.open(HERE / "file", os.O_RDWR)
+    library.mmap.restype, size = ctypes.c_void_p, ctypes.c_size_t(3)
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    pages = ctypes.c_void_p(library.mmap(None, size, protection, mmap.MAP_SHARED, file, ctypes.c_long(0)))
+    os.close(file)
+    ctypes.memmove(pages, b"new", 3)
+    with meanwhile:
+        assert library.munmap(pages, size) == 0
+        os.kill(int(os.environ["MOUNT_PID"]), signal.SIGTERM)
+        until(lambda: f" {HERE} " not in Path("/proc/self/mounts").read_text())
+
+
+def mapped_at_exit():
+    write_after_close(outage())
+
+
+def mapped_and_overtaken():
+    @contextlib.contextmanager
+    def overtaken():
+        (THERE / "file").write_bytes(b"theirs")
+        yield
+
+    write_after_close(overtaken())
+
+
+def lost_page():
+    (THERE / "file").write_bytes(b"old")
+    scratch, file = HERE.parent / "scratch", os.open(HERE / "file", os.O_RDWR)
+    scratch.rmdir()
+    with mmap.mmap(file, 0) as pages:
+        pages[:] = b"new"
+    scratch.mkdir()
+    fails(errno.ENOENT, os.fsync, file)
+    fails(errno.ENOENT, os.close, file)
+    append(HERE / "file", b"er")
+    assert (THERE / "file").read_bytes() == b"older"
+
+
+globals()[sys.argv[1]]()

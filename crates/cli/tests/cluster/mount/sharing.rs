@@ -1,0 +1,82 @@
+//! What becomes of an open file when another machine changes it, or when a save fails. See `sharing.py`.
+
+use super::Mount;
+use crate::harness::{Cluster, Outcome, STORES};
+use std::fs;
+use std::process::Command;
+
+const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mount/sharing.py");
+
+/// `flags` are for the first mount, which is returned. It goes before its cluster.
+#[track_caller]
+fn play(name: &str, flags: &[&str]) -> Option<(Mount, Cluster)> {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
+    let scratch = cluster.path("scratch");
+    fs::create_dir(&scratch).unwrap();
+    let here = Mount::new(&cluster, "here", &[&["--scratch", &scratch], flags].concat())?;
+    let there = Mount::new(&cluster, "there", &[])?;
+    let mut python = Command::new("python3");
+    python.args(["-B", SCENARIOS, name, &here.folder, &there.folder]);
+    python.args(STORES.map(|store| cluster.node(store).pid.unwrap().to_string()));
+    Outcome::of(python.env("MOUNT_PID", here.process.id().to_string()), b"").ok();
+    Some((here, cluster))
+}
+
+#[test]
+fn a_write_whose_close_has_failed_does_not_come_back() {
+    play("failed_close", &["--timeout=2"]);
+}
+
+#[test]
+fn a_writer_goes_on_after_a_save_that_timed_out() {
+    play("own_timeout", &["--timeout=2"]);
+}
+
+#[test]
+fn an_open_file_stays_with_its_file_when_that_is_moved_or_deleted_here() {
+    play("deleted_here", &[]);
+}
+
+#[test]
+fn an_open_file_never_acts_on_another_that_has_taken_its_path() {
+    play("path_taken_there", &[]);
+}
+
+#[test]
+fn a_working_directory_never_stands_for_another_that_has_taken_its_path() {
+    play("moved_directory", &[]);
+}
+
+#[test]
+fn a_reader_keeps_its_version_when_a_neighbour_appends_to_another() {
+    play("one_version", &[]);
+}
+
+#[test]
+fn no_machine_writes_into_the_middle_of_an_append() {
+    play("whole_appends", &[]);
+}
+
+#[test]
+fn a_new_open_shows_the_last_save_whatever_is_unsaved_here() {
+    play("last_save", &[]);
+}
+
+#[test]
+fn a_writer_that_has_emptied_a_file_replaces_other_versions_until_it_leaves() {
+    play("redirect", &[]);
+}
+
+#[test]
+fn a_mapped_page_that_cannot_be_kept_fails_every_close() {
+    play("lost_page", &[]);
+}
+
+#[test]
+fn the_mount_saves_mapped_pages_before_it_exits_or_else_fails() {
+    for (name, code, saved) in [("mapped_at_exit", 0, "new"), ("mapped_and_overtaken", 1, "theirs")] {
+        let Some((mut here, cluster)) = play(name, &[]) else { return };
+        assert_eq!(here.process.wait().unwrap().code(), Some(code), "{name}");
+        assert_eq!(cluster.get("/file"), saved.as_bytes());
+    }
+}

@@ -1,0 +1,81 @@
+//! What is known of a file without its lock, which a save may hold for long.
+
+use crate::entries::{Entry, Kind};
+use std::sync::Arc;
+use std::time::Instant;
+use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, Time};
+
+#[derive(Clone, Copy)]
+pub struct Status {
+    /// The version that the draft began from.
+    pub version: Inode,
+    /// That of the draft's latest save, which may have taken effect though no answer has come.
+    pub signature: Option<u64>,
+    pub size: u64,
+    pub time: Time,
+    /// `None` if all is saved.
+    pub change: Option<Change>,
+    /// Whether a program was told that its changes were not saved. The draft is then only for those who have it open.
+    pub has_failed: bool,
+    /// When it was last saved from here. What the cluster said before that is out of date.
+    pub saved_at: Option<Instant>,
+}
+
+/// How a draft differs from its version. Two changes together count as whichever comes later in this list.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Change {
+    /// By writers that only append. Their bytes go after those of the newest version.
+    Appended,
+    /// In place. The draft can be saved only over the version that it began from.
+    Edited,
+    /// By a writer that has emptied the file. Nothing is left of the old version, so the last to save wins.
+    Rewritten,
+}
+
+impl Entry {
+    /// The inode that this entry last had in the cluster.
+    pub fn version(&self) -> Inode {
+        self.status().map_or(self.identity, |status| status.version)
+    }
+
+    /// Whether whoever opens this entry gets that node, with this machine's changes to it.
+    pub fn shows(&self, node: &Node) -> bool {
+        let Some(status) = self.status() else { return self.identity == node.inode };
+        let is_own = status.signature.is_some() && status.signature == node.signature();
+        !status.has_failed && (status.version == node.inode || is_own)
+    }
+
+    pub fn with_time_of(self: Arc<Entry>, node: &Node) -> Arc<Entry> {
+        match &self.kind {
+            Kind::Directory { time } => *time.lock() = node.created_at,
+            Kind::File(file) => {
+                let mut status = file.status.lock();
+                if status.change.is_none() && status.version == node.inode {
+                    status.time = node.created_at;
+                }
+            }
+        }
+        self
+    }
+
+    pub fn was_saved_since(&self, instant: Instant) -> bool {
+        self.status().is_some_and(|status| status.saved_at >= Some(instant))
+    }
+
+    pub fn has_changes_to_save(&self) -> bool {
+        self.change_to_save().is_some()
+    }
+
+    pub fn has_appends_to_save(&self) -> bool {
+        self.change_to_save() == Some(Change::Appended)
+    }
+
+    fn change_to_save(&self) -> Option<Change> {
+        self.status().filter(|status| !status.has_failed && !self.is_removed())?.change
+    }
+
+    fn status(&self) -> Option<Status> {
+        self.file().ok().map(|file| *file.status.lock())
+    }
+}
