@@ -12,9 +12,10 @@
 //! - `timer` tells the keeper when the lease may have ended.
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped.
-//! - `remains` finds and removes what a program has left behind.
+//! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
 
 mod keeper;
+mod litter;
 mod pool;
 mod reaper;
 mod remains;

@@ -1,6 +1,7 @@
 //! The end of a keeper that has been hung up on. It should end its program and remove its folder, but that program may
 //! have killed it or stopped it. Then a thread of the worker does so.
 
+use crate::litter::remove_folder;
 use crate::remains::kill_all;
 use crate::timer::Life;
 use nix::sys::signal::{Signal, kill};
@@ -9,8 +10,8 @@ use nix::unistd::Pid;
 use std::path::PathBuf;
 use std::process::Child;
 use std::sync::mpsc::{self, SendError};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 /// How long a keeper is left to end its program by itself.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -49,8 +50,9 @@ fn reap((mut keeper, life): (Child, Life), folder: PathBuf) {
             thread::sleep(Duration::from_millis(10));
         }
         drop(life);
-        let _ = fs::remove_dir_all(folder);
     }
+    // Even a keeper that ended well has left the folders on which its programs had mounted something.
+    remove_folder(&folder);
     let _ = keeper.wait();
 }
 

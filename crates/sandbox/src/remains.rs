@@ -1,10 +1,8 @@
-//! Finding and removing what a program has left behind: processes, and its folder.
+//! Finding and killing the processes that a program has left behind.
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::fs;
 
 pub struct Process {
     pub id: Pid,
@@ -28,19 +26,4 @@ fn describe(id: i32) -> Option<Process> {
     let pid = |text: &str| text.parse().ok().map(Pid::from_raw);
     let is_dead = state == "Z" && threads == "1";
     (!is_dead).then_some(Process { id: Pid::from_raw(id), parent: pid(parent)?, session: pid(session)? })
-}
-
-/// Removes a folder, with whatever in it the program has made read-only.
-pub fn remove_folder(folder: &Path) {
-    if fs::remove_dir(folder).or_else(|_| fs::remove_dir_all(folder)).is_ok() {
-        return;
-    }
-    let mut folders = vec![folder.to_owned()];
-    while let Some(folder) = folders.pop() {
-        if folder.symlink_metadata().is_ok_and(|found| found.is_dir()) {
-            let _ = fs::set_permissions(&folder, Permissions::from_mode(0o700));
-            folders.extend(fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path()));
-        }
-    }
-    let _ = fs::remove_dir_all(folder);
 }

@@ -3,7 +3,7 @@
 //! To remove a folder frees a block, and on a disk that is mounted with `discard` that can take as long as
 //! a sync. So the folder is emptied and renamed for the next program, unless the last has changed the folder itself.
 
-use crate::remains::remove_folder;
+use crate::litter::{empty_folder, remove_folder};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -16,6 +16,10 @@ const LEAST_ROOM_BYTES: u64 = 64 << 10;
 pub struct Folder {
     /// The keeper's own folder, which holds the programs' folder.
     pub home: PathBuf,
+    /// Its device and inode, by which to notice that a program has put something else in its place.
+    home_identity: (u64, u64),
+    /// Whether a program has left something that could not be removed, such as a mount.
+    is_littered: bool,
     number: u64,
     /// How the programs' folder looked when it was made, if it exists.
     made: Option<Look>,
@@ -24,7 +28,7 @@ pub struct Folder {
 /// What would set an empty folder apart from a new one.
 #[derive(PartialEq)]
 struct Look {
-    inode: u64,
+    identity: (u64, u64),
     mode: u32,
     owners: (u32, u32),
     size: u64,
@@ -36,7 +40,7 @@ impl Look {
     fn of(path: &Path) -> io::Result<Look> {
         let found = path.symlink_metadata()?;
         Ok(Look {
-            inode: found.ino(),
+            identity: (found.dev(), found.ino()),
             mode: found.mode(),
             owners: (found.uid(), found.gid()),
             size: found.size(),
@@ -48,7 +52,13 @@ impl Look {
 impl Folder {
     pub fn within(home: PathBuf) -> io::Result<Folder> {
         DirBuilder::new().mode(0o700).create(&home)?;
-        Ok(Folder { home, number: 1, made: None })
+        let home_identity = Look::of(&home)?.identity;
+        Ok(Folder { home, home_identity, is_littered: false, number: 1, made: None })
+    }
+
+    /// Whether the next program would find nothing of the last one's.
+    pub fn is_usable(&self) -> bool {
+        !self.is_littered && Look::of(&self.home).is_ok_and(|look| look.identity == self.home_identity)
     }
 
     pub fn path(&self) -> PathBuf {
@@ -73,13 +83,16 @@ impl Folder {
 
     /// Empties and renames the folder for the next program, or removes it if the last one has changed it.
     pub fn close(&mut self) {
+        if !self.is_usable() {
+            return;
+        }
         let used = self.path();
         self.number += 1;
         // A link that has taken its place must not be followed, so the look comes first.
         let is_unchanged = Look::of(&used).is_ok_and(|look| Some(look) == self.made);
-        if !is_unchanged || empty(&used).and_then(|()| fs::rename(&used, self.path())).is_err() {
+        if !is_unchanged || !empty_folder(&used) || fs::rename(&used, self.path()).is_err() {
             self.made = None;
-            remove_folder(&used);
+            self.is_littered = !remove_folder(&used);
         }
     }
 }
@@ -96,16 +109,5 @@ pub fn is_full(folder: &Path) -> bool {
         let lacks_blocks =
             disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < LEAST_ROOM_BYTES;
         lacks_blocks || disk.f_files > 0 && disk.f_favail == 0
-    })
-}
-
-fn empty(folder: &Path) -> io::Result<()> {
-    fs::read_dir(folder)?.try_for_each(|entry| {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            fs::remove_dir_all(entry.path())
-        } else {
-            fs::remove_file(entry.path())
-        }
     })
 }

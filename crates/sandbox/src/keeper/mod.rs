@@ -131,7 +131,7 @@ impl Keeper {
     }
 
     fn open(&mut self) -> Result<bool, SandboxError> {
-        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.home.exists() {
+        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.is_usable() {
             return Ok(false);
         }
         self.folder.open().map(|()| true).map_err(no_folder(self.folder.scratch()))

@@ -3,6 +3,7 @@
 mod broken;
 mod credentials;
 mod leases;
+mod litter;
 pub mod pipeline;
 mod trees;
 
