@@ -3,7 +3,7 @@
 
 use crate::Exit;
 use crate::global::ACCESS_FILE;
-use crate::issuer::Issuer;
+use crate::issuer::{AUTHORITY_FILE, Issuer};
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
@@ -106,41 +106,78 @@ pub fn store_name(number: u32) -> String {
     Store::name_of(NodeId(number)).into()
 }
 
-/// Writes a new cluster's files, over any that are there.
-pub fn write_credentials(
-    folder: &Path,
-    stores: Vec<String>,
-    zones: &[String],
-    partitioning: Partitioning,
-) -> anyhow::Result<()> {
-    let count = u16::try_from(stores.len()).unwrap_or(u16::MAX).min(4096);
-    let replicas = partitioning.replicas.unwrap_or(count.min(3));
-    if replicas > count {
-        return Err(Exit::Usage.because(format!("{replicas} replicas need as many stores, not {count}")));
+/// A new cluster, of which nothing is written yet.
+pub struct NewCluster {
+    authority: Authority,
+    store_file: StoreFile,
+}
+
+impl NewCluster {
+    pub fn plan(
+        stores: Vec<String>,
+        zones: &[String],
+        partitioning: Partitioning,
+    ) -> anyhow::Result<NewCluster> {
+        let count = u16::try_from(stores.len()).unwrap_or(u16::MAX).min(4096);
+        let replicas = partitioning.replicas.unwrap_or(count.min(3));
+        if replicas > count {
+            return Err(Exit::Usage.because(format!("{replicas} replicas need as many stores, not {count}")));
+        }
+        let authority = Authority::generate()?;
+        let place = |(position, address): (usize, &String)| Location {
+            host: Store::host_of(address).into(),
+            zone: zones.get(position).cloned().unwrap_or_default(),
+        };
+        let places: Vec<_> = stores.iter().enumerate().map(place).collect();
+        // A partition has one connection to each follower, and that alone does not fill a network's link.
+        let bulk_each = if places.iter().all(|place| place.host == places[0].host) { 1 } else { 2 };
+        let store_file = StoreFile {
+            places,
+            replicas,
+            partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
+            bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.saturating_mul(bulk_each).max(2)),
+            access: authority.issue(Role::Store, stores)?,
+        };
+        Ok(NewCluster { authority, store_file })
     }
-    let authority = Authority::generate()?;
-    let place = |(position, address): (usize, &String)| Location {
-        host: Store::host_of(address).into(),
-        zone: zones.get(position).cloned().unwrap_or_default(),
-    };
-    let places: Vec<_> = stores.iter().enumerate().map(place).collect();
-    // A partition has one connection to each follower, and that alone does not fill a network's link.
-    let bulk_each = if places.iter().all(|place| place.host == places[0].host) { 1 } else { 2 };
-    let store_file = StoreFile {
-        places,
-        replicas,
-        partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
-        bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.saturating_mul(bulk_each).max(2)),
-        access: authority.issue(Role::Store, stores.clone())?,
-    };
-    let write = || {
-        private::create_folder(folder)?;
-        let mut issuer = Issuer::new(folder, authority);
-        issuer.record(STORE_FILE, &store_file.access)?;
-        store_file.save(&folder.join(STORE_FILE))?;
-        issuer.issue(Role::Worker, WORKER_FILE, stores.clone())?;
-        issuer.issue(Role::Observer, OBSERVER_FILE, stores.clone())?;
-        issuer.issue(Role::Admin, ACCESS_FILE, stores).map(drop)
-    };
-    write().with_context(|| format!("cannot write the credentials to {}", folder.display()))
+
+    pub fn id(&self) -> &str {
+        self.authority.cluster()
+    }
+
+    /// Writes its credentials, unless that would replace a file.
+    pub fn write(self, folder: &Path) -> anyhow::Result<()> {
+        if let Some(file) = credentials_in(folder).next() {
+            let folder = folder.display();
+            return Err(Exit::Usage
+                .because(format!("{folder} has a cluster's credentials, in {file}; choose another folder")));
+        }
+        let NewCluster { authority, store_file } = self;
+        let stores = store_file.access.stores.clone();
+        let write = || {
+            private::create_folder(folder)?;
+            let mut issuer = Issuer::new(folder, authority);
+            issuer.record(STORE_FILE, &store_file.access)?;
+            store_file.save(&folder.join(STORE_FILE))?;
+            issuer.issue(Role::Worker, WORKER_FILE, stores.clone())?;
+            issuer.issue(Role::Observer, OBSERVER_FILE, stores.clone())?;
+            issuer.issue(Role::Admin, ACCESS_FILE, stores).map(drop)
+        };
+        write().with_context(|| format!("cannot write the credentials to {}", folder.display()))
+    }
+}
+
+/// Those of a new cluster's files whose names are taken in this folder.
+pub fn credentials_in(folder: &Path) -> impl Iterator<Item = &'static str> {
+    let all = [ACCESS_FILE, OBSERVER_FILE, WORKER_FILE, STORE_FILE, AUTHORITY_FILE];
+    all.into_iter().filter(move |file| folder.join(file).symlink_metadata().is_ok())
+}
+
+/// The cluster to which one of those files belongs.
+pub fn cluster_of(folder: &Path, file: &str) -> anyhow::Result<String> {
+    Ok(match file {
+        AUTHORITY_FILE => Issuer::load(folder)?.authority.cluster().into(),
+        STORE_FILE => StoreFile::load(&folder.join(file))?.access.cluster,
+        _ => Access::load(&folder.join(file))?.cluster,
+    })
 }

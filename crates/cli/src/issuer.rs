@@ -10,7 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use tablestack_net::{Access, Authority, Credential, Role, private};
 
-const AUTHORITY_FILE: &str = "authority.toml";
+pub const AUTHORITY_FILE: &str = "authority.toml";
 
 #[derive(Serialize, Deserialize)]
 pub struct Issuer {

@@ -13,6 +13,7 @@ pub mod job_file;
 mod joining;
 mod leftovers;
 pub mod local;
+mod local_file;
 mod logs;
 pub mod operator;
 pub mod output;

@@ -1,5 +1,6 @@
 //! `tablestack fs …`
 
+use crate::local_file::{self, Target};
 use crate::output::{self, Stdout};
 use crate::{Global, block_on};
 use anyhow::{Context, bail};
@@ -7,7 +8,6 @@ use futures::TryStreamExt;
 use serde::Serialize;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::pin::pin;
 use tablestack_client::Error;
@@ -126,28 +126,29 @@ async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bo
     }
 }
 
-/// A regular file is written under another name and then renamed, so that it is whole or absent.
 async fn get(file: &File, range: Range<u64>, local: &std::path::Path) -> anyhow::Result<()> {
-    if local.as_os_str() == "-" {
-        return copy(file, range, Stdout).await;
-    }
     let unwritable = || format!("cannot write {}", local.display());
-    if local.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        return copy(file, range, std::fs::File::create(local).with_context(unwritable)?).await;
-    }
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let target = local.canonicalize().or_else(|_| std::path::absolute(local)).with_context(unwritable)?;
-    let mut partial = tempfile::Builder::new()
-        .prefix(".tablestack-")
-        .permissions(PermissionsExt::from_mode(0o666))
-        .tempfile_in(target.parent().unwrap_or(&target))
-        .with_context(unwritable)?;
-    tokio::select! {
-        copied = copy(file, range, &mut partial) => copied?,
-        _ = terminate.recv() => bail!("stopped; {} was not written", local.display()),
-        _ = interrupt.recv() => bail!("interrupted; {} was not written", local.display()),
-    }
-    partial.persist(target).map(drop).with_context(unwritable)
+    let written = match Target::open(local).with_context(unwritable)? {
+        Target::StandardOutput => {
+            copy(file, range, Stdout).await?;
+            local_file::sync(std::io::stdout())
+        }
+        Target::Stream(stream) => {
+            copy(file, range, &stream).await?;
+            local_file::sync(stream)
+        }
+        Target::Whole(mut replacement) => {
+            let (mut terminate, mut interrupt) =
+                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            tokio::select! {
+                copied = copy(file, range, &mut replacement.partial) => copied?,
+                _ = terminate.recv() => bail!("stopped; {} was not written", local.display()),
+                _ = interrupt.recv() => bail!("interrupted; {} was not written", local.display()),
+            }
+            replacement.finish()
+        }
+    };
+    written.with_context(unwritable)
 }
 
 /// Writing blocks this thread, while the connections go on reading ahead on others.

@@ -1,6 +1,6 @@
 //! `tablestack init`
 
-use crate::bootstrap::{Partitioning, STORE_FILE, WORKER_FILE, write_credentials};
+use crate::bootstrap::{NewCluster, Partitioning, STORE_FILE, WORKER_FILE};
 use crate::global::ACCESS_FILE;
 use crate::{Exit, Global, output};
 use std::collections::BTreeSet;
@@ -25,19 +25,13 @@ pub struct Args {
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (access, store) = (args.dir.join(ACCESS_FILE), args.dir.join(STORE_FILE));
-    if access.exists() {
-        let folder = args.dir.display();
-        return Err(
-            Exit::Usage.because(format!("{folder} has a cluster's credentials; choose another folder"))
-        );
-    }
     if args.stores.iter().collect::<BTreeSet<_>>().len() < args.stores.len() {
         return Err(Exit::Usage.because("each store needs an address of its own"));
     }
     if ![0, args.stores.len()].contains(&args.zones.len()) {
         return Err(Exit::Usage.because("give a --zone for every --store, or for none"));
     }
-    write_credentials(&args.dir, args.stores, &args.zones, args.partitioning)?;
+    NewCluster::plan(args.stores, &args.zones, args.partitioning)?.write(&args.dir)?;
     let worker = args.dir.join(WORKER_FILE);
     if global.json {
         return output::json(&serde_json::json!({ "access": access, "store": store, "worker": worker }));

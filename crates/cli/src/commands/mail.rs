@@ -1,7 +1,7 @@
 //! `tablestack mail …`
 
 use crate::output::{self, Stdout};
-use crate::{Global, block_on};
+use crate::{Global, block_on, local_file};
 use anyhow::bail;
 use serde::Serialize;
 use std::borrow::Cow;
@@ -81,6 +81,7 @@ fn read_body(argument: String) -> anyhow::Result<Vec<u8>> {
 async fn receive(mailbox: &Mailbox, limit: u32, global: &Global) -> anyhow::Result<()> {
     let delivery = mailbox.receive(limit).await?;
     print(&delivery.letters, global)?;
+    local_file::sync(std::io::stdout())?;
     Ok(mailbox.commit(delivery.step()).await.map(drop)?)
 }
 

@@ -12,10 +12,8 @@
 //! store-1.bootstrapped, ...                  the receipts of the bootstrap
 //! logs/                                      each process's output
 //! ```
-//!
-//! Bootstrap ends with the writing of `shape.json`, before any node starts. Until then there is no data,
-//! so an interrupted bootstrap is simply done again; after that it is never done again.
 
+mod first_start;
 mod joined;
 mod ports;
 mod processes;
@@ -33,6 +31,7 @@ use crate::survey::{Health, Survey};
 use crate::{Exit, block_on};
 use anyhow::{Context, bail};
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::thread;
@@ -40,8 +39,6 @@ use std::time::{Duration, Instant};
 use tablestack_net::{Access, Gate, private};
 use tablestack_store::StoreError;
 
-/// What a bootstrap in progress has decided. It is renamed to [`SHAPE_FILE`] at the end.
-const DRAFT_FILE: &str = "bootstrap.json";
 const SHAPE_FILE: &str = "shape.json";
 const NODES_FILE: &str = "nodes.json";
 
@@ -59,7 +56,7 @@ impl LocalCluster {
         let _lock = lock(folder)?;
         let is_new = !LocalCluster::is_in(folder);
         if is_new {
-            bootstrap(folder, shape)?;
+            first_start::prepare(folder, shape)?;
         }
         let mut cluster = LocalCluster::open(folder)?;
         if *shape != cluster.shape && *shape != Shape::default() {
@@ -71,7 +68,7 @@ impl LocalCluster {
         private::write(&list, &serde_json::to_vec_pretty(&cluster.nodes)?)
             .with_context(|| format!("cannot write {}", list.display()))?;
         if !is_new {
-            return launched.map(|_| cluster);
+            return cluster.await_stores(launched?, timeout).map(|()| cluster);
         }
         if let Err(error) = launched.and_then(|children| cluster.await_service(children, timeout)) {
             cluster.stop()?;
@@ -178,6 +175,39 @@ impl LocalCluster {
         }
     }
 
+    /// Waits until most stores listen, and fails if too many have refused to start. A cluster that has run may need an
+    /// operator before it serves, so that is for `status` to say.
+    fn await_stores(&self, mut starting: Vec<(Node, Child)>, timeout: Duration) -> anyhow::Result<()> {
+        starting.retain(|(node, _)| node.role == Role::Store);
+        let (mut stores, mut stopped, started) = (self.shape().stores as usize, Vec::new(), Instant::now());
+        loop {
+            starting.retain_mut(|(node, child)| match child.try_wait() {
+                Ok(None) => TcpStream::connect(&node.addresses[0]).is_err(),
+                _ if tablestack_store::was_removed(&node.data) => {
+                    stores -= 1;
+                    false
+                }
+                _ => {
+                    stopped.push(node.clone());
+                    false
+                }
+            });
+            if 2 * (starting.len() + stopped.len()) < stores {
+                return Ok(());
+            }
+            if starting.is_empty() {
+                let first = stopped.first().context("all its stores have been removed")?;
+                bail!("{} has stopped: {}", first.name, first.last_words());
+            }
+            if started.elapsed() > timeout {
+                let slow = &starting[0].0;
+                let why = format!("{} is still starting: {}", slow.name, slow.last_words());
+                return Err(Exit::Unavailable.because(why));
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// Workers go first, so that they can hand back their tasks.
     fn stop(&self) -> anyhow::Result<usize> {
         for role in [Role::Worker, Role::Store] {
@@ -192,36 +222,6 @@ impl LocalCluster {
 fn lock(folder: &Path) -> anyhow::Result<File> {
     let lock = File::open(folder).and_then(|file| file.lock().map(|()| file));
     lock.with_context(|| format!("cannot lock {}", folder.display()))
-}
-
-fn bootstrap(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
-    let draft = folder.join(DRAFT_FILE);
-    let data = |number| folder.join(bootstrap::store_name(number));
-    if let Ok(interrupted) = fs::read(&draft) {
-        let stores = serde_json::from_slice::<Shape>(&interrupted)?.stores;
-        (1..=stores).map(data).filter(|data| data.exists()).try_for_each(fs::remove_dir_all)?;
-    } else if folder.join(ACCESS_FILE).exists() || folder.join(STORE_FILE).exists() {
-        let why =
-            format!("{} has credentials that `up` did not make; choose another folder", folder.display());
-        return Err(Exit::Usage.because(why));
-    }
-    if let Some(taken) = (1..=shape.stores).map(data).find(|data| data.exists()) {
-        return Err(Exit::Usage.because(format!("{} exists already; choose another folder", taken.display())));
-    }
-    private::write(&draft, &serde_json::to_vec_pretty(shape)?)?;
-    bootstrap::write_credentials(
-        folder,
-        ports::choose(shape.stores as usize, folder)?,
-        &[],
-        shape.partitioning,
-    )?;
-    let (file, tuning) =
-        (StoreFile::load(&folder.join(STORE_FILE))?, shape.tuning.sharing_with(shape.stores));
-    for number in 1..=shape.stores {
-        bootstrap::prepare_once(&folder.join(STORE_FILE), &tuning.settings(&file, number, &data(number)))?;
-    }
-    fs::rename(draft, folder.join(SHAPE_FILE))?;
-    Ok(private::sync_folder(folder)?)
 }
 
 /// `addresses` are its own, that for SQL and that for HTTP.

@@ -99,8 +99,8 @@ impl Node {
     }
 }
 
-/// Fills in the pids of the nodes that are running.
-pub fn find(nodes: &mut [Node]) -> anyhow::Result<()> {
+/// The pids of all processes, by their first arguments.
+fn running() -> anyhow::Result<HashMap<Vec<String>, Vec<u32>>> {
     let mut running = HashMap::new();
     for entry in fs::read_dir("/proc").context("cannot list processes")?.flatten() {
         let Some(pid) = entry.file_name().to_str().and_then(|name| name.parse::<u32>().ok()) else {
@@ -110,6 +110,19 @@ pub fn find(nodes: &mut [Node]) -> anyhow::Result<()> {
         let naming: Vec<_> = arguments.split('\0').skip(1).take(NAMING_ARGUMENTS).map(String::from).collect();
         running.entry(naming).or_insert_with(Vec::new).push(pid);
     }
+    Ok(running)
+}
+
+/// The stores and workers that were started with one of these files, whatever has become of it since.
+pub fn started_with(files: &[String]) -> anyhow::Result<Vec<u32>> {
+    let is_node = |naming: &[String]| matches!(naming, [verb, _, file, ..] if ["store", "worker"].contains(&verb.as_str()) && files.contains(file));
+    let pids = running()?.into_iter().filter(|(naming, _)| is_node(naming)).flat_map(|(_, pids)| pids);
+    Ok(pids.filter(|&pid| !is_being_killed(pid)).collect())
+}
+
+/// Fills in the pids of the nodes that are running.
+pub fn find(nodes: &mut [Node]) -> anyhow::Result<()> {
+    let running = running()?;
     for node in nodes {
         let pids = running.get(node.naming.as_slice()).into_iter().flatten();
         node.pid = pids.copied().find(|&pid| !is_being_killed(pid));

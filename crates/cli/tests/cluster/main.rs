@@ -8,6 +8,7 @@ mod extremes;
 mod files;
 mod harness;
 mod jobs;
+mod local_files;
 mod mailboxes;
 mod manual;
 mod membership;

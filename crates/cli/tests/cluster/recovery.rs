@@ -195,7 +195,8 @@ fn the_only_copy_is_not_set_aside() {
     eventually("there is a checkpoint", || files_under(&data).iter().any(|file| file.ends_with("manifest")));
     cluster.kill_all();
     damage(&data, "pack");
-    cluster.up_with(&[]).ok();
+    // Whether `up` sees it stop depends on how soon after listening it does.
+    cluster.up_with(&[]);
     eventually("the store has refused", || cluster.log("store-1").contains("has no other replica"));
 }
 

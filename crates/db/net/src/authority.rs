@@ -24,6 +24,11 @@ impl Authority {
         Ok(Authority { cluster, certificate, key: key.serialize_pem() })
     }
 
+    /// Tells this cluster from all others.
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
     pub fn issue(&self, role: Role, stores: Vec<String>) -> Result<Access, rcgen::Error> {
         let issuer = Issuer::new(Self::parameters(&self.cluster), KeyPair::from_pem(&self.key)?);
         let key = generate_key()?;

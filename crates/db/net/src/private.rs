@@ -18,7 +18,14 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
 /// Replaces a file, atomically and durably.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
-    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    // A draft that is there already may be somebody else's file, or a link to one.
+    let create = || OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft);
+    let mut file = match create() {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            fs::remove_file(&draft).and_then(|()| create())?
+        }
+        file => file?,
+    };
     file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(&draft, path)?;

@@ -28,6 +28,11 @@ pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
     Ok(owner.filter(|node| map.is_some_and(|map| map.stores.contains_key(node))))
 }
 
+/// Whether a store has ever started on this folder, which may then hold data.
+pub fn has_run_in(data: &Path) -> bool {
+    Folder::has_run(data)
+}
+
 /// Refuses to join at an address with the folder of a store that has another, as on a cloned machine.
 pub fn check_joining(data: &Path, address: &str, bootstrap: &ClusterMap) -> Result<()> {
     let (owner, map) = Folder::peek(data)?;

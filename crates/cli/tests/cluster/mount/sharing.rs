@@ -77,6 +77,7 @@ fn the_mount_saves_mapped_pages_before_it_exits_or_else_fails() {
     for (name, code, saved) in [("mapped_at_exit", 0, "new"), ("mapped_and_overtaken", 1, "theirs")] {
         let Some((mut here, cluster)) = play(name, &[]) else { return };
         assert_eq!(here.process.wait().unwrap().code(), Some(code), "{name}");
+        drop(here);
         assert_eq!(cluster.get("/file"), saved.as_bytes());
     }
 }

@@ -79,6 +79,11 @@ impl Folder {
         [IDENTITY, MAP, LOGS, CHECKPOINTS, BLOB_LOGS].iter().all(|name| !self.path.join(name).exists())
     }
 
+    /// Whether a store has run on the folder, and has not only been bootstrapped in it.
+    pub fn has_run(path: &Path) -> bool {
+        [CHECKPOINTS, BLOB_LOGS, DAMAGED].iter().any(|name| path.join(name).exists())
+    }
+
     /// Checks that the folder is this store's, and returns its layout. An unused one gets `fresh`.
     ///
     /// A folder of an older format is marked as current, before anything in that format is written to it.
