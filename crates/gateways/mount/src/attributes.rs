@@ -13,6 +13,8 @@ const MODE: u16 = 0o755;
 const OWNER_READS_AND_WRITES: u32 = 0o600;
 /// The block size that `stat` reports, by which tools size their buffers.
 const TRANSFER_BYTES: u32 = 128 << 10;
+/// The start of the year 9999. The command line, Python and SQL can all show any time before it.
+const END_OF_TIME: Duration = Duration::from_secs(253_370_764_800);
 
 pub struct Changes {
     pub mode: Option<u32>,
@@ -91,6 +93,6 @@ impl Changes {
 /// `None` is the present, by the cluster's clock.
 fn cluster_time(time: TimeOrNow) -> Result<Option<Time>> {
     let TimeOrNow::SpecificTime(time) = time else { return Ok(None) };
-    let micros = time.duration_since(UNIX_EPOCH).ok().and_then(|since| i64::try_from(since.as_micros()).ok());
-    Ok(Some(Time(micros.ok_or(Errno::EINVAL)? as u64)))
+    let since = time.duration_since(UNIX_EPOCH).ok().filter(|&since| since < END_OF_TIME);
+    Ok(Some(Time(since.ok_or(Errno::EINVAL)?.as_micros() as u64)))
 }

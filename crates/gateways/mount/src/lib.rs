@@ -9,6 +9,7 @@
 //! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows.
 //! - `file` is one file: opening, writing and closing it, and `file::saving` makes its next version. Its bytes are in
 //!   its `draft`, or in the `cache`.
+//! - `locks` are those of `flock` and `fcntl`.
 //! - `attributes` are what `stat` says, and `errors` chooses each errno.
 
 mod attributes;
@@ -17,12 +18,14 @@ mod draft;
 mod entries;
 mod errors;
 mod file;
+mod locks;
 mod names;
 mod requests;
 
 use cache::Cache;
 use entries::Entries;
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use locks::Locks;
 use parking_lot::Mutex;
 use requests::Requests;
 use std::io;
@@ -53,7 +56,8 @@ struct Volume {
     paths: RwLock<()>,
     /// Shared by the requests that are being answered.
     answering: Arc<RwLock<()>>,
-    writers_opened: AtomicU64,
+    locks: Mutex<Locks>,
+    files_opened: AtomicU64,
     /// How often changes were lost with no call left that could fail for it.
     losses: AtomicUsize,
 }
@@ -69,9 +73,18 @@ impl Mount {
     pub fn new(client: Client, folder: &Path, settings: Settings) -> io::Result<Mount> {
         let Settings { scratch, cache_bytes, read_only, allow_other } = settings;
         let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
-        let (paths, answering, writers_opened, losses) = Default::default();
-        let volume =
-            Arc::new(Volume { client, scratch, cache, entries, paths, answering, writers_opened, losses });
+        let (paths, answering, locks, files_opened, losses) = Default::default();
+        let volume = Arc::new(Volume {
+            client,
+            scratch,
+            cache,
+            entries,
+            paths,
+            answering,
+            locks,
+            files_opened,
+            losses,
+        });
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("tablestack".into()), MountOption::NoAtime];
         config.mount_options.extend(read_only.then_some(MountOption::RO));

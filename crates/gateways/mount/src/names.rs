@@ -7,7 +7,7 @@ use crate::Volume;
 use crate::cache::Version;
 use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::{Failure, Result};
-use crate::file::{File, Locked, READER};
+use crate::file::{File, Locked};
 use fuser::{Errno, FileType};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
@@ -121,7 +121,7 @@ impl Volume {
         // Whoever writes a file and then renames it wants it to appear whole. A writer whom another machine has
         // overtaken hears of that when it closes.
         for entry in moved.iter().filter(|entry| entry.file().is_ok()) {
-            unless_stale(self.lock(entry).await?.sync(READER).await)?;
+            unless_stale(self.lock(entry).await?.sync(None).await)?;
         }
         let is_directory = moved.iter().any(|entry| entry.file().is_err());
         let _doomed = self.prepare_to_lose(&doomed).await?;

@@ -6,7 +6,8 @@ use crate::Volume;
 use crate::attributes::Changes;
 use crate::entries::{ChildName, Entry};
 use crate::errors::Result;
-use crate::file::{Caller, READER, Where};
+use crate::file::{Caller, Where, only_reads};
+use crate::locks::{Family, Lock, Mode};
 use fuser::*;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -78,13 +79,22 @@ async fn open(volume: &Volume, entry: &Entry, flags: i32) -> Result<FileHandle> 
     volume.lock(entry).await?.open(writes, has(flags, OFlags::TRUNC))
 }
 
+/// Whoever gets a lock next is to find the file saved.
+async fn close(volume: &Volume, entry: &Entry, caller: Caller, owner: LockOwner) -> Result<()> {
+    let saved =
+        if only_reads(caller.handle) { Ok(()) } else { volume.lock(entry).await?.close(caller).await };
+    volume.locks.lock().close(entry.identity, owner);
+    saved
+}
+
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         for capability in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_PARALLEL_DIROPS] {
             // An older Linux does the same in more steps.
             let _ = config.add_capabilities(capability);
         }
-        Ok(())
+        let locks = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        locks.map(drop).map_err(|_| io::ErrorKind::Unsupported.into())
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -209,17 +219,21 @@ impl Filesystem for Requests {
         answer!(self, reply, |volume| volume.lock(&*entry?).await?.write(caller, at, &bytes).await, |()| reply.written(len))
     }
 
-    fn flush(&self, request: &Request, number: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        if handle == READER {
-            return reply.ok();
-        }
+    fn flush(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
         let (entry, caller) = (self.entry(number), Caller { handle, thread: request.pid() });
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.close(caller).await, |()| reply.ok())
+        answer!(self, reply, |volume| close(&volume, &*entry?, caller, owner).await, |()| reply.ok())
     }
 
     fn fsync(&self, _: &Request, number: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let entry = self.entry(number);
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.sync(handle).await, |()| reply.ok())
+        answer!(self, reply, |volume| volume.lock(&*entry?).await?.sync(Some(handle)).await, |()| reply.ok())
     }
 
     #[rustfmt::skip]
@@ -228,7 +242,49 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let entry = self.entry(number);
+        if let Ok(entry) = &entry {
+            // At once, since `close` has returned already, and the next request may be for this lock.
+            self.volume.locks.lock().release(entry.identity, handle);
+        }
         answer!(self, reply, |volume| { volume.lock(&*entry?).await?.release(handle).await; Ok(()) }, |()| reply.ok())
+    }
+
+    #[rustfmt::skip]
+    fn getlk(
+        &self, _: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64, mode: i32,
+        pid: u32, reply: ReplyLock,
+    ) {
+        let (Ok(entry), Some(mode)) = (self.entry(number), Mode::of(mode)) else { return reply.error(Errno::EINVAL) };
+        let wanted = Lock { file: entry.identity, family: Family::Fcntl, mode, bytes: (first, last), owner, handle, pid };
+        let found = self.volume.locks.lock().obstacle(&wanted).copied();
+        let Lock { bytes: (first, last), mode, pid, .. } = found.unwrap_or(Lock { mode: Mode::Unlocked, ..wanted });
+        reply.locked(first, last, mode as i32, pid)
+    }
+
+    #[rustfmt::skip]
+    fn setlk(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
+        mode: i32, pid: u32, may_wait: bool, reply: ReplyEmpty,
+    ) {
+        let (Ok(entry), Some(mode)) = (self.entry(number), Mode::of(mode)) else { return reply.error(Errno::EINVAL) };
+        let wanted = Lock { file: entry.identity, family: Family::Fcntl, mode, bytes: (first, last), owner, handle, pid };
+        self.volume.locks.lock().set(wanted, may_wait.then(|| request.request_id()), reply)
+    }
+
+    #[rustfmt::skip]
+    fn flock(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, mode: i32, pid: u32,
+        may_wait: bool, reply: ReplyEmpty,
+    ) {
+        let (Ok(entry), Some(mode)) = (self.entry(number), Mode::of(mode)) else { return reply.error(Errno::EINVAL) };
+        let wanted = Lock { file: entry.identity, family: Family::Flock, mode, bytes: (0, 0), owner, handle, pid };
+        self.volume.locks.lock().set(wanted, may_wait.then(|| request.request_id()), reply)
+    }
+
+    /// Only a wait for a lock can be interrupted.
+    fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {
+        self.volume.locks.lock().interrupt(request);
+        Ok(())
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -3,9 +3,11 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import signal
+import struct
 import subprocess
 import sys
 import time
@@ -224,6 +226,80 @@ def redirect():
         os.write(file, b"mine")
         os.close(file)
         assert (THERE / "file").read_bytes() == start + b"mine"
+
+
+def in_child(action):
+    """Starts it in a process of its own. Returns a function that waits for that, and says whether it returned true."""
+    if (child := os.fork()) == 0:
+        try:
+            os._exit(0 if action() else 1)
+        finally:
+            os._exit(2)
+    return lambda: os.waitpid(child, 0)[1] == 0
+
+
+def locks():
+    def opened():
+        return os.open(HERE / "file", os.O_RDWR | os.O_CREAT)
+
+    def finds(expected, lock, *arguments):
+        return in_child(lambda: outcome(lock, opened(), *arguments) == expected)()
+
+    def gives_up_waiting(lock):
+        def alarm(*_):
+            raise OSError(errno.ETIME, "")
+
+        file = opened()
+        signal.signal(signal.SIGALRM, alarm)
+        return outcome(lambda: (signal.setitimer(signal.ITIMER_REAL, 0.2), lock(file, fcntl.LOCK_EX))) == "ETIME"
+
+    shared, alone = fcntl.LOCK_SH | fcntl.LOCK_NB, fcntl.LOCK_EX | fcntl.LOCK_NB
+    for lock, other_family in (fcntl.flock, fcntl.lockf), (fcntl.lockf, fcntl.flock):
+        holder = opened()
+        lock(holder, alone)
+        (THERE / "file").write_bytes(b"theirs")
+        assert finds("EAGAIN", lock, shared) and finds(None, other_family, alone)
+        assert in_child(lambda: gives_up_waiting(lock))()
+        lock(holder, shared)
+        assert finds(None, lock, shared) and finds("EAGAIN", lock, alone)
+        waiter = in_child(lambda: os.close(holder) or lock(opened(), fcntl.LOCK_EX) is None)
+        os.close(holder)
+        assert waiter()
+
+    # Ranges are split, and a lock says whose it is.
+    holder = opened()
+    fcntl.lockf(holder, fcntl.LOCK_EX, 30, 0)
+    fcntl.lockf(holder, fcntl.LOCK_UN, 10, 10)
+    for start, expected in (9, "EAGAIN"), (10, None), (19, None), (20, "EAGAIN"), (30, None):
+        assert finds(expected, fcntl.lockf, alone, 1, start)
+    question, answer = (struct.pack("hhqqi", fcntl.F_WRLCK, 0, *it) for it in [(25, 1, 0), (20, 10, os.getpid())])
+    assert finds(answer, fcntl.fcntl, fcntl.F_GETLK, question)
+
+    # Of two that wait for each other, one is told so.
+    def cross(file, mine, theirs):
+        told = outcome(fcntl.lockf, file, fcntl.LOCK_EX, 1, theirs)
+        fcntl.lockf(file, fcntl.LOCK_UN, 1, mine)
+        return told is not None
+
+    child = in_child(lambda: fcntl.lockf(holder, fcntl.LOCK_EX, 1, 40) or cross(holder, 40, 0))
+    free = struct.pack("hhqqi", fcntl.F_WRLCK, 0, 40, 1, 0)
+    until(lambda: struct.unpack("hhqqi", fcntl.fcntl(holder, fcntl.F_GETLK, free))[0] == fcntl.F_WRLCK)
+    assert cross(holder, 0, 40) != child()
+
+    # The lock of an open file description goes with that.
+    os.close(holder)
+    holder = opened()
+    fcntl.fcntl(holder, fcntl.F_OFD_SETLKW, free + bytes(4))
+    assert finds("EAGAIN", fcntl.lockf, alone)
+    os.close(holder)
+    assert finds(None, fcntl.lockf, fcntl.LOCK_EX)
+
+
+def far_times():
+    (HERE / "file").touch()
+    os.utime(HERE / "file", (0, 253_370_764_799))
+    for seconds in 253_370_764_800, 9_000_000_000_000:
+        fails(errno.EINVAL, os.utime, HERE / "file", (0, seconds))
 
 
 def write_after_close(meanwhile):

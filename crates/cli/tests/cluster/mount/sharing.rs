@@ -73,6 +73,18 @@ fn a_mapped_page_that_cannot_be_kept_fails_every_close() {
 }
 
 #[test]
+fn locks_hold_across_another_machines_save() {
+    play("locks", &[]);
+}
+
+#[test]
+fn a_time_is_refused_unless_every_tool_can_show_it() {
+    let Some((_mount, cluster)) = &play("far_times", &[]) else { return };
+    assert!(cluster.run(&["fs", "stat", "/file"]).ok().text().contains("9998-12-31"));
+    assert!(cluster.run(&["sql", "select created_at from files"]).ok().text().contains("9998-12-31"));
+}
+
+#[test]
 fn the_mount_saves_mapped_pages_before_it_exits_or_else_fails() {
     for (name, code, saved) in [("mapped_at_exit", 0, "new"), ("mapped_and_overtaken", 1, "theirs")] {
         let Some((mut here, cluster)) = play(name, &[]) else { return };

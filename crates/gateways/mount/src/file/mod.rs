@@ -23,10 +23,13 @@ use std::time::Instant;
 use tablestack_protocol::Time;
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
-/// The handle of all who only read. Each writer has its own.
-pub const READER: FileHandle = FileHandle(0);
 /// Linux may cut one `write` into several requests, at multiples of this.
 const PAGE: u64 = 4096;
+
+/// A handle's number tells this, so that a reader's `close` need not wait for the file's lock.
+pub fn only_reads(handle: FileHandle) -> bool {
+    handle.0.is_multiple_of(2)
+}
 
 pub struct File {
     pub status: Mutex<Status>,
@@ -147,11 +150,12 @@ impl Locked<'_> {
             // That has happened since it was looked up. Linux looks again.
             return Err(Errno::ESTALE.into());
         }
+        let handle =
+            FileHandle(2 * self.volume.files_opened.fetch_add(1, Ordering::Relaxed) + u64::from(writes));
         if !writes {
             self.state.readers += 1;
-            return Ok(READER);
+            return Ok(handle);
         }
-        let handle = FileHandle(self.volume.writers_opened.fetch_add(1, Ordering::Relaxed) + 1);
         self.state.writers.insert(handle, Writer::default());
         if empties && let Err(failure) = self.resize(handle, 0) {
             self.state.writers.remove(&handle);
@@ -222,12 +226,12 @@ impl Locked<'_> {
         Ok(())
     }
 
-    /// Saves every writer's changes, for an `fsync` of this handle. Linux lets no `write` be half done meanwhile.
-    pub async fn sync(&mut self, handle: FileHandle) -> Result<()> {
+    /// Saves every writer's changes, for a rename, or an `fsync` of `handle`. Linux lets no `write` be half done meanwhile.
+    pub async fn sync(&mut self, handle: Option<FileHandle>) -> Result<()> {
         let is_due = |(&other, writer): (&FileHandle, &Writer)| match writer.changes {
             Changes::Saved => false,
             Changes::Unsaved => true,
-            Changes::Refused => other == handle,
+            Changes::Refused => Some(other) == handle,
         };
         if self.state.writers.iter().any(is_due) { self.save(None).await } else { Ok(()) }
     }
@@ -260,7 +264,7 @@ impl Locked<'_> {
     /// Gives up a handle. Mapped pages can be written after `close`, so this may have to save, and nobody is
     /// there to hear if it cannot.
     pub async fn release(&mut self, handle: FileHandle) {
-        self.state.readers = self.state.readers.saturating_sub(usize::from(handle == READER));
+        self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
         let is_unsaved = self.state.writers.get(&handle).is_some_and(|it| it.changes == Changes::Unsaved);
         let saved = if is_unsaved { self.close(Caller { handle, thread: 0 }).await } else { Ok(()) };
         self.state.writers.remove(&handle);
