@@ -9,6 +9,7 @@ mod files;
 mod harness;
 mod interrupting;
 mod jobs;
+mod local_files;
 mod mailboxes;
 mod manual;
 mod membership;
