@@ -18,7 +18,7 @@ use tablestack_wire::content::{
     BeginUpload, Extent, LocateBlocks, NewContent, PutBlock, Striped, TouchUploads,
 };
 use tablestack_wire::limits::{BLOCK_BYTES, CALL_BYTES, MAX_STRIPES, PAGE_ROWS, TICK, UPLOAD_TICKS};
-use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, codec};
+use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, codec, ensure};
 
 /// Each stripe costs every reader a lookup, so an upload gets one more only for this many more blocks.
 const BLOCKS_A_STRIPE: u64 = 4;
@@ -84,13 +84,16 @@ impl Uploads {
         let begin = BeginUpload { stripes: stripes.clone() };
         let upload = self.driver.call(self.partition, begin).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
+        let unsafe_recoveries = &Mutex::new(BTreeMap::new());
         let put = |(block, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
             let (size, checksum) = (bytes.len() as u64, codec::checksum(&bytes));
             let call = PutBlock { upload, block: block as u64, checksum };
             let (stripe, throttle) = (stripes[block % stripes.len()], self.driver.throttle());
             let _counted = throttle.unsaved.count(stripe, bytes.len());
-            self.driver.call_with(stripe, call, bytes).await?;
+            let now = self.driver.call_with(stripe, call, bytes).await?;
+            // The partition that will link the upload hears of a loss too, but perhaps only after the link.
+            ensure(*lock(unsafe_recoveries).entry(stripe).or_insert(now) == now, Refusal::UploadExpired)?;
             throttle.saved(size as usize);
             Ok::<_, Error>(size)
         };

@@ -3,14 +3,19 @@
 //! Each blob that some row refers to has a row of its own, with a reference count. A `Content` value *is* one
 //! reference: it moves from row to row, across partitions too, and whoever drops it must [free](crate::Txn::free) it.
 //! The store frees the disk space that no row covers.
+//!
+//! A work partition that has [lost entries](crate::Occasion::Loss) brings back references that it had dropped or passed
+//! on, to blobs anywhere. Nobody can tell which counts are too low then. So every partition keeps for good the blobs
+//! that it has when it hears of that.
 
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
-use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::content::{Address, Extent, Segment};
+use tablestack_wire::planted::Bug;
 use tablestack_wire::{PartitionId, Time, UploadId};
 
-/// The count of uploads.
+/// The count of uploads, and the blobs that are kept for good.
 #[derive(Clone, Default, Tables)]
 pub struct Storage {
     /// The blobs on the partition's blob log that rows still refer to.
@@ -27,6 +32,10 @@ pub struct Storage {
     pub unlinked: Tree<UploadId, Time>,
     /// The serial number of the partition's latest upload.
     pub(crate) uploads_begun: u64,
+    /// The time of the latest unsafe recovery of a work partition that the partition has heard of.
+    pub(crate) miscounted_at: Time,
+    /// The last blob that it had then. No blob up to that one is ever freed.
+    pub(crate) kept_through: Option<Address>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -76,11 +85,21 @@ impl Storage {
 
     /// Drops one reference to the blob that holds `address`. After an unsafe recovery, the blob may be unknown.
     pub(crate) fn free_extent(&mut self, address: Address) {
-        let Some(&(start, row)) = self.blobs.floor(&address) else { return };
+        let start = self.extent_at(address).map(|extent| extent.address);
+        let Some(start) = start.filter(|&start| Some(start) > self.kept_through) else { return };
+        let Some(&row) = self.blobs.get(&start) else { return };
         match row.references - 1 {
             0 => self.blobs.remove(&start),
             references => self.blobs.insert(start, Blob { references, ..row }),
         };
+    }
+
+    /// Gives up counting the references to the blobs that there are now.
+    pub(crate) fn keep_for_good(&mut self) {
+        if !Bug::FreeAfterLoss.is_planted() {
+            let end = Address { segment: Segment { term: u32::MAX, number: u32::MAX }, offset: u32::MAX };
+            self.kept_through = self.kept_through.max(self.blobs.floor(&end).map(|&(last, _)| last));
+        }
     }
 
     pub(crate) fn blocks_of(&self, upload: UploadId, from: u64) -> impl Iterator<Item = (u64, Extent)> {
@@ -90,6 +109,9 @@ impl Storage {
 
     pub(crate) fn free_blocks(&mut self, upload: UploadId) {
         self.unlinked.remove(&upload);
+        if self.blocks_of(upload, 0).any(|(_, extent)| Some(extent.address) <= self.kept_through) {
+            return;
+        }
         let free = |_, extent: Extent| _ = self.blobs.remove(&extent.address);
         self.blocks.drain_from(&(upload, 0), |&(owner, _)| owner == upload, free);
     }

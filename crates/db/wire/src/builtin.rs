@@ -25,7 +25,7 @@ procedures! {
     3: OpenEpoch -> Epoch, needs Replicate to "act as a store";
     4: BeginUpload -> UploadId, needs Write to "upload data";
     5: TouchUploads -> (), needs Write to "upload data";
-    6: PutBlock -> (), needs Write to "upload data";
+    6: PutBlock -> u32, needs Write to "upload data";
     7: AwaitAnswer -> Answer, needs Read to "wait for a call";
     8: GetMap -> ClusterMap, needs Read to "read the map";
     9: GetEpoch -> Epoch, needs Read to "read the epoch";

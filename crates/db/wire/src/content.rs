@@ -105,7 +105,8 @@ pub struct TouchUploads {
     pub uploads: Vec<UploadId>,
 }
 
-/// Saves the call's blob as one block of an upload, on a bulk partition.
+/// Saves the call's blob as one block of an upload, on a bulk partition. The answer is how many unsafe recoveries that
+/// has had: if the number changes during an upload, the earlier blocks may be gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PutBlock {
     pub upload: UploadId,

@@ -49,6 +49,8 @@ planted_bugs! {
     SkipStreamDedup,
     SkipDedupTable,
     SkipFree,
+    FreeAfterLoss,
+    LinkAfterLoss,
     ReuseStreamNumbers,
     DeltaOlderTables,
 }

@@ -42,7 +42,7 @@ pub enum Refusal {
     NoBytes,
     #[error("the snapshot has expired")]
     NoSnapshot,
-    #[error("the upload was abandoned for being idle too long; write it again")]
+    #[error("the upload was abandoned, for being idle too long or by an unsafe recovery; write it again")]
     UploadExpired,
     /// The request was not acted on, and would be refused again.
     #[error("{0}")]

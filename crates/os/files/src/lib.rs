@@ -37,7 +37,10 @@ impl Service for Files {
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
         match occasion {
             Occasion::Loss => self.begin_recount(txn),
-            Occasion::PeerLoss(partition) => self.answer_recount(txn, partition),
+            Occasion::PeerLoss(partition) => {
+                self.refuse_calls_with_blocks_on(txn, partition);
+                self.answer_recount(txn, partition);
+            }
             Occasion::Tick => {
                 self.return_idle_loans(txn);
                 self.return_idle_read_locks(txn);

@@ -12,7 +12,7 @@ use tablestack_protocol::files::{FileMisuse, FileOp, List, Listing, Node, Transa
 use tablestack_protocol::limits::{LIGHT_WEIGHT, PAGE_ROWS, PARKED_CHANGES_WEIGHT, PARKED_LOOKUPS_WEIGHT};
 use tablestack_protocol::procedure::CallId;
 use tablestack_protocol::procedures::weight_of_ops;
-use tablestack_protocol::{Refusal, ensure};
+use tablestack_protocol::{PartitionId, Refusal, ensure};
 
 impl Run<Files> for Transact {
     fn run(self, files: &mut Files, txn: &mut Txn) -> Result<Vec<Option<Node>>, Refusal> {
@@ -47,6 +47,24 @@ impl Files {
         let is_lookup = only_look(&ops);
         let answer = self.transact(txn, Some(parked), id, ops);
         txn.answer::<Transact>(id, is_lookup, answer);
+    }
+
+    /// A bulk partition has had an unsafe recovery. A parked call must not replace a file by one that lacks blocks.
+    pub(crate) fn refuse_calls_with_blocks_on(&mut self, txn: &mut Txn, bulk: PartitionId) {
+        let is_there =
+            |content: &Content| matches!(content, Content::Large(it) if it.stripes.contains(&bulk));
+        let harmed = self.parked.iter().filter_map(|(timestamp, parked)| match &parked.purpose {
+            Purpose::Call { id, ops } if ops.iter().filter_map(FileOp::content).any(is_there) => {
+                Some((*timestamp, *id, ops.clone()))
+            }
+            _ => None,
+        });
+        for (timestamp, id, ops) in harmed.collect::<Vec<_>>() {
+            *self.parked_calls.like(&ops) -= weight_of_ops(&ops);
+            self.unpark(txn, Some(timestamp));
+            txn.free(ops.iter().filter_map(FileOp::content));
+            txn.answer::<Transact>(id, false, Err(Refusal::UploadExpired));
+        }
     }
 
     fn transact(

@@ -4,6 +4,7 @@
 //! while faults strike; then everything is healed, all work must end, and all of it is deleted. The [`checks`] watch
 //! throughout.
 
+mod bystanders;
 mod checks;
 #[cfg(test)]
 mod formats;
@@ -34,6 +35,7 @@ use workers::Workers;
 /// Runs a scenario on this thread. With `narrate`, it prints what happens.
 pub fn run(scenario: &Scenario, narrate: bool) -> Outcome {
     match scenario {
+        Scenario { bystanders: true, .. } => simulate(scenario, narrate, bystanders::story),
         Scenario { unsafe_recovery: true, .. } => simulate(scenario, narrate, unsafe_recovery::story),
         Scenario { retired: true, .. } => simulate(scenario, narrate, retired::story),
         _ => simulate(scenario, narrate, storm_and_recovery),

@@ -31,6 +31,9 @@ struct Arguments {
     /// Loses a majority for good, and brings its partitions back by an unsafe recovery
     #[arg(long, conflicts_with = "moves")]
     unsafe_recovery: bool,
+    /// The same while files are deleted, moved and uploaded, beside others that must not be harmed
+    #[arg(long, requires = "unsafe_recovery")]
+    bystanders: bool,
     /// Fails nothing, but starves the machines and slows their disks; no task may run twice
     #[arg(long, conflicts_with_all = ["moves", "unsafe_recovery"])]
     overload: bool,
@@ -86,6 +89,7 @@ fn main() -> ExitCode {
         heavy,
         moves,
         unsafe_recovery,
+        bystanders,
         overload,
         stutter,
         lone_stutter,
@@ -106,6 +110,7 @@ fn main() -> ExitCode {
     let draw = |seed| if heavy { Scenario::draw(seed).made_heavy() } else { Scenario::draw(seed) };
     let draw = |seed| if moves { draw(seed).with_moves() } else { draw(seed) };
     let draw = |seed| if unsafe_recovery { draw(seed).with_unsafe_recovery() } else { draw(seed) };
+    let draw = |seed| Scenario { bystanders, ..draw(seed) };
     let draw = |seed| if overload { draw(seed).with_overload() } else { draw(seed) };
     let draw = |seed| if stutter { draw(seed).with_stutter() } else { draw(seed) };
     let draw = |seed| if lone_stutter { draw(seed).with_lone_stutter() } else { draw(seed) };

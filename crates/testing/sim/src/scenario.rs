@@ -41,6 +41,8 @@ pub struct Scenario {
     pub moves: bool,
     /// Whether a majority is lost for good, in place of all other faults.
     pub unsafe_recovery: bool,
+    /// Whether that happens to a few files and their neighbours, in place of all other workloads.
+    pub bystanders: bool,
     /// Whether the machines are only slow, in place of all other faults.
     pub overload: bool,
     /// Whether workers die under leaders that stutter, in place of all other faults.
@@ -72,6 +74,7 @@ impl Scenario {
             heavy: false,
             moves: false,
             unsafe_recovery: false,
+            bystanders: false,
             overload: false,
             stutter: false,
             duels: false,
@@ -191,6 +194,7 @@ impl Scenario {
             (self.heavy, " --heavy"),
             (self.moves, " --moves"),
             (self.unsafe_recovery, " --unsafe-recovery"),
+            (self.bystanders, " --bystanders"),
             (self.overload, " --overload"),
             (self.stutter, if self.stutters_alone() { " --lone-stutter" } else { " --stutter" }),
             (self.duels, " --duels"),

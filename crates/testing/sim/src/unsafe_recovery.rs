@@ -20,7 +20,7 @@ use tablestack_sim_core::world::Endpoint;
 use tokio::time::{sleep, timeout};
 
 /// Longer than a lease, as any operator is.
-const DELIBERATION: Duration = Duration::from_secs(7);
+pub const DELIBERATION: Duration = Duration::from_secs(7);
 /// Longer than an idle loan lasts.
 const LOANS_END: Duration = Duration::from_secs(45);
 
@@ -66,7 +66,7 @@ pub async fn story(sim: &Arc<Sim>) {
 }
 
 /// The survivors are cut off first, so that they lack the last entries.
-async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
+pub async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
     let random = &mut sim.random();
     sleep(Duration::from_secs(1) + a_while(random, Duration::from_secs(25))).await;
     let map = sim.world().learn_map();
@@ -85,7 +85,7 @@ async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
     lost
 }
 
-async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>) {
+pub async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>) {
     let client = sim.connect(sim.new_process(), RECOVERY).await;
     let living = {
         let world = sim.world();

@@ -94,6 +94,16 @@ fn an_unsafe_recovery_needs_a_recount_of_loans() {
     assert!(stalls_after_an_unsafe_recovery());
 }
 
+#[test]
+fn after_an_unsafe_recovery_old_blobs_must_be_kept_and_old_uploads_ended() {
+    for bug in [DbBug::FreeAfterLoss, DbBug::LinkAfterLoss] {
+        bug.plant();
+        let draw = |seed| Scenario { bystanders: true, ..Scenario::draw(seed).with_unsafe_recovery() };
+        let mut violations = (0..SEEDS).filter_map(|seed| run(&draw(seed), false).violation);
+        assert!(violations.any(|violation| violation.promise == FILES), "{bug:?} was not caught");
+    }
+}
+
 /// Among three stores every commit tells all of them the epoch, so this takes more.
 #[test]
 fn a_save_needs_the_current_epoch() {

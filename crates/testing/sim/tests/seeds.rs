@@ -45,6 +45,11 @@ fn partitions_work_again_after_an_unsafe_recovery() {
 }
 
 #[test]
+fn an_unsafe_recovery_harms_no_bystanders() {
+    sweep(8, |scenario| Scenario { bystanders: true, ..scenario.with_unsafe_recovery() });
+}
+
+#[test]
 fn overload_alone_runs_no_task_twice() {
     sweep(8, Scenario::with_overload);
 }

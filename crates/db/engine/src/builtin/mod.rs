@@ -10,9 +10,10 @@ use tablestack_wire::cluster::{ClusterMap, GetEpoch, GetMap, OpenEpoch, Partitio
 use tablestack_wire::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
+use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Epoch, Refusal};
+use tablestack_wire::{Epoch, Refusal, Time};
 
 pub(crate) struct Builtin;
 
@@ -35,16 +36,31 @@ impl Service for Builtin {
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
-        if occasion != Occasion::Tick {
-            return;
+        match occasion {
+            Occasion::Tick => {
+                uploads::review(txn);
+                review_answers(txn);
+            }
+            Occasion::Loss => {
+                uploads::on_loss(txn);
+                if txn.is_kind(txn.here(), PartitionKind::Work) {
+                    // It is news, even if a partition whose clock is ahead has been recovered too.
+                    txn.distrust_counts(txn.now().max(Time(txn.content.miscounted_at.0 + 1)));
+                }
+            }
+            Occasion::PeerLoss(_) if Bug::LinkAfterLoss.is_planted() => {}
+            Occasion::PeerLoss(peer) => uploads::drop_those(txn, |upload| upload.stripes.contains(&peer)),
+            _ => {}
         }
-        uploads::review(txn);
-        let (now, allowed) = (txn.now(), txn.allowed(KEPT_ANSWER_BYTES));
-        if txn.is_time_for(MARK_EVERY_TICKS) {
-            txn.system.dedup.mark(now);
-        }
-        txn.system.dedup.forget_old(allowed);
     }
+}
+
+fn review_answers(txn: &mut Txn) {
+    let (now, allowed) = (txn.now(), txn.allowed(KEPT_ANSWER_BYTES));
+    if txn.is_time_for(MARK_EVERY_TICKS) {
+        txn.system.dedup.mark(now);
+    }
+    txn.system.dedup.forget_old(allowed);
 }
 
 impl Handle<Builtin> for SystemMessage {
@@ -63,6 +79,7 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::UploadAbandoned(upload) => content.free_blocks(upload),
             SystemMessage::Map(map) => txn.system.map = map,
             SystemMessage::Full => txn.on_full(from.partition),
+            SystemMessage::Miscounted(at) => txn.distrust_counts(at),
         }
     }
 }

@@ -4,6 +4,8 @@
 //! row is gone, no link can follow, so the work partition answers that the blocks are abandoned. The row also goes when
 //! the upload is linked. But the link is announced earlier on the same stream, so the bulk partition then ignores the
 //! answer.
+//!
+//! An unsafe recovery of either partition ends the upload, since blocks that were acknowledged may be gone.
 
 use super::Builtin;
 use crate::content::Upload;
@@ -46,14 +48,15 @@ impl Run<Builtin> for TouchUploads {
 }
 
 impl Run<Builtin> for PutBlock {
-    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
-        let extent = txn.blob.unwrap_or_default();
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u32, Refusal> {
+        let (extent, unsafe_recoveries) = (txn.blob.unwrap_or_default(), txn.header().unsafe_recoveries);
         txn.require_kind(PartitionKind::Bulk)?;
         ensure(txn.is_kind(self.upload.maker(), PartitionKind::Work), Misuse::NoSuchUpload)?;
         ensure((1..=BLOCK_BYTES).contains(&(extent.len as usize)), Misuse::BlockSize)?;
         ensure(extent.checksum == self.checksum, Misuse::BlockChecksum)?;
         if let Some(earlier) = txn.content.blocks.get(&(self.upload, self.block)) {
-            return ensure(earlier.checksum == self.checksum, Misuse::BlockChanged);
+            return ensure(earlier.checksum == self.checksum, Misuse::BlockChanged)
+                .map(|()| unsafe_recoveries);
         }
 
         let now = txn.now();
@@ -63,7 +66,7 @@ impl Run<Builtin> for PutBlock {
         }
         content.refer(extent, 1);
         content.blocks.insert((self.upload, self.block), extent);
-        Ok(())
+        Ok(unsafe_recoveries)
     }
 }
 
@@ -74,12 +77,25 @@ impl Query<Builtin> for LocateBlocks {
     }
 }
 
-/// Drops the uploads that were begun here and have fallen idle, and asks about those whose blocks are here.
-pub(super) fn review(txn: &mut Txn) {
-    let idle = txn.content.uploads.iter().filter(|(_, row)| txn.ticks() - row.touched > UPLOAD_TICKS);
-    for upload in idle.map(|&(upload, _)| upload).collect::<Vec<_>>() {
+/// The partition has had an unsafe recovery. An upload that was begun here may have been linked or abandoned in the lost
+/// time. One whose blocks are here may have been linked, and asking about it would free them.
+pub(super) fn on_loss(txn: &mut Txn) {
+    drop_those(txn, |_| true);
+    txn.system.content.unlinked = Default::default();
+}
+
+/// Ends the uploads that were begun here and that `which` picks, so that they cannot be linked.
+pub(super) fn drop_those(txn: &mut Txn, which: impl Fn(&Upload) -> bool) {
+    let picked = txn.content.uploads.iter().filter(|(_, row)| which(row));
+    for upload in picked.map(|&(upload, _)| upload).collect::<Vec<_>>() {
         txn.system.content.uploads.remove(&upload);
     }
+}
+
+/// Drops the uploads that were begun here and have fallen idle, and asks about those whose blocks are here.
+pub(super) fn review(txn: &mut Txn) {
+    let ticks = txn.ticks();
+    drop_those(txn, |upload| ticks - upload.touched > UPLOAD_TICKS);
     let now = txn.now();
     let is_doubtful = |&&(upload, asked): &&(UploadId, _)| {
         now.since(asked) > DOUBT_EVERY && !txn.is_stalled(upload.maker())

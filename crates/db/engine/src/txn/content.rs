@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_wire::content::{Address, Content, Extent, NewContent, Striped};
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
+use tablestack_wire::{Misuse, PartitionId, Refusal, Time, UploadId, ensure};
 
 impl Txn {
     /// Takes one reference for each content that `convert` passes to the [`Adoption`], or none at all.
@@ -40,6 +40,19 @@ impl Txn {
                     self.send(*partition, &SystemMessage::FreeExtent(extent.address));
                 }
                 Content::Large(striped) => self.free_upload(striped.upload, &striped.stripes),
+            }
+        }
+    }
+
+    /// Keeps the blobs that are here, since a work partition had an unsafe recovery `at` that time. A reference that has
+    /// come back can travel, and be dropped anywhere. So each partition passes the news on, ahead of all that it sends
+    /// afterwards.
+    pub(crate) fn distrust_counts(&mut self, at: Time) {
+        self.system.content.keep_for_good();
+        if at > self.content.miscounted_at {
+            self.system.content.miscounted_at = at;
+            for to in self.other_partitions().collect::<Vec<_>>() {
+                self.send(to, &SystemMessage::Miscounted(at));
             }
         }
     }

@@ -16,7 +16,7 @@ use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::procedure::{Call, CallId, ServiceId, Subscriber};
 use tablestack_wire::streams::Batch;
-use tablestack_wire::{Misuse, Name, PartitionId, Refusal, UploadId, codec};
+use tablestack_wire::{Misuse, Name, PartitionId, Refusal, Time, UploadId, codec};
 
 /// How many rows one entry spends on the partition's messages to itself: about ten milliseconds' worth.
 const EFFORT_AN_ENTRY: usize = 32 << 10;
@@ -54,6 +54,8 @@ pub enum SystemMessage {
     Map(Arc<ClusterMap>),
     /// One of the sender's stores has no room for more.
     Full,
+    /// A work partition had an unsafe recovery at this time, so some references may be counted too seldom.
+    Miscounted(Time),
 }
 
 impl Message for SystemMessage {

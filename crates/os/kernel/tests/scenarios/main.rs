@@ -14,6 +14,7 @@ mod guards;
 mod intents;
 mod late_requests;
 mod lending_ahead;
+mod losses;
 mod opinions;
 mod priorities;
 mod proofs;

@@ -144,11 +144,11 @@ async fn insist<T, F: Future<Output = Result<T>>>(promise: Promise, request: imp
     }
 }
 
-fn is_not_found(error: &Error) -> bool {
+pub fn is_not_found(error: &Error) -> bool {
     matches!(error.named(), Some(FileError::NotFound(_)))
 }
 
-fn path(text: &str) -> Path {
+pub fn path(text: &str) -> Path {
     text.parse().expect("workloads make good paths")
 }
 
@@ -163,7 +163,7 @@ async fn list(client: &Client, directory: &str) -> Vec<tablestack_client::files:
 }
 
 /// Makes sure that there is nothing of this name.
-async fn delete(client: &Client, name: &str) {
+pub async fn delete(client: &Client, name: &str) {
     insist(FILES, || async {
         match client.files().delete(&path(name), true).await {
             Err(error) if is_not_found(&error) => Ok(()),

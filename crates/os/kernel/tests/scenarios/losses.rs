@@ -1,0 +1,159 @@
+//! A partition that has lost its last entries harms nothing that the others have.
+
+use crate::scenario::{Call, Kernel, Scenario};
+use tablestack_engine::{Database, Header};
+use tablestack_kernel::OS;
+use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_protocol::content::{BeginUpload, NewContent, PutBlock};
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::procedure::Answer;
+use tablestack_protocol::{NodeId, PartitionId, Refusal, UploadId, codec};
+
+/// The home of the root's names.
+const HOME: usize = 1;
+const OTHER: usize = 2;
+const THIRD: usize = 3;
+const BULK: usize = 4;
+const ALL: [usize; 5] = [0, HOME, OTHER, THIRD, BULK];
+const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
+
+impl Scenario {
+    fn with_bulk() -> Scenario {
+        let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, 3, 1);
+        let mut scenario = Scenario::new(3);
+        scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
+        scenario.blob_bytes = 1;
+        scenario
+    }
+
+    /// The partition goes back to `earlier`, by its so-manyth unsafe recovery.
+    pub fn recover(&mut self, at: usize, earlier: Database, unsafe_recoveries: u32) {
+        let header = Header { unsafe_recoveries, ticks: 0, ..*earlier.header() };
+        self.databases[at] = earlier;
+        self.entry_with(at, header, None::<Call>);
+    }
+
+    /// Runs a transaction, and has the names that it borrowed go home.
+    fn transact(&mut self, at: usize, ops: impl Into<Vec<FileOp>>, among: &[usize]) {
+        let _parked = self.call(at, Transact { ops: ops.into() });
+        self.drain(among);
+        for _ in 0..10 {
+            self.entry_with(at, Header { ticks: 100, ..*self.databases[at].header() }, None::<Call>);
+            self.drain(among);
+        }
+        assert!(self.databases[at].os().files.parked.is_empty());
+    }
+
+    fn upload(&mut self, maker: usize) -> (UploadId, NewContent) {
+        let begun = self.call(maker, BeginUpload { stripes: vec![PartitionId(BULK as u16)] });
+        let upload = codec::decode(&begun.unwrap()).unwrap();
+        self.call(BULK, PutBlock { upload, block: 0, checksum: 0 }).unwrap();
+        (upload, NewContent::Uploaded { upload, size: 1 })
+    }
+
+    fn link(&mut self, at: usize, content: NewContent) -> Answer {
+        self.call(at, Transact { ops: vec![write("/large", content)] })
+    }
+
+    fn blobs(&self, at: usize) -> usize {
+        self.databases[at].content.extents().count()
+    }
+}
+
+fn write(path: &str, content: NewContent) -> FileOp {
+    FileOp::Write { path: path.parse().unwrap(), content, replace: false }
+}
+
+fn delete(path: &str) -> FileOp {
+    FileOp::Delete { path: path.parse().unwrap(), recursive: false }
+}
+
+#[test]
+fn deleting_a_file_whose_bytes_were_lost_frees_no_other_blob() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/old", SMALL)], &ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(OTHER, [write("/lost", SMALL)], &ALL);
+    scenario.recover(OTHER, earlier, 1);
+    scenario.drain(&ALL);
+
+    scenario.transact(HOME, [delete("/lost")], &ALL);
+    assert_eq!(scenario.blobs(OTHER), 1);
+
+    scenario.transact(OTHER, [write("/new", SMALL)], &ALL);
+    assert_eq!(scenario.blobs(OTHER), 2);
+    scenario.transact(HOME, [delete("/new")], &ALL);
+    assert_eq!(scenario.blobs(OTHER), 1, "what is written afterwards must be freed as ever");
+}
+
+#[test]
+fn a_file_that_is_deleted_twice_frees_no_neighbour_though_the_free_overtakes_the_news() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/kept", SMALL), write("/twice", SMALL)], &ALL);
+    let earlier = scenario.databases[HOME].clone();
+    scenario.transact(HOME, [delete("/twice")], &ALL);
+    scenario.recover(HOME, earlier, 1);
+
+    scenario.transact(THIRD, [delete("/twice")], &[HOME, THIRD]);
+    scenario.drain(&[THIRD, OTHER]);
+    assert_eq!(scenario.blobs(OTHER), 1);
+}
+
+#[test]
+fn a_large_file_whose_link_the_bulk_partition_has_lost_keeps_its_blocks() {
+    let mut scenario = Scenario::with_bulk();
+    let (_, content) = scenario.upload(HOME);
+    let earlier = scenario.databases[BULK].clone();
+    scenario.link(HOME, content).unwrap();
+    scenario.drain(&ALL);
+    scenario.recover(BULK, earlier, 1);
+
+    let mut much_later = Header { ticks: 1, ..*scenario.databases[BULK].header() };
+    much_later.stamp.time = much_later.stamp.time.after(std::time::Duration::from_secs(3600));
+    scenario.drain(&ALL);
+    scenario.entry_with(BULK, much_later, None::<Call>);
+    scenario.drain(&ALL);
+    assert_eq!(scenario.blobs(BULK), 1);
+
+    scenario.transact(HOME, [delete("/large")], &ALL);
+    assert_eq!(
+        scenario.blobs(BULK),
+        0,
+        "a bulk partition holds no references, so all counts are still right"
+    );
+}
+
+#[test]
+fn an_upload_is_ended_by_the_loss_of_either_of_its_partitions() {
+    for recovered in [BULK, HOME] {
+        let mut scenario = Scenario::with_bulk();
+        let without_block = scenario.databases[BULK].clone();
+        let (upload, content) = scenario.upload(HOME);
+        let earlier = if recovered == BULK { without_block } else { scenario.databases[HOME].clone() };
+        scenario.recover(recovered, earlier, 1);
+        let told = scenario.call(BULK, PutBlock { upload, block: 1, checksum: 0 }).unwrap();
+        assert_eq!(codec::decode::<u32>(&told).unwrap(), u32::from(recovered == BULK));
+        scenario.drain(&ALL);
+        assert_eq!(scenario.link(HOME, content), Err(Refusal::UploadExpired));
+
+        let (_, content) = scenario.upload(HOME);
+        scenario.link(HOME, content).unwrap();
+    }
+}
+
+#[test]
+fn a_link_that_waits_for_its_name_while_its_blocks_are_lost_makes_no_file() {
+    let mut scenario = Scenario::with_bulk();
+    let earlier = scenario.databases[BULK].clone();
+    let (_, content) = scenario.upload(OTHER);
+    assert_eq!(scenario.link(OTHER, content), Err(Refusal::Parked));
+    scenario.recover(BULK, earlier, 1);
+    scenario.drain(&[BULK, OTHER]);
+    scenario.drain(&ALL);
+    scenario.databases.iter().for_each(|database| database.check().unwrap());
+
+    let (_, content) = scenario.upload(OTHER);
+    scenario.link(OTHER, content).ok();
+    scenario.drain(&ALL);
+    assert_eq!(scenario.blobs(BULK), 1, "the second link found the name taken");
+}
