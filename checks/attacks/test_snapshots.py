@@ -67,9 +67,8 @@ def test_one_stores_wrong_clock_does_not_outlast_it(cluster):
     store.start()
     cluster.await_health()
     cluster.run("fs", "put", "-", "/file")
-    assert cluster.value(
-        "select created_at between now() - interval '1 hour' and now() + interval '1 hour' from files"
-    )
+    for moment in ["created_at", "now()"]:
+        assert cluster.value(f"select abs(extract(epoch from {moment}) - {int(time.time())}) < 3600 from files")
 
 
 ODD_FILES = ["/d/f", "/d/sub/g", "/d_x/f", "/dax/f", "/d%/f", "/D/f", "/d\\/f", "/top", "/d/f "]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_net::{Access, Connection, Gate};
 use tablestack_protocol::cluster::{ClusterMap, Store};
-use tablestack_protocol::{Epoch, PartitionId, Refusal};
+use tablestack_protocol::{Epoch, PartitionId, Refusal, Time};
 use tablestack_sql::{Limits, Server};
 use tablestack_store::{Instruments, QUERY_THREADS, Queries, Settings, Snapshots};
 
@@ -76,5 +76,9 @@ impl tablestack_sql::Snapshots for StoreSnapshots {
 
     fn release(&self, epoch: Epoch) {
         self.0.release(epoch);
+    }
+
+    fn now(&self) -> Time {
+        self.0.now()
     }
 }

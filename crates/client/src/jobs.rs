@@ -7,6 +7,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use std::pin::pin;
 use std::time::Duration;
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::jobs::{
@@ -14,7 +15,7 @@ use tablestack_protocol::jobs::{
 };
 use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::tasks::{
-    ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
+    ExplainTask, Explanation, ListTasks, ListWorkers, Obstacle, TaskFilter, TaskPage, TaskReport, Workforce,
 };
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
 use tokio::time::timeout;
@@ -161,7 +162,12 @@ impl<'a> Jobs<'a> {
     }
 
     pub async fn explain(self, job: &Job, task: &str) -> Result<Explained> {
-        let (partition, explanation) = self.locate(job, task).await?;
+        let (partition, mut explanation) = self.locate(job, task).await?;
+        if let Some(obstacle @ Obstacle::Workers) = &mut explanation.obstacle {
+            let work: Vec<_> = self.0.map().of_kind(PartitionKind::Work).collect();
+            let sightings = try_join_all(work.into_iter().map(|at| self.0.read(at, ListWorkers))).await?;
+            *obstacle = Workforce::of(sightings.into_iter().flatten()).obstacle(explanation.task.slots);
+        }
         let mut blocked_by = Vec::new();
         if let Some(Obstacle::Prerequisites { .. }) = explanation.obstacle {
             let blocked = TaskRef { partition, number: explanation.task.number };

@@ -20,8 +20,9 @@
 use crate::content::{Blob, batch_len};
 use crate::{Client, Error, Result, cipher};
 use bytes::Bytes;
+use tablestack_protocol::cluster::GetMap;
 use tablestack_protocol::content::{Content, NewContent};
-use tablestack_protocol::mail::{self, Body, Inbox, Message, Receive, RemoveMailbox, SendMail};
+use tablestack_protocol::mail::{self, Body, Inbox, MailRefusal, Message, Receive, RemoveMailbox, SendMail};
 use tablestack_protocol::{Name, PartitionId, Refusal, limits};
 
 /// A mailbox exists from its first use.
@@ -48,6 +49,8 @@ pub struct Delivery {
     pub letters: Vec<Letter>,
     /// All messages in the mailbox, `letters` included.
     pub waiting: u64,
+    /// How many messages before `letters` have lost their bodies in an unsafe recovery. A step consumes them too.
+    pub lost: usize,
 }
 
 /// What a receiver does about a [`Delivery`]. Nothing happens until it is [committed](Mailbox::commit).
@@ -55,6 +58,7 @@ pub struct Delivery {
 #[must_use]
 pub struct Step {
     version: u64,
+    lost: usize,
     consume: usize,
     state: Bytes,
     sends: Vec<(Name, Bytes)>,
@@ -102,8 +106,21 @@ impl Mailbox {
     }
 
     /// Waits until there is a message, however long that takes, and returns up to `limit` of the oldest.
+    /// If those are all [lost](Delivery::lost), it consumes them and waits on.
     pub async fn receive(&self, limit: u32) -> Result<Delivery> {
-        self.deliver(Receive { mailbox: self.name.clone(), limit, wait: true }).await
+        let receive = Receive { mailbox: self.name.clone(), limit, wait: true };
+        loop {
+            let delivery = self.deliver(receive.clone()).await?;
+            if delivery.lost == 0 || !delivery.letters.is_empty() {
+                return Ok(delivery);
+            }
+            match self.commit(delivery.step()).await {
+                Err(error) if !matches!(error.named(), Some(MailRefusal::MailboxChanged(_))) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Like [`receive`](Mailbox::receive), but returns at once even if there is no message.
@@ -112,14 +129,15 @@ impl Mailbox {
     }
 
     /// Takes a step, and returns the mailbox's new version. If another receiver has taken one since the
-    /// delivery, this is refused with [`MailboxChanged`](mail::MailRefusal::MailboxChanged), and does nothing.
-    pub async fn commit(&self, Step { version, consume, state, sends }: Step) -> Result<u64> {
+    /// delivery, this is refused with [`MailboxChanged`](MailRefusal::MailboxChanged), and does nothing.
+    pub async fn commit(&self, Step { version, lost, consume, state, sends }: Step) -> Result<u64> {
         limits::STATE.check(state.len())?;
         sends.iter().try_for_each(|(_, body)| limits::MESSAGE.check(body.len()))?;
         let mut blob = Blob::default();
         let sends =
             sends.into_iter().map(|(to, body)| (to, self.client.pack_body(&mut blob, body))).collect();
-        let step = mail::Step { mailbox: self.name.clone(), version, consume: consume as u32, state, sends };
+        let consume = (lost + consume) as u32;
+        let step = mail::Step { mailbox: self.name.clone(), version, consume, state, sends };
         self.client.call_with(self.home, step, blob.into_bytes()).await
     }
 
@@ -133,8 +151,12 @@ impl Mailbox {
         loop {
             let Inbox { version, state, messages, waiting } =
                 self.client.wait_for(self.home, receive.clone()).await?;
-            match self.open(messages).await {
-                Ok(letters) => return Ok(Delivery { version, state, letters, waiting }),
+            let opened = match unreadable_version == Some(version) {
+                true => self.open_one_by_one(messages).await,
+                false => self.open(messages).await.map(|letters| (0, letters)),
+            };
+            match opened {
+                Ok((lost, letters)) => return Ok(Delivery { version, state, letters, waiting, lost }),
                 // Another receiver may have consumed them meanwhile, which frees their bytes.
                 Err(Error::Refused(Refusal::NoBytes)) if unreadable_version != Some(version) => {
                     unreadable_version = Some(version);
@@ -142,6 +164,30 @@ impl Mailbox {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Counts the lost messages at the start, and opens those from there up to the next that cannot be read.
+    async fn open_one_by_one(&self, messages: Vec<Message>) -> Result<(usize, Vec<Letter>)> {
+        let (mut lost, mut letters) = (0, Vec::new());
+        for message in messages {
+            match self.open(vec![message.clone()]).await {
+                Ok(opened) => letters.extend(opened),
+                Err(Error::Refused(Refusal::NoBytes)) if !letters.is_empty() => break,
+                Err(Error::Refused(Refusal::NoBytes)) if self.may_be_lost(&message).await? => lost += 1,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((lost, letters))
+    }
+
+    /// Whether an unsafe recovery explains that a body is gone: of the partition that kept it, or of the mailbox's home,
+    /// where a message has then come back that was consumed and freed. Any other loss stays an error.
+    async fn may_be_lost(&self, message: &Message) -> Result<bool> {
+        let Some(&Content::Small { partition, .. }) = message.body.stored() else { return Ok(false) };
+        let map = self.client.read(PartitionId::MAP, GetMap).await?;
+        Ok([partition, self.home]
+            .iter()
+            .any(|id| map.partitions.get(id).is_some_and(|it| it.unsafe_recoveries > 0)))
     }
 
     async fn open(&self, messages: Vec<Message>) -> Result<Vec<Letter>> {
@@ -170,6 +216,7 @@ impl Delivery {
     pub fn step(&self) -> Step {
         Step {
             version: self.version,
+            lost: self.lost,
             consume: self.letters.len(),
             state: self.state.clone(),
             sends: Vec::new(),

@@ -161,8 +161,7 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         Obstacle::Prerequisites { tasks, messages } => {
             format!("{} and {}", counted(tasks, "earlier task"), counted(messages, "message"))
         }
-        Obstacle::Slots => format!("its turn for {}", counted(slots, "free slot")),
-        // A partition knows only the workers that have come to it, so its widest may not be the cluster's.
+        Obstacle::Slots | Obstacle::Workers => format!("its turn for {}", counted(slots, "free slot")),
         Obstacle::TooWide { .. } => {
             format!("a worker with {}; none so wide has been found", counted(slots, "slot"))
         }

@@ -114,6 +114,14 @@ impl fmt::Display for Stuck {
                  its folder back, or see `tablestack node abandon`",
                 stores.join(" and ")
             ),
+            Stuck::OutOfStep { stores } => {
+                write!(out, "the partitions come from different times, so nothing is served. ")?;
+                write!(out, "Restore the backup again, with all its folders")?;
+                if !stores.is_empty() {
+                    write!(out, ", and keep {} stopped unless the backup has it", stores.join(" and "))?;
+                }
+                write!(out, ". Or see `tablestack node abandon`")
+            }
             Stuck::AwaitsStores { stores, recovering } => {
                 write!(out, "it waits for {}", stores.join(" and "))?;
                 if !recovering.is_empty() {

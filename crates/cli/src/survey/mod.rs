@@ -99,6 +99,8 @@ pub enum Stuck {
     LogsLost { stores: Vec<String> },
     /// Their tables differed from a leader's, and no other replica has any.
     Diverged { stores: Vec<String> },
+    /// It has a leader, which serves nothing. These are the stores that have joined since the bootstrap.
+    OutOfStep { stores: Vec<String> },
     /// Too few vote, and those that have restarted need an answer from all.
     AwaitsStores { stores: Vec<String>, recovering: Vec<String> },
 }
@@ -169,7 +171,7 @@ fn sort_alerts<'a>(all: impl Iterator<Item = &'a Alert>) -> (Vec<SetAside>, Vec<
     for alert in all {
         if alert.kind == SetAside::ALERT {
             set_aside.push(SetAside { worker: alert.subject.clone(), why: alert.detail.clone() });
-        } else if !others.contains(alert) {
+        } else if alert.kind != Alert::OUT_OF_STEP && !others.contains(alert) {
             others.push(alert.clone());
         }
     }
@@ -213,7 +215,10 @@ impl PartitionView {
             let witnesses = [claimant.map(|(_, leader)| leader), replica(node)];
             witnesses.into_iter().flatten().any(|witness| witness.behind.contains(&node))
         };
+        let alerts = claimant.map_or(&[][..], |(_, leader)| &leader.alerts);
+        let is_out_of_step = alerts.iter().any(|alert| alert.kind == Alert::OUT_OF_STEP);
         let health = match partition.replicas.len() {
+            _ if is_out_of_step => Health::Unavailable,
             all if backers == all && !partition.replicas.iter().copied().any(is_behind) => Health::Healthy,
             all if backers > all / 2 => Health::Degraded,
             _ => Health::Unavailable,
@@ -222,6 +227,7 @@ impl PartitionView {
             partition.replicas.iter().map(|&node| (name(node), store(node).is_some(), replica(node)));
         let stuck =
             Stuck::of(partition, &voters.collect::<Vec<_>>()).filter(|_| health == Health::Unavailable);
+        let stuck = is_out_of_step.then(|| Stuck::out_of_step(map)).or(stuck);
         let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
         let view = |node| ReplicaView {
             node: name(node),
@@ -254,6 +260,11 @@ impl PartitionView {
 }
 
 impl Stuck {
+    fn out_of_step(map: &ClusterMap) -> Stuck {
+        let joined = map.members().filter(|(node, _)| !map.bootstrap_folders.contains_key(node));
+        Stuck::OutOfStep { stores: joined.map(|(_, store)| store.name.to_string()).collect() }
+    }
+
     /// Takes each voter's name, whether its store answers, and what that says of it.
     fn of(partition: &Partition, voters: &[(String, bool, Option<&ReplicaStatus>)]) -> Option<Stuck> {
         let those = |holds: fn(bool, Option<&ReplicaStatus>) -> bool| -> Vec<String> {

@@ -105,3 +105,20 @@ async fn drain(mailbox: &Mailbox, count: usize) -> Result<Vec<Bytes>, Error> {
     }
     Ok(bodies)
 }
+
+#[test]
+fn a_senders_numbers_rise_though_its_name_is_used_again() {
+    Cluster::start(&["--workers=0"]).with_client(async |client| {
+        let (relay, log) = (client.mailbox("relay"), client.mailbox("log"));
+        let mut numbers = Vec::new();
+        for _ in 0..3 {
+            relay.commit(relay.peek(1).await?.step().send("log", "hello")).await?;
+            relay.remove().await?;
+            let delivery = log.receive(1).await?;
+            numbers.push(delivery.letters[0].seq);
+            log.commit(delivery.step()).await?;
+        }
+        assert!(numbers.is_sorted_by(|earlier, later| earlier < later), "{numbers:?}");
+        Ok(())
+    });
+}

@@ -18,6 +18,7 @@ mod process;
 mod programs;
 mod progress;
 mod recovery;
+mod restores;
 mod retired;
 mod roles;
 mod room;

@@ -103,7 +103,7 @@ impl<'a> Errand<'a> {
                             self.in_doubt |= is_call;
                         }
                         Refusal::Busy if route.bulk => self.driver.throttle().refused(size(&ask)),
-                        Refusal::Busy => {}
+                        Refusal::Busy | Refusal::OutOfStep => {}
                         Refusal::Unconfirmed => self.confirm(node, &link).await,
                         // The store is the leader, so this skips `hurry`, and a heartbeat may still wait.
                         Refusal::Ahead { time } => {

@@ -23,6 +23,8 @@ use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time};
 
 /// No client works on for longer than this without a store.
 const OUTAGE: Duration = Duration::from_secs(15);
+/// A wall clock that has not been heard for this long seconds no other. Its machine may be that other's by now.
+const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A replica thread asks others for their clocks no more often than this.
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(10);
 
@@ -38,8 +40,8 @@ pub(crate) struct Reading {
 pub(crate) struct Clock {
     running: tablestack_wire::Clock,
     started_at: Duration,
-    /// What each store's wall clock showed when `now` was zero here, this store's among them.
-    wall_origins: BTreeMap<NodeId, Time>,
+    /// What each store's wall clock showed when `now` was zero here, this store's among them, and when that was heard.
+    wall_origins: BTreeMap<NodeId, (Time, Duration)>,
     /// The latest time in what the disk held at the start.
     stopped_at: Time,
     /// Whether this clock, or one that it has heard, has run for longer than an [`OUTAGE`].
@@ -67,11 +69,11 @@ impl Clock {
 
     pub fn start(&mut self, map: &ClusterMap, here: NodeId, wall: Time, now: Duration) {
         self.started_at = now;
-        self.on_wall_clock(map, here, wall, now);
+        self.on_wall_clock(map, here, here, wall, now);
     }
 
     pub fn read(&self, here: NodeId, now: Duration) -> Reading {
-        let origin = self.wall_origins.get(&here).copied().unwrap_or_default();
+        let (origin, _) = self.wall_origins.get(&here).copied().unwrap_or_default();
         Reading { stamp: self.stamp(now), wall: origin.after(now), has_kept_time: self.has_kept_time }
     }
 
@@ -85,18 +87,21 @@ impl Clock {
     ) {
         self.hear(reading.stamp, now);
         self.has_kept_time |= reading.has_kept_time;
-        if from != here {
-            self.on_wall_clock(map, from, reading.wall, now);
+        if from != here && !map.is_removed(from) {
+            self.on_wall_clock(map, here, from, reading.wall, now);
         }
     }
 
-    fn on_wall_clock(&mut self, map: &ClusterMap, store: NodeId, wall: Time, now: Duration) {
-        self.wall_origins.insert(store, wall.before(now));
+    fn on_wall_clock(&mut self, map: &ClusterMap, here: NodeId, store: NodeId, wall: Time, now: Duration) {
+        self.wall_origins.insert(store, (wall.before(now), now));
         if wall <= self.stamp(now).time {
             return;
         }
-        let others = self.wall_origins.iter().filter(|&(&other, _)| other != store);
-        let seconded = others.map(|(_, origin)| origin.after(now).min(wall)).max();
+        let is_current =
+            |other, heard_at| other == here || now < heard_at + STALE_AFTER && !map.is_removed(other);
+        let others =
+            self.wall_origins.iter().filter(|&(&other, &(_, at))| other != store && is_current(other, at));
+        let seconded = others.map(|(_, (origin, _))| origin.after(now).min(wall)).max();
         let is_alone = map.copies == 1 || map.members().nth(1).is_none();
         if let Some(time) = seconded.or(is_alone.then_some(wall)) {
             self.hear(Stamp { time, ..Stamp::default() }, now);
@@ -165,6 +170,17 @@ mod tests {
                 clocks[to].on_reading(&map(), NODES[to], NODES[from], reading, START);
             }
             assert_eq!(clocks.map(|clock| clock.stamp(START).time), [TODAY; 3]);
+        }
+    }
+
+    #[test]
+    fn a_wall_clock_that_is_no_longer_heard_seconds_no_other() {
+        for (later, expected) in [(STALE_AFTER, TODAY), (STALE_AFTER / 2, TODAY.after(YEAR))] {
+            let mut clock = start(NODES[0], TODAY);
+            for (node, at) in [(NODES[1], START), (NODES[2], later)] {
+                clock.on_reading(&map(), NODES[0], node, start(node, TODAY.after(YEAR)).read(node, at), at);
+            }
+            assert_eq!(clock.stamp(later).time, expected.after(later));
         }
     }
 

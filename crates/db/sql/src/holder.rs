@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 use tablestack_engine::Database;
 use tablestack_net::{Connection, FrameError, Writer};
-use tablestack_wire::{Epoch, PartitionId, Refusal, codec};
+use tablestack_wire::{Epoch, PartitionId, Refusal, Time, codec};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -36,6 +36,9 @@ pub trait Snapshots: Send + Sync {
 
     /// Says that nobody will ask for a snapshot of this epoch again.
     fn release(&self, epoch: Epoch);
+
+    /// The cluster's time.
+    fn now(&self) -> Time;
 }
 
 /// What a line keeps alive: a partition's snapshot, or an open epoch.
@@ -47,6 +50,8 @@ enum Begun {
     Work(BoxStream<'static, Result<Bytes>>),
     /// Only to say so, which does not wait for a thread of queries.
     Done,
+    /// Only to send this answer, likewise.
+    Answer(Bytes),
     /// Nothing, since it has no reply.
     Silent,
 }
@@ -91,6 +96,10 @@ impl Holder {
                     timeout(self.patience, self.relay(work, &mut connection.writer)).await
                 }
                 Ok(Begun::Done) => Ok(connection.writer.send(&Reply::Done).await),
+                Ok(Begun::Answer(data)) => {
+                    connection.writer.send(&Reply::Data(data)).await?;
+                    Ok(connection.writer.send(&Reply::Done).await)
+                }
                 Ok(Begun::Silent) => continue,
                 Err(refusal) => Ok(connection.writer.send(&Reply::Refused(refusal)).await),
             };
@@ -121,6 +130,7 @@ impl Holder {
                 open.into_stream().boxed()
             }
             Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
+            Request::Now => return Ok(Begun::Answer(codec::encode(&snapshots.now()))),
             Request::Release(epoch) => {
                 snapshots.release(epoch);
                 return Ok(Begun::Silent);

@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_net::Connection;
-use tablestack_wire::{Epoch, PartitionId, Refusal};
+use tablestack_wire::{Epoch, PartitionId, Refusal, Time};
 use tokio::sync::oneshot;
 
 /// The name of the threads that run queries. They only read, so a panic on one ends just its query.
@@ -34,6 +34,15 @@ impl Snapshots {
         let (reply, snapshot) = oneshot::channel();
         self.0.inbox_of(partition).push(Input::SnapshotWanted(partition, epoch, reply));
         snapshot.await.unwrap_or(Err(Refusal::Busy))
+    }
+
+    /// The cluster's time.
+    pub fn now(&self) -> Time {
+        let times = self.0.replica_threads.iter().map(|replica_thread| {
+            let report = replica_thread.report.lock();
+            report.stamp.time.after(report.made_at.map(|at| at.elapsed()).unwrap_or_default())
+        });
+        times.max().unwrap_or_default()
     }
 
     /// Says that nobody will ask for a snapshot of this epoch again.

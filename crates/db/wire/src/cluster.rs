@@ -352,6 +352,11 @@ pub struct Alert {
     pub detail: Name,
 }
 
+impl Alert {
+    /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
+    pub const OUT_OF_STEP: &str = "out_of_step";
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaRole {
     Leader,

@@ -61,6 +61,9 @@ pub enum Refusal {
     /// A service has turned down a well-formed request.
     #[error("{0}")]
     Declined(Box<Named>),
+    /// The request was not acted on.
+    #[error("the partitions come from different times, as after a restore of only some folders")]
+    OutOfStep,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.

@@ -62,11 +62,24 @@ impl Run<Jobs> for RemoveJob {
 impl Handle<Jobs> for Progressed {
     fn handle(self, jobs: &mut Jobs, txn: &mut Txn, from: Sender) {
         let Progressed(job, report) = self;
+        if txn.has_lost_entries() && !jobs.rows.contains(&job) {
+            // Its opening may have been lost, and then nobody could ever stop it.
+            txn.send(from.partition, &PartOrder::Stop(job, JobState::Cancelled));
+            txn.send(from.partition, &PartOrder::Remove(job));
+        }
         // The report may be late, or come from a partition that a task has only referred to.
         let Some(row) = jobs.rows.get_mut(&job).filter(|row| row.job.partitions.contains(&from.partition))
         else {
             return;
         };
+        if report.round > row.round {
+            // A retry has been lost here.
+            row.round = report.round;
+            row.job.state = JobState::Running;
+            row.job.settled = false;
+            row.cancel_after_loss(txn);
+            row.tell_parts(txn, PartOrder::Retry { job, round: row.round });
+        }
         // A partition halts a running job's part on its own only after an unsafe recovery.
         if report.halted && row.job.state == JobState::Running {
             row.cancel_after_loss(txn);

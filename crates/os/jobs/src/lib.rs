@@ -50,7 +50,10 @@ impl Service for Jobs {
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
         match occasion {
             Occasion::Loss if txn.is_kind(txn.here(), PartitionKind::Map) => {
-                self.newest.0 = self.newest.0.saturating_add(JOBS_SKIPPED);
+                // It may have forgotten earlier unsafe recoveries too, and the numbers that followed those.
+                let all = txn.header().unsafe_recoveries;
+                let skips = all.saturating_sub(std::mem::replace(&mut self.skips, all));
+                self.newest.0 = self.newest.0.saturating_add(skips.saturating_mul(JOBS_SKIPPED));
                 self.cancel_all_after_loss(txn);
             }
             Occasion::PeerLoss(_) => self.cancel_all_after_loss(txn),

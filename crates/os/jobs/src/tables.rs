@@ -25,6 +25,8 @@ pub struct Jobs {
     pub(crate) reports: Tree<(JobId, PartitionId), PartReport>,
     /// The latest job's number.
     pub(crate) newest: JobId,
+    /// For how many unsafe recoveries that number has skipped ahead.
+    pub(crate) skips: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

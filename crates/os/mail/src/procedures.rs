@@ -19,8 +19,8 @@ impl Run<Mail> for SendMail {
         let bodies: Vec<Body> =
             txn.adopt(|adoption| self.bodies.into_iter().map(|body| adopt_body(adoption, body)).collect())?;
 
-        for (seq, body) in (mailbox.arrived..).zip(bodies) {
-            mail.append(&self.mailbox, Message { sender: self.sender.clone(), seq, body });
+        for body in bodies {
+            mail.append(&self.mailbox, Message { sender: self.sender.clone(), seq: 0, body });
         }
         Ok(())
     }
@@ -61,7 +61,7 @@ impl Run<Mail> for Step {
         })?;
 
         for (to, body) in sends {
-            delivery::send(txn, to, Message { sender: name.clone(), seq: mailbox.sent, body });
+            delivery::send(txn, to, Message { sender: name.clone(), seq: 0, body });
             mailbox.sent += 1;
         }
         mail.consume(txn, &name, &mut mailbox, consume.into());

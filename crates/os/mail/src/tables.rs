@@ -45,11 +45,11 @@ impl Mailbox {
 }
 
 impl Mail {
-    /// A mailbox exists from its first use.
+    /// A mailbox exists from its first use. It numbers its messages itself, since senders' names are used again.
     pub(crate) fn append(&mut self, name: &Name, message: Message) -> &mut Mailbox {
         let new = || Mailbox { version: self.first_version, ..Mailbox::default() };
         let mailbox = self.mailboxes.get_or_insert_with(name, new);
-        self.messages.insert((name.clone(), mailbox.arrived), message);
+        self.messages.insert((name.clone(), mailbox.arrived), Message { seq: mailbox.arrived, ..message });
         mailbox.arrived += 1;
         mailbox
     }

@@ -4,10 +4,11 @@ use crate::codec::{self, Encoded};
 use crate::path::Paths;
 use crate::programs::Program;
 use crate::workers::{SetAside, Worker};
-use crate::{JobId, Name, Path, TaskNumber, TaskRef, Time, WorkerId};
+use crate::{JobId, Name, Path, SessionId, TaskNumber, TaskRef, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::cmp::Reverse;
 use tablestack_schema::Row;
 use tablestack_wire::refusals;
 
@@ -241,13 +242,16 @@ pub enum Obstacle {
     },
     /// It is ready, and waits its turn for slots.
     Slots,
-    /// The partition has asked around, and found no worker this wide.
+    /// It is ready, and is wide or some worker is set aside. A partition knows only the workers that have come to it, and
+    /// not what has become of them. So it leaves the choice between `Slots`, `TooWide` and `SoundWorker` to a [`Workforce`].
+    Workers,
+    /// No worker is this wide.
     TooWide {
         widest_worker: u32,
     },
     /// It has failed, and waits for a slot on a node where it has not.
     AnotherWorker,
-    /// All the workers that the partition knows of are set aside, like this one.
+    /// All the workers that are wide enough are set aside, like this one.
     SoundWorker(SetAside),
     /// It waits for names that another partition holds.
     Names,
@@ -255,6 +259,53 @@ pub enum Obstacle {
     Congestion,
     /// The stores had no room for its effects, and it will try again shortly.
     Room,
+}
+
+/// Reads what a work partition knows of the workers that have come to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListWorkers;
+
+/// A worker's latest stay at one partition. Of all partitions' sightings, that of the latest stay is true.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub session: SessionId,
+    pub slots: u32,
+    /// Whether it is there, or has just been sent on.
+    pub is_active: bool,
+    pub set_aside: Option<SetAside>,
+}
+
+/// The widest of the cluster's active workers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Workforce {
+    widest_sound: u32,
+    widest_set_aside: Option<(u32, SetAside)>,
+}
+
+impl Workforce {
+    /// Takes the sightings of all work partitions.
+    pub fn of(sightings: impl IntoIterator<Item = Sighting>) -> Workforce {
+        let mut sightings = Vec::from_iter(sightings);
+        sightings.sort_by_key(|it| (it.session.worker, Reverse(it.session.stay)));
+        sightings.dedup_by_key(|it| it.session.worker);
+        sightings.retain(|it| it.is_active);
+        let sound = sightings.iter().filter(|it| it.set_aside.is_none());
+        let widest_sound = sound.map(|it| it.slots).max().unwrap_or(0);
+        let set_aside = sightings.into_iter().filter_map(|it| Some((it.slots, it.set_aside?)));
+        Workforce { widest_sound, widest_set_aside: set_aside.max_by_key(|&(slots, _)| slots) }
+    }
+
+    /// Why a ready task of this width has no slots.
+    pub fn obstacle(&self, width: u32) -> Obstacle {
+        match &self.widest_set_aside {
+            _ if self.widest_sound >= width => Obstacle::Slots,
+            Some((slots, set_aside)) if *slots >= width => Obstacle::SoundWorker(set_aside.clone()),
+            _ if width <= 1 => Obstacle::Slots,
+            widest => Obstacle::TooWide {
+                widest_worker: self.widest_sound.max(widest.as_ref().map_or(0, |&(slots, _)| slots)),
+            },
+        }
+    }
 }
 
 refusals! {

@@ -6,7 +6,7 @@ use tablestack_engine::streams::RawMessage;
 use tablestack_engine::{self as engine, Txn};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::encrypted::Encrypted;
-use tablestack_protocol::growing::{Additions, ValueAccess};
+use tablestack_protocol::growing::{Additions, NamedTask, ValueAccess};
 use tablestack_protocol::mail::Message;
 use tablestack_protocol::procedure::{ServiceId, Subscriber};
 use tablestack_protocol::procedures::SCHEDULER;
@@ -49,6 +49,12 @@ impl engine::Message for SchedulerMessage {
 pub struct Share {
     pub(crate) access: ValueAccess,
     pub(crate) additions: Additions<Content>,
+}
+
+impl Share {
+    pub fn into_tasks(self) -> Vec<NamedTask> {
+        self.additions.tasks
+    }
 }
 
 /// A message from one task to another. Most partition messages are these, so they have a type of their own, whose

@@ -21,8 +21,8 @@ use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::programs::ReadLog;
 use tablestack_protocol::sections::ReadSection;
-use tablestack_protocol::tasks::{ExplainTask, ListTasks, Submit};
-use tablestack_protocol::{JobId, LeaseId, SessionId};
+use tablestack_protocol::tasks::{ExplainTask, ListTasks, ListWorkers, Submit};
+use tablestack_protocol::{JobId, LeaseId, PartitionId, SessionId};
 use tablestack_tables::warm::Group;
 
 impl Service for Scheduler {
@@ -42,6 +42,7 @@ impl Service for Scheduler {
         Stored::read::<ReadEndings>(),
         Stored::read::<FindEnding>(),
         Stored::read::<AwaitRound>(),
+        Stored::read::<ListWorkers>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),
@@ -61,7 +62,12 @@ impl Service for Scheduler {
                 self.stop_unfinished_parts(cx);
                 self.forget_turns(cx.txn, |_| true);
             }
-            Occasion::PeerLoss(peer) => self.forget_turns(cx.txn, |partition| partition == peer),
+            Occasion::PeerLoss(peer) => {
+                self.forget_turns(cx.txn, |partition| partition == peer);
+                if peer == PartitionId::MAP {
+                    self.report_all_again();
+                }
+            }
             Occasion::Begin if cx.txn.has_ticked() => self.close_drained_sessions(cx.txn),
             Occasion::Begin => {}
             Occasion::Tick => {
@@ -140,7 +146,8 @@ impl Handle<Scheduler> for SchedulerMessage {
                     part.doom(cx.txn, task, cause);
                 }
             }),
-            Self::Added(job, share) => match scheduler.part_if_open(job) {
+            // The tasks were saved, so a job that has been stopped since still gets their rows.
+            Self::Added(job, share) => match scheduler.part_unless_removed(job) {
                 Some(mut part) => {
                     let taken = part.take_share(cx.txn, *share);
                     scheduler.cancel_if_exhausted(&mut cx, job, taken);
@@ -149,7 +156,7 @@ impl Handle<Scheduler> for SchedulerMessage {
             },
             Self::Follow { job, earlier, later } => {
                 let followed =
-                    scheduler.part_if_open(job).map(|mut part| part.follow(cx.txn, &earlier, later));
+                    scheduler.part_unless_removed(job).map(|mut part| part.follow(cx.txn, &earlier, later));
                 scheduler.cancel_if_exhausted(&mut cx, job, followed.unwrap_or(Ok(())));
             }
             Self::Wants(wants) => {
@@ -161,7 +168,10 @@ impl Handle<Scheduler> for SchedulerMessage {
             Self::Evidence(search, evidence) => scheduler.referrals.on_evidence(from, search, &evidence),
             Self::Verdict(worker, verdict) => scheduler.health.note(worker, *verdict, cx.txn.ticks()),
             Self::ContinueRetry { job, from } => {
-                scheduler.if_open(job, |part| part.continue_retry(cx.txn, from))
+                // The counts have been reset, so the rows must follow even if the job has been stopped since.
+                if let Some(mut part) = scheduler.part_unless_removed(job) {
+                    part.continue_retry(cx.txn, from);
+                }
             }
             Self::ContinueRemoval(job) => scheduler.continue_removal(cx.txn, job),
         }

@@ -1,6 +1,7 @@
 //! Jobs. Their counts are taken from the work partitions, so they agree with `tasks`; the map
 //! partition's own lag a little.
 
+use crate::arriving;
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -58,8 +59,13 @@ struct Row {
 }
 
 async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
-    let jobs =
-        wanted.snapshot.ask(PartitionId::MAP, JobsNamed(wanted.keys.text("job").map(Name::new))).await?;
+    let mut jobs = wanted_jobs(wanted).await?;
+    if wanted.any_of(&["tasks", "expected_tasks"]) {
+        for new in arriving::of(wanted, &jobs).await?.tasks {
+            let position = jobs.binary_search_by_key(&new.job, |job| job.id);
+            position.into_iter().for_each(|position| jobs[position].progress.tasks += 1);
+        }
+    }
     let mut rows: BTreeMap<_, _> = jobs.into_iter().map(|job| (job.id, Row { job, running: 0 })).collect();
     if wanted.any_of(FROM_PARTS) {
         let answers = wanted.snapshot.ask_work_partitions(ProgressOf(rows.keys().copied().collect())).await?;
@@ -73,9 +79,14 @@ async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
     Ok(rows.into_values().collect())
 }
 
-/// The name of one job, or of all that have not been removed.
-pub async fn names(snapshot: &GlobalSnapshot, only: Option<&str>) -> Result<Arc<BTreeMap<JobId, Name>>> {
-    let jobs = snapshot.ask(PartitionId::MAP, JobsNamed(only.map(Name::new))).await?;
+/// The job that `job` must be, or else all jobs in the order of their numbers. They are without their progress.
+pub async fn wanted_jobs(wanted: &Wanted) -> Result<Vec<Job>> {
+    wanted.snapshot.ask(PartitionId::MAP, JobsNamed(wanted.keys.text("job").map(Name::new))).await
+}
+
+/// The names of all jobs that have not been removed.
+pub async fn names(snapshot: &GlobalSnapshot) -> Result<Arc<BTreeMap<JobId, Name>>> {
+    let jobs = snapshot.ask(PartitionId::MAP, JobsNamed(None)).await?;
     Ok(Arc::new(jobs.into_iter().map(|job| (job.id, job.name)).collect()))
 }
 

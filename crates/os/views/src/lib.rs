@@ -2,9 +2,10 @@
 //!
 //! To add one, [declare](tablestack_sql::view!) it in its service's module, and list it here with its questions.
 //!
-//! The modules, from the bottom up: `services` opens a snapshot, and then `jobs`, `scheduler`, `mail`, `files` and
-//! `cluster` have the views of one service each.
+//! The modules, from the bottom up: `services` opens a snapshot, `arriving` finds the tasks that are in transit, and then
+//! `jobs`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each.
 
+mod arriving;
 mod cluster;
 mod files;
 mod jobs;
@@ -13,7 +14,7 @@ mod scheduler;
 mod services;
 
 use files::{contents, namespace, parked};
-use scheduler::{activity, dependencies, drain, ids, logs, tasks, workers};
+use scheduler::{activity, dependencies, drain, ids, logs, tasks, workers, workforce};
 use tablestack_kernel::OS;
 use tablestack_sql::Catalog;
 use tablestack_sql::view::transit::Sent;
@@ -26,6 +27,10 @@ pub fn catalog() -> Catalog {
         .question::<jobs::ProgressOf>()
         .view(&tasks::TASKS)
         .question::<tasks::HasRun>()
+        .question::<workforce::DependsOnWorkers>()
+        .question::<workforce::Sightings>()
+        .question::<Sent<arriving::AdditionsTo>>()
+        .question::<arriving::WouldBeNew>()
         .question::<ids::FindTask>()
         .question::<ids::IdsOf>()
         .view(&logs::LOGS)

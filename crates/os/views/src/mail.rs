@@ -24,7 +24,8 @@ view! {
         sender: Text = &row.message.sender,
         /// The name of a mailbox, or the id of a task, which is null until its line has been submitted.
         receiver: Text = row.receiver?,
-        /// Rises with each message of one sender to one receiver.
+        /// Rises with each message of one sender to one receiver. A mailbox numbers its messages as they arrive, so
+        /// the number of one in flight may yet change.
         seq: Integer = row.message.seq,
         /// The size of its body.
         bytes: Integer = row.message.body.size(),
@@ -97,7 +98,13 @@ impl Sieve for AllMail {
 async fn plan_messages(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
     let known = Known::wanted_jobs(wanted).await?;
     let mut inbound: BTreeMap<PartitionId, Vec<InFlight>> = BTreeMap::new();
-    for (to, message) in transit::among(wanted, wanted.snapshot.work_partitions().await?, AllMail).await? {
+    let mut ahead = BTreeMap::<Name, u64>::new();
+    for (to, mut message) in transit::among(wanted, wanted.snapshot.work_partitions().await?, AllMail).await?
+    {
+        // A mailbox numbers what arrives. Until then, a message counts on from the last that has.
+        if let InFlight::ToMailbox(mailbox, message) = &mut message {
+            message.seq = *ahead.entry(mailbox.clone()).and_modify(|count| *count += 1).or_default();
+        }
         inbound.entry(to).or_default().push(message);
     }
     let piece = |partition| {
@@ -133,7 +140,10 @@ fn messages(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
         .map(move |((name, _), message)| to_mailbox(name, message.clone(), false));
     let in_transit = inbound[portion.of(inbound.len())].iter().filter_map(move |mail| match mail {
         InFlight::ToTask(TaskMail { job, task, message }) => to_task(*job, *task, message.clone(), true),
-        InFlight::ToMailbox(mailbox, message) => Some(to_mailbox(mailbox, message.clone(), true)),
+        InFlight::ToMailbox(mailbox, message) => {
+            let arrived = snapshot.mail().mailboxes.get(mailbox).map_or(0, |row| row.arrived);
+            Some(to_mailbox(mailbox, Message { seq: arrived + message.seq, ..message.clone() }, true))
+        }
     });
     with_tasks.chain(in_mailboxes).chain(in_transit)
 }

@@ -21,7 +21,7 @@ This can lose data that was acknowledged as saved, and nobody can tell how much.
   - Mail to named mailboxes from that time may be missing, or be delivered a second time.
   - The abandoned stores can never come back. If they still run somewhere, cut off, they go on
     as a cluster of their own, and all that is written there is lost too. Stop them first.
-If any of them can be started again, even from an old copy of its folder, do that instead.";
+If any of them can be started again, even on an empty folder, try that first.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -70,7 +70,7 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
     }
     let loses_replica = |partition: &PartitionView| partition.replicas.iter().any(|it| is_named(&it.node));
     let stuck = survey.partitions.iter().filter(|partition| match partition.stuck {
-        Some(Stuck::LogsLost { .. } | Stuck::Diverged { .. }) => true,
+        Some(Stuck::LogsLost { .. } | Stuck::Diverged { .. } | Stuck::OutOfStep { .. }) => true,
         Some(Stuck::AwaitsStores { .. }) => loses_replica(partition),
         None => false,
     });

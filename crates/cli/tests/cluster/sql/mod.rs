@@ -2,6 +2,7 @@
 
 mod clients;
 mod cookbook;
+mod instants;
 mod limits;
 mod order;
 mod postgres;

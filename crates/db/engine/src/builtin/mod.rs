@@ -1,5 +1,6 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
+mod step;
 mod uploads;
 
 use crate::dedup::MARK_EVERY_TICKS;
@@ -13,7 +14,7 @@ use tablestack_wire::membership::TendMap;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Epoch, Refusal, Time};
+use tablestack_wire::{Epoch, Refusal, Time, ensure};
 
 pub(crate) struct Builtin;
 
@@ -41,7 +42,10 @@ impl Service for Builtin {
                 uploads::review(txn);
                 review_answers(txn);
             }
+            // Before the first election there is no history that could have been undone.
+            Occasion::Elected { last_term: 1.. } => step::on_election(txn),
             Occasion::Loss => {
+                txn.system.streams.out_of_step = false;
                 uploads::on_loss(txn);
                 if txn.is_kind(txn.here(), PartitionKind::Work) {
                     // It is news, even if a partition whose clock is ahead has been recovered too.
@@ -49,7 +53,13 @@ impl Service for Builtin {
                 }
             }
             Occasion::PeerLoss(_) if Bug::LinkAfterLoss.is_planted() => {}
-            Occasion::PeerLoss(peer) => uploads::drop_those(txn, |upload| upload.stripes.contains(&peer)),
+            Occasion::PeerLoss(peer) => {
+                uploads::drop_those(txn, |upload| upload.stripes.contains(&peer));
+                // It may have lost the news of an earlier unsafe recovery.
+                if txn.content.miscounted_at > Time::default() {
+                    txn.send(peer, &SystemMessage::Miscounted(txn.content.miscounted_at));
+                }
+            }
             _ => {}
         }
     }
@@ -80,6 +90,7 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::Map(map) => txn.system.map = map,
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Miscounted(at) => txn.distrust_counts(at),
+            SystemMessage::Greeting => {}
         }
     }
 }
@@ -88,7 +99,11 @@ impl Run<Builtin> for Deliver {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
         let from = self.from;
         let has_lost_entries = txn.has_lost_entries();
-        let (batches, next) = txn.system.streams.accept(self, has_lost_entries);
+        ensure(!txn.streams.out_of_step, Refusal::OutOfStep)?;
+        let Some((batches, next)) = txn.system.streams.accept(self, has_lost_entries) else {
+            step::on_gap(txn, from);
+            return Err(Refusal::OutOfStep);
+        };
         txn.arrived = Some((from, batches));
         Ok(next)
     }

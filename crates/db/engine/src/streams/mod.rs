@@ -9,6 +9,9 @@
 //!
 //! No batch is larger than `MAX_BATCH_BYTES`, whatever is sent. A message that is too long travels as a run of
 //! fragments, and takes effect whole when the last has arrived, in its place among the others.
+//!
+//! A sender drops only batches that their receiver has committed. So a receiver that wants one of those has gone back in
+//! time, and its sender has not: the cluster is *out of step*, as after a restore from copies of different ages.
 
 mod message;
 mod outbox;
@@ -24,6 +27,7 @@ use tablestack_wire::planted::Bug;
 use tablestack_wire::streams::{Batch, Deliver};
 use tablestack_wire::{Format, PartitionId, Time};
 
+/// The state of the partition's streams as a whole.
 #[derive(Clone, Default, Tables)]
 pub struct Streams {
     #[tables(key(receiver))]
@@ -37,6 +41,8 @@ pub struct Streams {
     /// The fragments of partition messages whose last fragment has yet to arrive.
     #[table(key(sender, number), secret(bytes))]
     pub fragments: Tree<(PartitionId, u32), Bytes>,
+    /// Whether the partition has found that it is out of step with others. It then serves nothing.
+    pub out_of_step: bool,
     /// The batches that the current entry has sent, and that are in no outbox yet. Each last one is being filled.
     #[scratch]
     unsent: BTreeMap<PartitionId, Vec<Vec<u8>>>,
@@ -73,22 +79,30 @@ impl Streams {
         self.outboxes.entry(here).or_default().put_back(number, rest);
     }
 
-    /// Counts a delivery's new batches as received, and returns them with the number that is wanted next.
-    pub(crate) fn accept(&mut self, mut delivery: Deliver, has_lost_entries: bool) -> (Vec<Batch>, u64) {
+    /// Counts a delivery's new batches as received, and returns them with the number that is wanted next. `None` means
+    /// that the sender no longer has the one that is wanted, and that no unsafe recovery explains that.
+    pub(crate) fn accept(
+        &mut self,
+        mut delivery: Deliver,
+        has_lost_entries: bool,
+    ) -> Option<(Vec<Batch>, u64)> {
         let Deliver { from, after, first, .. } = delivery;
         let mut next = self.received.get(&from).copied().unwrap_or(0);
         let follows_loss = has_lost_entries || first >> SKIP_BITS > next >> SKIP_BITS;
-        if follows_loss && (after..first).contains(&next) {
+        if (after..first).contains(&next) {
+            if !follows_loss {
+                return None;
+            }
             next = first;
             // If a fragmented message was arriving, its other fragments are among the lost batches.
             self.take_fragments(from);
         }
-        let Some(repeats) = next.checked_sub(first) else { return (Vec::new(), next) };
+        let Some(repeats) = next.checked_sub(first) else { return Some((Vec::new(), next)) };
         let repeats = if Bug::SkipStreamDedup.is_planted() { 0 } else { repeats as usize };
         delivery.batches.drain(..repeats.min(delivery.batches.len()));
         next += delivery.batches.len() as u64;
         self.received.insert(from, next);
-        (delivery.batches, next)
+        Some((delivery.batches, next))
     }
 
     /// Keeps a fragment. After the last, it returns the whole message.

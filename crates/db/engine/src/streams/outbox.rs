@@ -11,6 +11,8 @@ const CONGESTED_BYTES: u64 = 16 << 20;
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// The bits of a batch's number above these count its sender's unsafe recoveries.
 pub(super) const SKIP_BITS: u32 = 44;
+/// A gap that no receiver can be beyond, and that is too short for an unsafe recovery's.
+const GAP: u64 = 1 << (SKIP_BITS - 2);
 
 /// The outbox to each partition, the partition's own included.
 #[derive(Clone, Default, Tables)]
@@ -55,6 +57,11 @@ impl Outbox {
         self.batches.iter_from(&number).map(|(_, batch)| batch)
     }
 
+    /// Each batch with its number.
+    pub fn numbered(&self) -> impl Iterator<Item = &(u64, Batch)> {
+        self.batches.iter()
+    }
+
     /// The first batch from `number` on, and those that follow it without a gap in their numbers.
     pub fn run_from(&self, number: u64) -> (u64, impl Iterator<Item = &Batch>) {
         let first = self.batches.iter_from(&number).next().map_or(self.next_batch, |(first, _)| *first);
@@ -66,6 +73,11 @@ impl Outbox {
         if !Bug::ReuseStreamNumbers.is_planted() {
             self.next_batch = self.next_batch.max(u64::from(unsafe_recoveries) << SKIP_BITS);
         }
+    }
+
+    /// Leaves out some numbers, so that the receiver too finds that it is out of step.
+    pub(crate) fn leave_gap(&mut self) {
+        self.next_batch += GAP;
     }
 
     pub(super) fn push(&mut self, batch: Batch) {

@@ -56,6 +56,8 @@ pub enum SystemMessage {
     Full,
     /// A work partition had an unsafe recovery at this time, so some references may be counted too seldom.
     Miscounted(Time),
+    /// It only uses the stream, which shows whether the two partitions are in step.
+    Greeting,
 }
 
 impl Message for SystemMessage {

@@ -217,8 +217,8 @@ impl ReplicaThread {
 
     /// Answers [`Effect::SendDelta`], with whether a delta was made.
     pub fn delta_sent(&mut self, partition: PartitionId, made: bool) {
-        if let Ok((cx, leader)) = self.leader(partition) {
-            leader.deltas.sent(cx, made);
+        if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+            leader.deltas.sent(&self.cx, made);
         }
     }
 
@@ -394,6 +394,9 @@ impl ReplicaThread {
                 leader => Refusal::NotLeader { leader },
             });
         };
+        if replica.leader.is_some() && replica.database.streams.out_of_step {
+            return Err(Refusal::OutOfStep);
+        }
         let refusal = replica.not_leader();
         Ok((&mut self.cx, replica.leader.as_mut().ok_or(refusal)?))
     }

@@ -72,7 +72,7 @@ impl Session {
             cluster,
             role,
             transaction: Transaction::None,
-            begun_at: SystemTime::now(),
+            begun_at: SystemTime::UNIX_EPOCH,
         }
     }
 
@@ -122,7 +122,8 @@ impl Session {
             Statement::Show(name) => statement::constant(&name, &self.settings.show(&name)?)?,
             command => return Ok(Planned::Command(Box::new(command))),
         };
-        let now = if let Transaction::None = self.transaction { SystemTime::now() } else { self.begun_at };
+        let now =
+            if let Transaction::None = self.transaction { self.cluster.now().await? } else { self.begun_at };
         let plan = self.engine.plan(query, now).await?;
         let only_queries =
             SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
@@ -141,8 +142,8 @@ impl Session {
         match command {
             Statement::Begin => {
                 if let Transaction::None = self.transaction {
+                    self.begun_at = self.cluster.now().await?;
                     self.transaction = Transaction::Begun;
-                    self.begun_at = SystemTime::now();
                 }
                 Ok("BEGIN")
             }
@@ -162,21 +163,29 @@ impl Session {
             Statement::Declare { .. } if matches!(self.transaction, Transaction::None) => {
                 Err(Error::Unsupported)
             }
-            Statement::Declare { .. } => Ok("DECLARE CURSOR"),
+            Statement::Declare { .. } => {
+                self.begin_reading().await;
+                Ok("DECLARE CURSOR")
+            }
             Statement::Fetch { .. } => Ok("FETCH"),
             Statement::Close(_) => Ok("CLOSE CURSOR"),
             Statement::Query(_) | Statement::Show(_) => unreachable!("these are planned as queries"),
         }
     }
 
-    async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
-        let (cluster, isolation) = (&self.cluster, self.settings.isolation);
+    /// Takes the transaction's snapshot, unless it has one. Nothing that the client does after this may be in it.
+    async fn begin_reading(&mut self) {
         if let Transaction::Begun = self.transaction {
-            let snapshot = GlobalSnapshot::new(cluster.clone(), isolation);
-            snapshot.hold_everything();
-            self.transaction =
-                Transaction::Reading { snapshot, until: Instant::now() + cluster.limits.timeout };
+            let snapshot = GlobalSnapshot::new(self.cluster.clone(), self.settings.isolation);
+            let until = Instant::now() + self.cluster.limits.timeout;
+            self.transaction = Transaction::Reading { snapshot: snapshot.clone(), until };
+            snapshot.await_everything().await;
         }
+    }
+
+    async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
+        self.begin_reading().await;
+        let (cluster, isolation) = (&self.cluster, self.settings.isolation);
         match &self.transaction {
             Transaction::Reading { snapshot, .. } => return self.first_rows(plan, snapshot.clone()).await,
             Transaction::Expired => return Err(Error::SnapshotTooOld(cluster.limits.timeout)),

@@ -8,18 +8,18 @@ use crate::limits::Limits;
 use crate::sync::lock;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tablestack_driver::{Driver, Options};
 use tablestack_net::{Access, AccessError, Connector};
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, codec};
+use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, Time, codec};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long a partition may be without a leader before a query gives up on it. An election takes less.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long one store is given to yield a snapshot, before the next is asked.
-const HOLD_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const HOLD_WITHIN: Duration = Duration::from_secs(1);
 /// The pause after a round in which no replica of a partition was its leader.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 
@@ -74,6 +74,14 @@ impl Cluster {
 
     pub(crate) fn dialer(&self) -> &Dialer {
         &self.peers.dialer
+    }
+
+    /// The cluster's time, by which all rows are dated. This machine's own clock may be wrong.
+    pub(crate) async fn now(&self) -> Result<SystemTime> {
+        let answer = self.peers.exchange(self.home, &Request::Now).await;
+        let answer = answer.map_err(|broken| broken.losing(PartitionId::MAP))?;
+        let Time(micros) = codec::decode(&answer).map_err(Error::execution)?;
+        Ok(SystemTime::UNIX_EPOCH + Duration::from_micros(micros))
     }
 
     /// An epoch that is opened after this is called.

@@ -1,6 +1,6 @@
 //! The coordinator's handle on a global snapshot: it asks questions of partitions, and runs plans on them.
 
-use super::cluster::{Cluster, Cut};
+use super::cluster::{Cluster, Cut, HOLD_WITHIN};
 use super::peers::{Broken, Line};
 use super::question::{Asked, Question};
 use super::request::Request;
@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
 use tablestack_wire::{NodeId, PartitionId, codec};
+use tokio::time::timeout;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -62,12 +63,22 @@ impl GlobalSnapshot {
     /// Holds every partition's snapshot, for a caller that may read one late. A snapshot that nobody holds expires
     /// in seconds. A partition that is down fails only the statements that read it.
     pub fn hold_everything(self: &Arc<Self>) {
-        let snapshot = self.clone();
-        tokio::spawn(async move {
-            let partitions: Vec<_> =
-                snapshot.map().await.iter().flat_map(|map| map.partitions.keys().copied()).collect();
-            join_all(partitions.into_iter().map(|partition| snapshot.promise(partition))).await;
-        });
+        tokio::spawn(self.clone().hold_all());
+    }
+
+    /// Like [`hold_everything`](Self::hold_everything), but returns only when the epoch is open, and the partitions
+    /// that are up have frozen their tables.
+    pub async fn await_everything(self: &Arc<Self>) {
+        let holding = tokio::spawn(self.clone().hold_all());
+        if self.map().await.is_ok() {
+            let _ = timeout(HOLD_WITHIN, holding).await;
+        }
+    }
+
+    async fn hold_all(self: Arc<Self>) {
+        let partitions: Vec<_> =
+            self.map().await.iter().flat_map(|map| map.partitions.keys().copied()).collect();
+        join_all(partitions.into_iter().map(|partition| self.promise(partition))).await;
     }
 
     pub async fn hold(&self, partitions: impl IntoIterator<Item = PartitionId>) -> Result<()> {

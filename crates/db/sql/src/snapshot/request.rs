@@ -37,6 +37,8 @@ pub enum Request {
         to: NodeId,
         service: Service,
     },
+    /// Is answered with the cluster's time.
+    Now,
 }
 
 /// The last three end a request.

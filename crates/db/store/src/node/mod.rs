@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 use tablestack_engine::Database;
 use tablestack_net::Gate;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind, ReplicaStatus, Resource};
@@ -75,6 +75,7 @@ pub struct Port {
 #[derive(Default)]
 pub struct Report {
     pub stamp: Stamp,
+    pub made_at: Option<Instant>,
     pub replicas: Vec<ReplicaStatus>,
     pub has_left: bool,
 }

@@ -86,6 +86,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
             let replica_thread = &host.replica_thread;
             *port.report.lock() = Report {
                 stamp: replica_thread.stamp(now),
+                made_at: Some(origin + now),
                 replicas: replica_thread.status(),
                 has_left: replica_thread.has_left(),
             };

@@ -1,12 +1,15 @@
 //! A partition that has lost its last entries harms nothing that the others have.
 
-use crate::scenario::{Call, Kernel, Scenario};
+use crate::scenario::{Call, JOB, Kernel, MAP, Scenario};
 use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{BeginUpload, NewContent, PutBlock};
 use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
+use tablestack_protocol::streams::{Deliver, Trim};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit};
 use tablestack_protocol::{NodeId, PartitionId, Refusal, UploadId, codec};
 
 /// The home of the root's names.
@@ -14,7 +17,7 @@ const HOME: usize = 1;
 const OTHER: usize = 2;
 const THIRD: usize = 3;
 const BULK: usize = 4;
-const ALL: [usize; 5] = [0, HOME, OTHER, THIRD, BULK];
+const ALL: [usize; 5] = [MAP, HOME, OTHER, THIRD, BULK];
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
 
 impl Scenario {
@@ -27,7 +30,7 @@ impl Scenario {
     }
 
     /// The partition goes back to `earlier`, by its so-manyth unsafe recovery.
-    pub fn recover(&mut self, at: usize, earlier: Database, unsafe_recoveries: u32) {
+    fn recover(&mut self, at: usize, earlier: Database, unsafe_recoveries: u32) {
         let header = Header { unsafe_recoveries, ticks: 0, ..*earlier.header() };
         self.databases[at] = earlier;
         self.entry_with(at, header, None::<Call>);
@@ -53,6 +56,35 @@ impl Scenario {
 
     fn link(&mut self, at: usize, content: NewContent) -> Answer {
         self.call(at, Transact { ops: vec![write("/large", content)] })
+    }
+
+    fn open_job(&mut self, name: &str) -> Job {
+        codec::decode(&self.call(MAP, OpenJob { name: name.into(), block_lines: 1 }).unwrap()).unwrap()
+    }
+
+    /// Begins a new term on every partition.
+    fn restart(&mut self) {
+        for at in ALL {
+            let header = *self.databases[at].header();
+            self.entry_with(at, Header { term: header.term + 1, ticks: 0, ..header }, None::<Call>);
+        }
+    }
+
+    /// Carries what can be carried, and returns the partitions that are then out of step.
+    fn out_of_step(&mut self) -> Vec<usize> {
+        let pairs =
+            || ALL.into_iter().flat_map(|from| ALL.map(|to| (from, to))).filter(|(from, to)| from != to);
+        for (from, to) in (0..3).flat_map(|_| pairs()) {
+            let outbox = self.databases[from].streams.outboxes.get(&PartitionId(to as u16)).cloned();
+            for (first, batch) in outbox.iter().flat_map(|outbox| outbox.numbered()).cloned() {
+                let delivery =
+                    Deliver { from: PartitionId(from as u16), after: 0, first, batches: vec![batch] };
+                if self.call(to, delivery).is_ok() {
+                    self.call(from, Trim { delivered: vec![(PartitionId(to as u16), first + 1)] }).unwrap();
+                }
+            }
+        }
+        ALL.into_iter().filter(|&at| self.databases[at].streams.out_of_step).collect()
     }
 
     fn blobs(&self, at: usize) -> usize {
@@ -124,6 +156,20 @@ fn a_large_file_whose_link_the_bulk_partition_has_lost_keeps_its_blocks() {
 }
 
 #[test]
+fn a_bulk_partition_that_has_lost_the_news_of_miscounted_references_hears_it_again() {
+    let mut scenario = Scenario::with_bulk();
+    let (_, content) = scenario.upload(HOME);
+    scenario.link(HOME, content).unwrap();
+    let unaware = scenario.databases[BULK].clone();
+    for (at, earlier) in [(HOME, scenario.databases[HOME].clone()), (BULK, unaware)] {
+        scenario.recover(at, earlier, 1);
+        scenario.drain(&ALL);
+    }
+    scenario.transact(HOME, [delete("/large")], &ALL);
+    assert_eq!(scenario.blobs(BULK), 1);
+}
+
+#[test]
 fn an_upload_is_ended_by_the_loss_of_either_of_its_partitions() {
     for recovered in [BULK, HOME] {
         let mut scenario = Scenario::with_bulk();
@@ -156,4 +202,57 @@ fn a_link_that_waits_for_its_name_while_its_blocks_are_lost_makes_no_file() {
     scenario.link(OTHER, content).ok();
     scenario.drain(&ALL);
     assert_eq!(scenario.blobs(BULK), 1, "the second link found the name taken");
+}
+
+#[test]
+fn a_job_that_the_map_partition_has_forgotten_is_removed_and_a_new_one_is_not() {
+    let mut scenario = Scenario::with_bulk();
+    let earlier = scenario.databases[MAP].clone();
+    let submit = |scenario: &mut Scenario, name| {
+        let job = scenario.open_job(name).id;
+        scenario.drain(&ALL);
+        let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
+        scenario.call(HOME, Submit { job, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        scenario.entry_with(HOME, Header { ticks: 2, ..*scenario.databases[HOME].header() }, None::<Call>);
+        scenario.drain(&ALL);
+        job
+    };
+    assert_eq!(submit(&mut scenario, "forgotten"), JOB);
+    scenario.recover(MAP, earlier, 1);
+    let new = submit(&mut scenario, "new");
+
+    let scheduler = &scenario.databases[HOME].os().scheduler;
+    assert_eq!(Vec::from_iter(scheduler.parts.keys()), [&new]);
+    assert_eq!(scheduler.parts[&new].queued(), 1);
+}
+
+#[test]
+fn no_job_number_is_given_twice_though_an_unsafe_recovery_undoes_another() {
+    let mut scenario = Scenario::with_bulk();
+    let earlier = scenario.databases[MAP].clone();
+    let numbers = [1, 2, 3].map(|unsafe_recoveries| {
+        scenario.recover(MAP, earlier.clone(), unsafe_recoveries);
+        scenario.open_job("job").id
+    });
+    assert!(numbers[0] < numbers[1] && numbers[1] < numbers[2], "{numbers:?}");
+}
+
+#[test]
+fn idle_partitions_notice_if_only_some_of_them_are_restored() {
+    for restored in [&ALL[..], &[MAP], &[BULK], &[MAP, HOME], &[HOME, OTHER, THIRD, BULK]] {
+        let mut scenario = Scenario::with_bulk();
+        scenario.restart();
+        assert_eq!(scenario.out_of_step(), []);
+        let backup = scenario.databases.clone();
+        scenario.restart();
+        assert_eq!(scenario.out_of_step(), []);
+
+        restored.iter().for_each(|&at| scenario.databases[at] = backup[at].clone());
+        scenario.restart();
+        assert_eq!(scenario.out_of_step(), if restored == ALL { &[][..] } else { &ALL }, "{restored:?}");
+
+        ALL.into_iter().for_each(|at| scenario.recover(at, scenario.databases[at].clone(), 1));
+        assert_eq!(scenario.out_of_step(), []);
+        scenario.transact(OTHER, [write("/new", SMALL)], &ALL);
+    }
 }

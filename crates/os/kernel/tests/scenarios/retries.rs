@@ -1,11 +1,13 @@
 //! News of a retry reaches a job's partitions at different times.
 
-use crate::scenario::{JOB, Kernel, MAP, Scenario};
+use crate::scenario::{Call, JOB, Kernel, MAP, Scenario};
+use tablestack_engine::Header;
 use tablestack_protocol::exchange::{Blame, Effects, Exchange, Opening, Outcome, Report, Worker};
 use tablestack_protocol::growing::{
     Additions, BeginJob, CloseJob, Ending, FindEnding, Grow, NamedTask, Yield, home,
 };
-use tablestack_protocol::jobs::{AwaitRound, JobState, RetryJob};
+use tablestack_protocol::jobs::{AwaitRound, JobState, RetryJob, StopJob};
+use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{Name, PartitionId, Refusal, SessionId, Time, WorkerId, codec};
 
 const ALL: &[usize] = &[MAP, 1, 2];
@@ -76,10 +78,11 @@ fn a_new_task_is_not_skipped_for_a_failure_that_is_being_retried() {
     assert_eq!((job.state, job.progress.done, job.progress.skipped), (JobState::Done, 3, 0));
 }
 
-#[test]
-fn a_partition_that_has_heard_of_a_retry_tells_no_old_failure() {
-    // More tasks than one entry revives.
-    const TASKS: usize = 50_000;
+/// More tasks than one entry revives.
+const TASKS: usize = 50_000;
+
+/// One task has failed, and [`TASKS`] others were skipped for that.
+fn large_failed_job() -> Scenario {
     let mut scenario = Scenario::new(1);
     scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default() }).unwrap();
     scenario.settle(&[MAP, 1]);
@@ -92,7 +95,12 @@ fn a_partition_that_has_heard_of_a_retry_tells_no_old_failure() {
     while scenario.job().state == JobState::Running {
         scenario.settle(&[MAP, 1]);
     }
+    scenario
+}
 
+#[test]
+fn a_partition_that_has_heard_of_a_retry_tells_no_old_failure() {
+    let mut scenario = large_failed_job();
     let round = codec::decode(&scenario.call(MAP, RetryJob { job: JOB }).unwrap()).unwrap();
     let has_heard =
         |scenario: &Scenario| scenario.databases[1].ask(&AwaitRound { job: JOB, round }).map(drop);
@@ -101,4 +109,56 @@ fn a_partition_that_has_heard_of_a_retry_tells_no_old_failure() {
     assert_eq!((has_heard(&scenario), scenario.databases[1].has_chores()), (Ok(()), true));
     let found = scenario.databases[1].ask(&FindEnding { job: JOB, id: TASKS.to_string().into() });
     assert!(codec::decode::<Option<Ending>>(&found.unwrap()).unwrap().is_none());
+}
+
+/// How many of the job's tasks on a partition are shown in a state.
+fn count(scenario: &Scenario, at: usize, state: TaskState) -> usize {
+    let part = &scenario.databases[at].os().scheduler.parts[&JOB];
+    part.tasks.iter_from(0).filter(|(_, task)| task.is_defined() && part.state_of(task) == state).count()
+}
+
+#[test]
+fn the_counts_agree_with_the_rows_during_a_retry_and_after_it_is_cancelled() {
+    let mut scenario = large_failed_job();
+    assert_eq!(count(&scenario, 1, TaskState::Skipped), TASKS);
+    scenario.call(MAP, RetryJob { job: JOB }).unwrap();
+    scenario.deliver(MAP, 1);
+    assert!(scenario.databases[1].has_chores());
+    assert_eq!(count(&scenario, 1, TaskState::Waiting), TASKS);
+
+    scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
+    scenario.settle(&[MAP, 1]);
+    assert_eq!(scenario.job().progress.skipped, 0);
+    assert_eq!(count(&scenario, 1, TaskState::Cancelled), TASKS + 1);
+    scenario.databases[1].check().unwrap();
+}
+
+#[test]
+fn the_parts_of_a_retry_that_the_map_partition_has_lost_are_stopped() {
+    let mut scenario = large_failed_job();
+    let earlier = scenario.databases[MAP].clone();
+    scenario.call(MAP, RetryJob { job: JOB }).unwrap();
+    scenario.drain(&[MAP, 1]);
+    scenario.databases[MAP] = earlier;
+    scenario.entry_with(MAP, Header { unsafe_recoveries: 1, ..Header::default() }, None::<Call>);
+    for _ in 0..3 {
+        scenario.drain(&[MAP, 1]);
+        scenario.entry_with(1, Header { ticks: 2, ..Header::default() }, None::<Call>);
+    }
+    assert_eq!((scenario.job().state, scenario.job().settled), (JobState::Cancelled, true));
+    assert_eq!(count(&scenario, 1, TaskState::Cancelled), TASKS + 1);
+}
+
+#[test]
+fn a_saved_task_gets_its_row_though_its_job_is_cancelled_while_it_is_on_its_way() {
+    let mut scenario = Scenario::new(2);
+    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default() }).unwrap();
+    scenario.settle(ALL);
+    let tasks = (0..20).map(|number| task(&number.to_string().into(), &[])).collect();
+    scenario.call(1, Grow { job: JOB, additions: Additions { constants: Vec::new(), tasks } }).unwrap();
+    scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
+    scenario.deliver(MAP, 2);
+    scenario.settle(ALL);
+    assert_eq!([1, 2].map(|at| count(&scenario, at, TaskState::Cancelled)).iter().sum::<usize>(), 20);
+    assert_eq!(scenario.job().progress.tasks, 20);
 }

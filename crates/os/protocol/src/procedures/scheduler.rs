@@ -9,7 +9,7 @@ use crate::mail::{Body, Message, ReadMail};
 use crate::procedure::{Call, Read};
 use crate::programs::{Log, ReadLog};
 use crate::sections::{Continuation, ReadSection};
-use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
+use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, ListWorkers, Sighting, Submit, TaskPage};
 use crate::{Limit, Refusal, codec, ensure, limits};
 
 tablestack_wire::procedures! {
@@ -28,6 +28,7 @@ tablestack_wire::procedures! {
     11: ReadEndings -> Endings, needs Watch to "look at jobs";
     12: FindEnding -> Option<Ending>, needs Watch to "look at jobs";
     13: AwaitRound -> (), needs Watch to "look at jobs";
+    14: ListWorkers -> Vec<Sighting>, needs Watch to "look at jobs";
 }
 
 impl Call for Exchange {
@@ -136,3 +137,4 @@ impl Read for ListTasks {}
 impl Read for ReadLog {}
 impl Read for ReadEndings {}
 impl Read for AwaitRound {}
+impl Read for ListWorkers {}

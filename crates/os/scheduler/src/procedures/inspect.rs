@@ -1,19 +1,22 @@
 //! Reading tasks and their logs back.
 
-use crate::tables::{Need, Part, Presence, QueueKey, Scheduler, Task, Until};
+use crate::tables::{Need, Part, Presence, QueueKey, Scheduler, Task, Until, WorkerRow};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tablestack_engine::{Query, System};
 use tablestack_protocol::jobs::{AwaitRound, JobRefusal};
-use tablestack_protocol::limits::{PAGE_BYTES, PAGE_ROWS};
+use tablestack_protocol::limits::{LEASE_TICKS, PAGE_BYTES, PAGE_ROWS, TICK};
 use tablestack_protocol::programs::{Log, ReadLog};
 use tablestack_protocol::tasks::{
-    ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskState,
+    ExplainTask, Explanation, ListTasks, ListWorkers, Obstacle, Sighting, TaskFilter, TaskPage, TaskState,
 };
-use tablestack_protocol::{JobId, Refusal, TaskNumber, ensure};
+use tablestack_protocol::{JobId, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure};
 
 /// How many rows one page looks at, whether or not they pass its filter.
 const ROWS_SCANNED: usize = 32 << 10;
+/// A worker that was sent on, and has not arrived after this long, has died on the way.
+const ARRIVES_WITHIN: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 
 impl Query<Scheduler> for ListTasks {
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<TaskPage, Refusal> {
@@ -74,6 +77,12 @@ impl Query<Scheduler> for AwaitRound {
     }
 }
 
+impl Query<Scheduler> for ListWorkers {
+    fn answer(&self, scheduler: &Scheduler, system: &System) -> Result<Vec<Sighting>, Refusal> {
+        Ok(scheduler.sightings(system.now()))
+    }
+}
+
 impl Scheduler {
     /// What keeps a waiting or ready task from starting.
     pub fn obstacle(&self, job: JobId, number: TaskNumber) -> Option<Obstacle> {
@@ -93,12 +102,16 @@ impl Scheduler {
             delayed.any(|&((_, of, other), ())| (of, other) == (job, number))
         };
         match part.state_of(task) {
+            TaskState::Waiting if part.will_revive(task) && pending.can_start() => Some(Obstacle::Slots),
             TaskState::Waiting => Some(Obstacle::Prerequisites {
                 tasks: pending.spec.after.saturating_sub(pending.satisfied),
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
-            TaskState::Ready if is_queued() => Some(self.lack_of_slots(task.slots)),
+            TaskState::Ready if is_queued() && (task.slots > 1 || self.knows_of_set_aside()) => {
+                Some(Obstacle::Workers)
+            }
+            TaskState::Ready if is_queued() => Some(Obstacle::Slots),
             TaskState::Ready if is_referred() => Some(Obstacle::AnotherWorker),
             TaskState::Ready if waits_for_room() => Some(Obstacle::Congestion),
             TaskState::Ready if task.is_poison() && waits_for_tick() => Some(Obstacle::Slots),
@@ -108,21 +121,29 @@ impl Scheduler {
         }
     }
 
-    /// Why a queued task of this width has no slots. A query may ask this for every task in a backlog, so the search
-    /// stops at the first worker that is wide enough.
-    fn lack_of_slots(&self, width: u32) -> Obstacle {
-        let alive =
-            || self.worker_rows.iter().filter(|(_, worker_row)| worker_row.presence == Presence::Active);
-        let widths = || alive().map(|(_, worker_row)| worker_row.worker.slots);
-        let set_aside = || alive().map(|&(id, _)| self.health.set_aside(id));
-        if let Some((_, first)) = self.health.all_set_aside().next()
-            && set_aside().all(|it| it.is_some())
-        {
-            Obstacle::SoundWorker(set_aside().flatten().next().unwrap_or(first).clone())
-        } else if width <= 1 || widths().any(|slots| slots >= width) {
-            Obstacle::Slots
-        } else {
-            Obstacle::TooWide { widest_worker: widths().max().unwrap_or(0) }
-        }
+    /// Whether the obstacle of some task of this job may be [`Obstacle::Workers`].
+    pub fn may_depend_on_workers(&self, job: JobId) -> bool {
+        let part = self.parts.get(&job).and_then(|part| part.open());
+        part.is_some_and(|part| part.has_wide_queued() || part.queued() > 0 && self.knows_of_set_aside())
+    }
+
+    fn knows_of_set_aside(&self) -> bool {
+        self.health.all_set_aside().next().is_some()
+    }
+
+    /// Whether a worker that was sent on from here has had the time to arrive. Unless another partition knows of a later
+    /// stay, it has then died on the way.
+    pub fn is_overdue(&self, worker: WorkerId, row: &WorkerRow, now: Time) -> bool {
+        self.sessions_of(worker).next().is_none() && now.since(row.seen_at) > ARRIVES_WITHIN
+    }
+
+    pub fn sightings(&self, now: Time) -> Vec<Sighting> {
+        let sight = |&(worker, ref row): &(WorkerId, WorkerRow)| Sighting {
+            session: SessionId { worker, stay: row.stay },
+            slots: row.worker.slots,
+            is_active: row.presence == Presence::Active && !self.is_overdue(worker, row, now),
+            set_aside: self.health.set_aside(worker).cloned(),
+        };
+        self.worker_rows.iter().map(sight).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::iter;
 use tablestack_files::Input;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::tasks::{TaskReport, TaskState};
-use tablestack_protocol::{TaskNumber, Time, WorkerId};
+use tablestack_protocol::{Name, TaskNumber, Time, WorkerId};
 
 /// The index of ids is sorted in runs of 2^12 task numbers. One hash order for all of them would have
 /// every submission dirty every page of it.
@@ -42,6 +42,11 @@ impl Part {
         candidates
             .filter_map(|number| Some((number, self.tasks.get(number)?)))
             .find(|(_, task)| task.id == id)
+    }
+
+    /// The number of a growing job's task, which it has from its first mention.
+    pub fn number_of(&self, id: &Name) -> Option<TaskNumber> {
+        self.growth.numbers.get(id).copied()
     }
 
     /// Each task whose first or last lease was this worker's, once. No other row is read.

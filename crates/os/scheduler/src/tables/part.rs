@@ -7,6 +7,7 @@ use super::roster::Roster;
 use super::sections::Sections;
 use super::task::{History, Pending, Task};
 use super::task_rows::TaskRows;
+use std::iter::successors;
 use tablestack_engine::OrBroken;
 use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
@@ -88,6 +89,13 @@ impl Part {
         self.ready.len()
     }
 
+    /// Whether a task of more than one slot is queued. This reads a row or two for each priority.
+    pub(crate) fn has_wide_queued(&self) -> bool {
+        let after_narrow =
+            |first: &QueueKey| self.first_ready_from(QueueKey { slots: 2, number: 0, ..*first });
+        successors(self.ready.first().map(|&(first, ())| first), after_narrow).any(|key| key.slots > 1)
+    }
+
     pub fn running(&self) -> u32 {
         self.leases - self.reservations
     }
@@ -116,12 +124,6 @@ impl Part {
         }
     }
 
-    /// Whether any task's row may say that it failed. A retry resets the count of failures before it revives their
-    /// rows.
-    pub fn may_have_failures(&self) -> bool {
-        self.progress.failed > 0 || self.round > 0
-    }
-
     pub(crate) fn is_open(&self) -> bool {
         self.stopped.is_none() && !self.removed
     }
@@ -148,8 +150,9 @@ impl Part {
         (has_ended || self.stopped.is_some()) && is_idle && is_small
     }
 
+    /// A retry resets the counts at once and revives the rows gradually, so this looks ahead to agree with the counts.
     pub fn state_of(&self, task: &Task) -> TaskState {
-        match task.state {
+        match if self.will_revive(task) { TaskState::Waiting } else { task.state } {
             TaskState::Waiting | TaskState::Ready if self.stopped.is_some() => TaskState::Cancelled,
             state => state,
         }

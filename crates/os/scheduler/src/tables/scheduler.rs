@@ -131,7 +131,7 @@ impl Scheduler {
     }
 
     /// A job's part for reading, unless the job has been removed.
-    pub(crate) fn readable_part(&self, job: JobId) -> Option<Cow<'_, Part>> {
+    pub fn readable_part(&self, job: JobId) -> Option<Cow<'_, Part>> {
         match self.parts.get(&job) {
             Some(part) => (!part.removed).then_some(Cow::Borrowed(part)),
             None => Some(Cow::Owned(self.empty_parts.get(&job)?.clone().into())),

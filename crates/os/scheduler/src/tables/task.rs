@@ -5,9 +5,11 @@ use super::failures::Failures;
 use super::lapse::Lapse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tablestack_files::Input;
 use tablestack_protocol::exchange::Worked;
+use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::POISON_LOSSES;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
 use tablestack_protocol::{Name, TaskNumber, TaskRef, Time, WorkerId};
@@ -127,6 +129,17 @@ impl Default for Task {
 }
 
 impl Task {
+    /// The row by which SQL shows a task that is still on its way to its partition.
+    pub fn arriving(task: NamedTask, state: TaskState) -> Task {
+        let NamedTask { id, slots, priority, retries, after, work, .. } = task;
+        let after = after.iter().collect::<BTreeSet<_>>().len() as u32;
+        let pending = Pending {
+            spec: Spec { priority, retries, after, work, ..Spec::default() },
+            ..Pending::default()
+        };
+        Task { id, slots, state, fate: Fate::Pending(Arc::new(pending)), ..Task::default() }
+    }
+
     /// Whether this is a row at all. A page of the array is filled up with tasks that nobody has mentioned.
     pub fn is_mentioned(&self) -> bool {
         !matches!(self.fate, Fate::Unmentioned)

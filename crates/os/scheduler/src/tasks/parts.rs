@@ -106,6 +106,14 @@ impl Scheduler {
         self.newest_job = self.newest_job.max(job);
     }
 
+    /// The map partition has had an unsafe recovery, and may have forgotten reports, retries or whole jobs.
+    pub(crate) fn report_all_again(&mut self) {
+        let empty = self.empty_parts.iter().map(|&(job, _)| job);
+        for job in self.parts.keys().copied().chain(empty).collect::<Vec<_>>() {
+            self.edit_part(job);
+        }
+    }
+
     pub(crate) fn continue_removal(&mut self, txn: &mut Txn, job: JobId) {
         // A part may be told twice to go, and then the other chain of steps may have freed it.
         let Some(part) = self.parts.get_mut(&job) else { return };

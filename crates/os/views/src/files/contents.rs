@@ -113,11 +113,8 @@ fn ask_of_shares<Q>(
 }
 
 async fn plan_files(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
-    let jobs = if wanted.any_of(&["job", "writer"]) {
-        jobs::names(&wanted.snapshot, None).await?
-    } else {
-        Arc::default()
-    };
+    let jobs =
+        if wanted.any_of(&["job", "writer"]) { jobs::names(&wanted.snapshot).await? } else { Arc::default() };
     let mut givens = share_out(wanted).await?;
     givens.values_mut().for_each(|given| given.known.jobs = jobs.clone());
     if wanted.any_of(&["writer"]) {

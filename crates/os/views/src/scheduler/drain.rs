@@ -31,6 +31,11 @@ async fn drain_worker(cluster: &Arc<Cluster>, name: &str) -> Result<()> {
             Ok([worker, ..]) if matches!(worker.state(), "active" | "set aside") => {
                 cluster.driver().await?.call(worker.partition, DrainWorker { worker: worker.id }).await?;
             }
+            Ok([worker, ..]) if worker.state() == "lost" => {
+                return Err(Error::Procedure(format!(
+                    "worker {name} is lost, and cannot be told. If it comes back, it has a new name; see the table workers"
+                )));
+            }
             Err(Error::SnapshotLost { .. }) => {}
             _ => return found.map(drop),
         }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tablestack_engine::Database;
+use tablestack_protocol::jobs::Job;
 use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, TaskRef};
 use tablestack_scheduler::Part;
 use tablestack_sql::view::{Wanted, collect_in_portions};
@@ -28,7 +29,11 @@ pub type Ids = BTreeMap<(JobId, TaskRef), Name>;
 impl Known {
     /// Knows the job that `job` must be, or else all jobs.
     pub async fn wanted_jobs(wanted: &Wanted) -> Result<Known> {
-        Ok(Known { jobs: jobs::names(&wanted.snapshot, wanted.keys.text("job")).await?, ids: Ids::new() })
+        Ok(Known::of(&jobs::wanted_jobs(wanted).await?))
+    }
+
+    pub fn of(jobs: &[Job]) -> Known {
+        Known { jobs: Arc::new(jobs.iter().map(|job| (job.id, job.name.clone())).collect()), ids: Ids::new() }
     }
 
     /// The parts of the wanted jobs, each with the portion of its tables that goes with this portion of the snapshot.

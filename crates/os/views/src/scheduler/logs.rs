@@ -4,13 +4,13 @@ use super::ids::Known;
 use super::tasks;
 use tablestack_protocol::Name;
 use tablestack_protocol::programs::{Log, Printed};
-use tablestack_sql::view;
-use tablestack_sql::view::Source;
+use tablestack_sql::view::{Piece, Source, Wanted, pieces};
+use tablestack_sql::{Result, view};
 
 view! {
     /// One row for each `exec` task whose program has ended, from its last such attempt.
     /// `tablestack task log` has more of what it printed.
-    LOGS = "logs", scanned(tasks::plan, rows, is_long) |row: Row| {
+    LOGS = "logs", scanned(plan, rows, is_long) |row: Row| {
         /// Its job's name.
         job: Text = row.job,
         /// The task's id.
@@ -39,6 +39,12 @@ struct Row<'a> {
 /// PostgreSQL's text has no NUL.
 fn text(printed: &Printed) -> String {
     String::from_utf8_lossy(&printed.end).replace('\0', "\u{fffd}")
+}
+
+async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Known>>> {
+    let known = Known::wanted_jobs(wanted).await?;
+    let (partitions, size) = tasks::with_rows(wanted, &known).await?;
+    Ok(pieces(partitions, known, size))
 }
 
 fn is_long(source: &Source<Known>) -> bool {

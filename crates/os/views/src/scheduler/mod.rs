@@ -8,3 +8,4 @@ pub mod ids;
 pub mod logs;
 pub mod tasks;
 pub mod workers;
+pub mod workforce;

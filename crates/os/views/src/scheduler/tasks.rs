@@ -1,13 +1,17 @@
 //! Tasks, and the indexes by which a query can skip most of them.
 
 use super::ids::{self, Known};
+use super::workforce;
 use crate::services::Services;
+use crate::{arriving, jobs};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::iter::empty;
+use std::sync::LazyLock;
 use tablestack_engine::Database;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::tasks::{Obstacle, TaskState};
-use tablestack_protocol::{JobId, Name, TaskNumber, Time};
+use tablestack_protocol::tasks::{Obstacle, TaskState, Workforce};
+use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, Time};
 use tablestack_scheduler::{Part, Session, Task};
 use tablestack_sql::view::{Keys, Piece, Size, Source, Wanted, pieces};
 use tablestack_sql::{Question, Result, view};
@@ -33,7 +37,7 @@ view! {
         /// How often it is run again if it fails.
         retries: Integer = row.task.retries(),
         /// A program's arguments, as a shell would take them, cut off at 4,096 bytes. It is null for other tasks.
-        command: Text = row.of.part.command(row.number, row.task)?,
+        command: Text = row.of.part.command(row.number.unwrap_or_default(), row.task)?,
         /// How often it has been started.
         attempts: Integer = row.task.attempts,
         /// The worker of its last lease.
@@ -58,13 +62,26 @@ view! {
         error: Text = row.task.pending()?.history.as_ref()?.error.as_ref()?,
         /// What keeps it from starting: `tasks`, `messages`, `slots`, `a wider worker`, `another worker` than
         /// those on which it has failed, `a sound worker` if all are set aside, `names` that
-        /// another partition holds, `congestion` on the way to a partition that it sends to, or `room` for its effects.
-        waits_for: Text = describe(&row.obstacle()?),
+        /// another partition holds, `congestion` on the way to a partition that it sends to, `room` for its effects,
+        /// or `its partition` while a new task of a growing job is on its way there.
+        waits_for: Text = row.waits_for()?,
         /// How many of the tasks that it comes after are not yet known to be done.
         missing_tasks: Integer = row.task.pending().map(|task| task.spec.after.saturating_sub(task.satisfied))?,
         /// How many of its messages have not arrived.
         missing_messages: Integer = row.task.pending().map(|task| task.spec.messages.saturating_sub(task.arrived))?,
     }
+}
+
+/// Stands in for the part of a task that is on its way, since the partition may not have heard of its job.
+static NO_PART: LazyLock<Part> = LazyLock::new(Part::default);
+
+/// What a partition is given to show its tasks.
+#[derive(Default, Serialize, Deserialize)]
+struct Given {
+    known: Known,
+    /// The tasks that are on their way to it.
+    arriving: Vec<(JobId, Task)>,
+    workforce: Workforce,
 }
 
 #[derive(Clone, Copy)]
@@ -77,8 +94,10 @@ struct Owner<'a> {
 
 struct Row<'a> {
     of: Owner<'a>,
-    number: TaskNumber,
+    /// A task that is on its way has none yet.
+    number: Option<TaskNumber>,
     task: &'a Task,
+    workforce: &'a Workforce,
 }
 
 impl Row<'_> {
@@ -91,8 +110,14 @@ impl Row<'_> {
         self.task.result().map(Into::into)
     }
 
-    fn obstacle(&self) -> Option<Obstacle> {
-        self.task.pending().and_then(|_| self.of.snapshot.scheduler().obstacle(self.of.job, self.number))
+    fn waits_for(&self) -> Option<&'static str> {
+        let Some(number) = self.task.pending().map(|_| self.number)? else {
+            return (self.task.state == TaskState::Waiting).then_some("its partition");
+        };
+        Some(match self.of.snapshot.scheduler().obstacle(self.of.job, number)? {
+            Obstacle::Workers => describe(&self.workforce.obstacle(self.task.slots)),
+            obstacle => describe(&obstacle),
+        })
     }
 }
 
@@ -108,7 +133,7 @@ fn describe(obstacle: &Obstacle) -> &'static str {
     match obstacle {
         Obstacle::Prerequisites { tasks: 0, .. } => "messages",
         Obstacle::Prerequisites { .. } => "tasks",
-        Obstacle::Slots => "slots",
+        Obstacle::Slots | Obstacle::Workers => "slots",
         Obstacle::TooWide { .. } => "a wider worker",
         Obstacle::AnotherWorker => "another worker",
         Obstacle::SoundWorker(_) => "a sound worker",
@@ -118,31 +143,55 @@ fn describe(obstacle: &Obstacle) -> &'static str {
     }
 }
 
-pub(super) async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Known>>> {
-    let given = Known::wanted_jobs(wanted).await?;
-    Ok(match (wanted.keys.text("job"), wanted.keys.text("id")) {
-        _ if given.jobs.is_empty() => Vec::new(),
-        (Some(_), Some(id)) => {
-            pieces(ids::find(wanted, &given, id).await?.map(|(_, task)| task.partition), given, Size::Few)
+async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
+    let jobs = jobs::wanted_jobs(wanted).await?;
+    let (known, keys) = (Known::of(&jobs), &wanted.keys);
+    let (mut partitions, size) = with_rows(wanted, &known).await?;
+    let is_found = keys.text("job").is_some() && keys.text("id").is_some() && !partitions.is_empty();
+    let wants_new =
+        keys.text("worker").is_none() && matches!(keys.text("state"), None | Some("waiting" | "cancelled"));
+    let mut arriving = BTreeMap::<_, Vec<_>>::new();
+    for new in arriving::of(wanted, jobs.iter().filter(|_| wants_new && !is_found)).await?.tasks {
+        if keys.allow_partition(new.home) && keys.text("id").is_none_or(|id| new.task.id == id) {
+            arriving.entry(new.home).or_default().push((new.job, Task::arriving(new.task, new.state)));
         }
-        (None, Some(_)) => pieces(wanted.partitions(&[PartitionKind::Work]).await?, given, Size::Few),
+    }
+    let workforce = match wants_leased(keys) {
+        true => Workforce::default(),
+        false => workforce::if_needed(wanted, &known, &partitions).await?,
+    };
+
+    let given = |arriving| Given { known: known.clone(), arriving, workforce: workforce.clone() };
+    partitions.retain(|partition| !arriving.contains_key(partition));
+    let with_arriving = arriving.into_iter().flat_map(|(home, tasks)| pieces([home], given(tasks), size));
+    Ok(with_arriving.chain(pieces(partitions, given(Vec::new()), size)).collect())
+}
+
+/// The partitions that may have rows of the wanted tasks.
+pub(super) async fn with_rows(wanted: &Wanted, known: &Known) -> Result<(Vec<PartitionId>, Size)> {
+    Ok(match (wanted.keys.text("job"), wanted.keys.text("id")) {
+        _ if known.jobs.is_empty() => (Vec::new(), Size::Few),
+        (Some(_), Some(id)) => {
+            (Vec::from_iter(ids::find(wanted, known, id).await?.map(|(_, task)| task.partition)), Size::Few)
+        }
+        (None, Some(_)) => (wanted.partitions(&[PartitionKind::Work]).await?, Size::Few),
         (_, None) => {
             let partitions = wanted.partitions(&[PartitionKind::Work]).await?;
-            let Some(worker) = wanted.keys.text("worker") else {
-                return Ok(pieces(partitions, given, Size::Many));
-            };
-            let question = HasRun(worker.into(), given.jobs.keys().copied().collect());
+            let Some(worker) = wanted.keys.text("worker") else { return Ok((partitions, Size::Many)) };
+            let question = HasRun(worker.into(), known.jobs.keys().copied().collect());
             let questions: Vec<_> =
                 partitions.into_iter().map(|partition| (partition, question.clone())).collect();
             let answers = wanted.snapshot.ask_each(questions).await?;
-            let served = answers.into_iter().filter_map(|(partition, has)| has.then_some(partition));
-            pieces(served, given, Size::Some)
+            (
+                answers.into_iter().filter_map(|(partition, has)| has.then_some(partition)).collect(),
+                Size::Some,
+            )
         }
     })
 }
 
 /// Whether there is no index for what is wanted.
-fn is_long(source: &Source<Known>) -> bool {
+fn is_long(source: &Source<Given>) -> bool {
     let keys = &source.keys;
     keys.text("id").is_none() && keys.text("worker").is_none() && !wants_leased(keys)
 }
@@ -151,19 +200,34 @@ fn wants_leased(keys: &Keys) -> bool {
     matches!(keys.text("state"), Some("running" | "reserved"))
 }
 
-fn rows(Source { snapshot, keys, given, portion }: &Source<Known>) -> impl Iterator<Item = Row<'_>> {
+fn rows(Source { snapshot, keys, given, portion }: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
     let state = keys.text("state");
+    let Given { known, arriving, workforce } = given;
+    let arriving = arriving[portion.of(arriving.len())].iter().filter_map(move |(job, task)| {
+        let of = Owner { snapshot, job: *job, name: known.jobs.get(job)?, part: &NO_PART };
+        state.is_none_or(|state| task.state.as_str() == state).then_some(Row {
+            of,
+            number: None,
+            task,
+            workforce,
+        })
+    });
     // A folded part has no leases, so the operator's query unfolds none.
-    let parts = given.parts(snapshot, *portion);
+    let parts = known.parts(snapshot, *portion);
     let parts = parts.filter(move |(_, _, part, _)| !wants_leased(keys) || part.open().is_some());
-    parts.flat_map(move |(job, name, part, portion)| {
+    arriving.chain(parts.flat_map(move |(job, name, part, portion)| {
         let of = Owner { snapshot, job, name, part };
         let is_wanted = move |task: &Task| {
             task.is_defined() && state.is_none_or(|state| part.state_of(task).as_str() == state)
         };
         let tasks = candidates(of, keys, portion);
-        tasks.filter(move |(_, task)| is_wanted(task)).map(move |(number, task)| Row { of, number, task })
-    })
+        tasks.filter(move |(_, task)| is_wanted(task)).map(move |(number, task)| Row {
+            of,
+            number: Some(number),
+            task,
+            workforce,
+        })
+    }))
 }
 
 /// The rows to read. They include all that match these keys, and as few others as can be ruled out cheaply.
@@ -182,7 +246,7 @@ fn candidates<'a>(
         (_, Some(state), _) if state != "done" && part.progress.done == part.progress.tasks => {
             Box::new(empty())
         }
-        (_, Some("failed"), _) if !part.may_have_failures() => Box::new(empty()),
+        (_, Some("failed"), _) if part.progress.failed == 0 => Box::new(empty()),
         (_, Some("running" | "reserved"), Some(workers)) => {
             Box::new(workers.flat_map(|worker| snapshot.scheduler().sessions_of(worker)).flat_map(leased))
         }

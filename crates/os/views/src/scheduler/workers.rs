@@ -8,17 +8,12 @@ use crate::services::Services;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::time::Duration;
 use tablestack_engine::Database;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::limits::{LEASE_TICKS, TICK};
 use tablestack_protocol::{Name, PartitionId, WorkerId};
 use tablestack_scheduler::{Lease, Presence, Task, WorkerRow};
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
 use tablestack_sql::{GlobalSnapshot, Question, Result, view};
-
-/// A worker that was sent on, and has not arrived after this long, has died on the way.
-const ARRIVES_WITHIN: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 
 view! {
     /// One row for each worker, until ten minutes after it has gone. One that restarts, or loses its
@@ -155,8 +150,7 @@ impl Question for WorkerRows {
                 busy: sessions().map(|session| session.busy).sum(),
                 reserved: sessions().map(|session| session.reserved).fold(0, u32::saturating_add),
                 fault: snapshot.scheduler().health.set_aside(id).map(|set_aside| set_aside.why.clone()),
-                overdue: sessions().next().is_none()
-                    && snapshot.stamp().time.since(worker_row.seen_at) > ARRIVES_WITHIN,
+                overdue: snapshot.scheduler().is_overdue(id, worker_row, snapshot.now()),
             }
         };
         match &self.0 {

@@ -12,7 +12,7 @@ use tablestack_net::{Access, Authority, Connection, Gate, Role, private};
 use tablestack_sql::{Catalog, Limits, Server};
 use tablestack_store::{Config, Instruments, QUERY_THREADS, Queries, Settings, Snapshots};
 use tablestack_wire::cluster::{ClusterMap, Store};
-use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
+use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal, Time};
 
 pub const CLIENT_ACCESS: &str = "client.toml";
 const STORE_ACCESS: &str = "store.toml";
@@ -100,5 +100,9 @@ impl tablestack_sql::Snapshots for StoreSnapshots {
 
     fn release(&self, epoch: Epoch) {
         self.0.release(epoch);
+    }
+
+    fn now(&self) -> Time {
+        self.0.now()
     }
 }

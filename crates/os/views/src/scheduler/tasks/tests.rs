@@ -1,6 +1,6 @@
 //! How many rows a lookup reads, which no answer shows.
 
-use super::{Known, Owner, candidates, rows};
+use super::{Given, Known, Owner, candidates, rows};
 use crate::services::Services;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -139,12 +139,12 @@ fn a_folded_part_is_read_whole_by_one_portion_and_unfolded_by_no_other() {
     let snapshot = scenario.reloaded();
     assert!(snapshot.scheduler().parts[&JOB].open().is_none());
 
-    let given = Known { jobs: Arc::new([(JOB, "job".into())].into()), ..Known::default() };
+    let known = Known { jobs: Arc::new([(JOB, "job".into())].into()), ..Known::default() };
     let read = |view: View<Database>| {
         let source = Source {
             snapshot: view.tables,
             keys: Keys::default(),
-            given: given.clone(),
+            given: Given { known: known.clone(), ..Given::default() },
             portion: view.portion,
         };
         weigh_unpacking(|| rows(&source).count())

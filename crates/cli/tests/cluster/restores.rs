@@ -1,0 +1,129 @@
+//! Folders from different times are not served as one cluster.
+
+use crate::harness::{Cluster, DEADLINE, eventually};
+use crate::sql::Session;
+use std::fs;
+use std::process::Command;
+use tablestack_protocol::PartitionId;
+
+const OUT_OF_STEP: &str = "the partitions come from different times";
+
+impl Cluster {
+    /// Each partition has one replica, so which folder has it decides its age.
+    fn with_two_stores() -> Cluster {
+        Cluster::start(&["--stores=2", "--replicas=1", "--workers=0"])
+    }
+
+    fn back_up(&self, stores: &[&str]) {
+        self.down().ok();
+        stores.iter().for_each(|store| copy(&self.path(store), &self.path(&format!("backup-of-{store}"))));
+        self.heal();
+    }
+
+    /// The stores are stopped only when their greetings have arrived and been dropped.
+    fn restore(&self, stores: &[&str]) {
+        let waiting = "select count(*) from sys.outbox_batches";
+        eventually("the outboxes are empty", || {
+            self.run(&["sql", "--format=csv", waiting]).text().lines().last() == Some("0")
+        });
+        self.put_back(stores);
+    }
+
+    fn put_back(&self, stores: &[&str]) {
+        self.down().ok();
+        stores.iter().for_each(|store| copy(&self.path(&format!("backup-of-{store}")), &self.path(store)));
+    }
+
+    fn await_out_of_step(&self) {
+        self.up_with(&[]);
+        eventually("every partition has noticed", || {
+            let partitions = self.status()["partitions"].as_array().cloned().unwrap_or_default();
+            !partitions.is_empty() && partitions.iter().all(|it| it["stuck"]["why"] == "out_of_step")
+        });
+    }
+}
+
+fn copy(from: &str, to: &str) {
+    let _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").args(["-a", from, to]).status().unwrap().success());
+}
+
+#[test]
+fn a_restore_beside_a_store_that_has_joined_since_is_named_and_not_served() {
+    let (cluster, initial) = (Cluster::with_two_stores(), ["store-1", "store-2"]);
+    let paths = Vec::from_iter((0..6).map(|number| format!("/{number}/file")));
+    paths.iter().for_each(|path| cluster.put(path, b"backup"));
+    let whole = ["store-1", "store-2", "access.toml", "nodes.json"];
+    cluster.back_up(&whole);
+    cluster.up_with(&["--add-stores=1"]).ok();
+    eventually("the new store leads", || (0..5).any(|partition| cluster.leader(partition) == "store-3"));
+    cluster.run(&["node", "settle"]).ok();
+    paths
+        .iter()
+        .for_each(|path| _ = cluster.run_with_input(&["fs", "put", "--force", "-", path], b"mistake").ok());
+
+    cluster.restore(&initial);
+    cluster.await_out_of_step();
+    cluster.run(&["status"]).fails(3, OUT_OF_STEP).fails(3, "keep store-3 stopped");
+    cluster.run(&["fs", "get", &paths[0], "-", "--timeout=1"]).fails(3, "");
+
+    cluster.put_back(&whole);
+    cluster.heal();
+    paths.iter().for_each(|path| assert_eq!(cluster.get(path), b"backup"));
+}
+
+#[test]
+fn a_client_that_has_run_through_a_restore_makes_no_query_stale() {
+    let (cluster, stores) = (Cluster::with_two_stores(), ["store-1", "store-2"]);
+    let count = |session: &mut Session| session.query("select count(*) from mailboxes");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    cluster.back_up(&stores);
+    let mut session = cluster.session();
+    (0..50).for_each(|_| _ = count(&mut session));
+    let client =
+        runtime.block_on(tablestack::global::connect(&cluster.access("access.toml"), DEADLINE)).unwrap();
+    runtime.block_on(client.mailbox("undone").send("test", "")).unwrap();
+
+    cluster.put_back(&stores);
+    cluster.heal();
+    let mut session = cluster.session();
+    for saved in 1..=8 {
+        runtime.block_on(client.mailbox(&saved.to_string()).send("test", "")).unwrap();
+        assert_eq!(count(&mut session), saved.to_string());
+    }
+}
+
+#[test]
+fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_holds_up_no_mailbox() {
+    let cluster = Cluster::with_two_stores();
+    cluster.back_up(&["store-2"]);
+    let mailbox_on = |store: &str| {
+        let map = cluster.with_client(async |client| Ok(client.map()));
+        let is_there = |home: PartitionId| *map.stores[&map.partitions[&home].replicas[0]].name == *store;
+        (0..).map(|number| format!("box{number}")).find(|name| is_there(map.home_of(name))).unwrap()
+    };
+    let (relay, receiver) = (mailbox_on("store-2"), mailbox_on("store-1"));
+    cluster.with_client(async |client| {
+        let (relay, long) = (client.mailbox(&relay), || vec![1; 2000]);
+        let step = relay.peek(1).await?.step().send(&receiver, long()).send(&receiver, "short");
+        relay.commit(step.send(&receiver, long()).send(&receiver, long())).await?;
+        Ok(client.mailbox(&receiver).receive(1).await.map(drop)?)
+    });
+
+    cluster.restore(&["store-2"]);
+    cluster.await_out_of_step();
+    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.await_health();
+    cluster.with_client(async |client| {
+        let receiver = client.mailbox(&receiver);
+        receiver.send("test", "new").await?;
+        for (limit, lost, body) in [(10, 1, "short"), (1, 0, "new")] {
+            let delivery = receiver.receive(limit).await?;
+            assert_eq!(Vec::from_iter(delivery.letters.iter().map(|letter| &letter.body)), [body]);
+            assert_eq!(delivery.lost, lost);
+            receiver.commit(delivery.step()).await?;
+        }
+        assert_eq!(receiver.peek(10).await?.waiting, 0);
+        Ok(())
+    });
+}
