@@ -21,7 +21,7 @@ use std::time::Duration;
 use tablestack_engine::Database;
 use tablestack_net::{Connection, FrameError, Gate, Writer};
 use tablestack_wire::roles::Role;
-use tablestack_wire::{Epoch, PartitionId, Refusal, codec};
+use tablestack_wire::{Epoch, PartitionId, Refusal, Time, codec};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -45,6 +45,9 @@ pub trait Snapshots: Send + Sync {
 
     /// The bytes that the store uses, and beyond which it refuses new work.
     fn memory(&self) -> (u64, u64);
+
+    /// The cluster's time.
+    fn now(&self) -> Time;
 }
 
 /// What a line keeps alive: a partition's snapshot, or an open epoch.
@@ -56,6 +59,8 @@ enum Begun {
     Work(BoxStream<'static, Result<Bytes>>),
     /// Only to say so, which does not wait for a thread of queries.
     Done,
+    /// Only to send this answer, likewise.
+    Answer(Bytes),
     /// Nothing, since it has no reply.
     Silent,
 }
@@ -129,6 +134,10 @@ impl Holder {
                     () = &mut too_costly => return Ok(()),
                 },
                 Ok(Begun::Done) => connection.writer.send(&Reply::Done).await?,
+                Ok(Begun::Answer(data)) => {
+                    connection.writer.send(&Reply::Data(data)).await?;
+                    connection.writer.send(&Reply::Done).await?
+                }
                 Ok(Begun::Silent) => {}
                 Err(refusal) => connection.writer.send(&Reply::Refused(refusal)).await?,
             }
@@ -196,6 +205,7 @@ impl Holder {
                 open.into_stream().boxed()
             }
             Request::For(_) | Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
+            Request::Now => return Ok(Begun::Answer(codec::encode(&snapshots.now()))),
             Request::Release(epoch) => {
                 snapshots.release(epoch);
                 return Ok(Begun::Silent);
