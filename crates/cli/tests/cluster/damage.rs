@@ -6,13 +6,13 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-const SCRUB_OFTEN: &str = "--scrub-rest=0.2";
-const SCRUB_NEVER: &str = "--scrub-rest=86400";
-const ONE_BULK_PARTITION: &str = "--bulk-partitions=1";
+pub const SCRUB_OFTEN: &str = "--scrub-rest=0.2";
+pub const SCRUB_NEVER: &str = "--scrub-rest=86400";
+pub const ONE_BULK_PARTITION: &str = "--bulk-partitions=1";
 
 /// A place on a store's disk.
-struct Spot {
-    path: PathBuf,
+pub struct Spot {
+    pub path: PathBuf,
     offset: u64,
     original: Vec<u8>,
 }
@@ -30,7 +30,7 @@ impl Spot {
     }
 
     /// Waits until they are there.
-    fn find(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Spot {
+    pub fn find(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Spot {
         let mut found = None;
         eventually("the bytes are on the disk", || {
             found = Spot::look_for(cluster, store, extension, bytes);
@@ -42,6 +42,15 @@ impl Spot {
     /// Where the blob log has the start of one of the files of [`put_files`].
     fn on_blob_log(cluster: &Cluster, store: &str, round: u64) -> Spot {
         Spot::find(cluster, store, "segment", &noise(round, 60_000)[..64])
+    }
+
+    /// For bytes that are encrypted. It is in the partition's largest segment.
+    pub fn at_start_of_blob_log(cluster: &Cluster, store: &str, partition: usize) -> Spot {
+        let segments = files_under(&cluster.node(store).data.join(format!("blob_logs/{partition}")));
+        let path = segments.into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        let mut original = vec![0; 64];
+        File::open(&path).unwrap().read_exact_at(&mut original, 0).unwrap();
+        Spot { path, offset: 0, original }
     }
 
     /// Pages are compressed, so they cannot be found by what they hold.
@@ -56,12 +65,12 @@ impl Spot {
     }
 
     /// Returns whether the file was still there.
-    fn damage(&self) -> bool {
+    pub fn damage(&self) -> bool {
         let file = File::options().write(true).open(&self.path);
         file.and_then(|file| file.write_all_at(&vec![0; self.original.len()], self.offset)).is_ok()
     }
 
-    fn is_intact(&self) -> bool {
+    pub fn is_intact(&self) -> bool {
         let mut bytes = vec![0; self.original.len()];
         File::open(&self.path).unwrap().read_exact_at(&mut bytes, self.offset).unwrap();
         bytes == self.original

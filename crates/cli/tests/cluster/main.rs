@@ -8,6 +8,7 @@ mod extremes;
 mod files;
 mod harness;
 mod jobs;
+mod lost_bytes;
 mod mailboxes;
 mod manual;
 mod membership;

@@ -43,7 +43,7 @@ fn damage(folder: &Path, extension: &str) -> usize {
     files.len()
 }
 
-fn blob_log_bytes(cluster: &Cluster, store: &str) -> u64 {
+pub fn blob_log_bytes(cluster: &Cluster, store: &str) -> u64 {
     let segments = files_under(&cluster.node(store).data.join("blob_logs"));
     segments.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
 }

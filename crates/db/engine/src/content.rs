@@ -1,6 +1,7 @@
 //! Values stored out of line: which bytes on the blob log are still wanted.
 //!
-//! Each blob that some row refers to has a row of its own, with a reference count. A `Content` value *is* one
+//! Each value has a row of its own, with its checksum and a reference count, even if one call's blob brought many. So
+//! each is checked, copied, lost and freed by itself, and none is larger than a block. A `Content` value *is* one
 //! reference: it moves from row to row, across partitions too, and whoever drops it must [free](crate::Txn::free) it.
 //! The store frees the disk space that no row covers.
 
@@ -8,12 +9,12 @@ use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::content::{Address, Extent};
-use tablestack_wire::{PartitionId, Time, UploadId};
+use tablestack_wire::{Misuse, PartitionId, Refusal, Time, UploadId, ensure};
 
 /// The count of uploads.
 #[derive(Clone, Default, Tables)]
 pub struct Storage {
-    /// The blobs on the partition's blob log that rows still refer to.
+    /// The values on the partition's blob log that rows still refer to. No two overlap.
     #[table(key(..))]
     pub blobs: Tree<Address, Blob>,
     /// On a work partition: the uploads that have begun, and are not yet linked.
@@ -36,7 +37,7 @@ pub struct Blob {
     /// The CRC-32 of its bytes. It is masked, since any role may fetch an extent whose checksum it knows.
     #[column(secret)]
     pub checksum: u32,
-    /// How many values lie in it.
+    /// How many rows and partition messages refer to it.
     pub references: u32,
 }
 
@@ -69,9 +70,19 @@ impl Storage {
         self.extents_from(address).next().filter(|extent| extent.address <= address)
     }
 
-    pub(crate) fn refer(&mut self, Extent { address, len, checksum }: Extent, references: u32) {
-        self.blobs.get_or_insert_with(&address, || Blob { len, checksum, references: 0 }).references +=
-            references;
+    pub(crate) fn refer(&mut self, Extent { address, len, checksum }: Extent) {
+        self.blobs.get_or_insert_with(&address, || Blob { len, checksum, references: 0 }).references += 1;
+    }
+
+    /// Takes a reference to each extent, unless one overlaps another that is not the same.
+    pub(crate) fn refer_to_all(&mut self, mut extents: Vec<Extent>) -> Result<(), Refusal> {
+        extents.sort_unstable();
+        let fit = |one: Extent, next: Extent| one == next || one.end() <= next.address;
+        let fits_rows = |&new: &Extent| self.extents_from(new.address).next().is_none_or(|row| fit(new, row));
+        let all_fit = extents.is_sorted_by(|&one, &next| fit(one, next)) && extents.iter().all(fits_rows);
+        ensure(all_fit, Misuse::ContentsOverlap)?;
+        extents.into_iter().for_each(|extent| self.refer(extent));
+        Ok(())
     }
 
     /// Drops one reference to the blob that holds `address`. After an unsafe recovery, the blob may be unknown.

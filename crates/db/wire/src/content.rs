@@ -60,6 +60,13 @@ pub struct Striped {
     pub stripes: Vec<PartitionId>,
 }
 
+impl Extent {
+    /// The address after its last byte.
+    pub fn end(self) -> Address {
+        Address { offset: self.address.offset.saturating_add(self.len), ..self.address }
+    }
+}
+
 impl Content {
     pub fn size(&self) -> u64 {
         match self {

@@ -166,6 +166,10 @@ refusals! {
         BlockChecksum,
         #[error("a block cannot be changed")]
         BlockChanged,
+        #[error("two contents share only a part of their bytes, or differ in their checksums")]
+        ContentsOverlap,
+        #[error("content that is larger than a block must be uploaded")]
+        ContentBeyondBlock,
     }
 }
 

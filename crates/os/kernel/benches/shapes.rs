@@ -9,6 +9,7 @@
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 use tablestack_engine::streams::{Messages, RawMessage};
 use tablestack_engine::{Database, Header};
@@ -209,10 +210,10 @@ impl Cluster {
         let calls = self.calls.remove(&partition).unwrap_or_default();
         self.logged_bytes += calls.iter().map(|call| call.0.len()).sum::<usize>();
         let stamp = Stamp { time: Time(1 + self.round * ROUND_MS * 1000), ..Stamp::default() };
-        let segment = Segment { term: 1, number: self.round as u32 };
-        let blob = |position: u32| Extent {
-            address: Address { segment, offset: position << 16 },
-            len: 1 << 16,
+        let term = self.round as u32;
+        let blob = |number: u32| Extent {
+            address: Address { segment: Segment { term, number }, offset: 0 },
+            len: u32::MAX,
             checksum: 0,
         };
 
@@ -268,7 +269,11 @@ impl Cluster {
         if assignment.step.is_some_and(|step| !step.last) {
             report.outcome = Some(Outcome::Stepped { state: vec![0; 32].into() });
         } else {
-            let content = |size| NewContent::InBlob { offset: 0, len: size as u32, checksum: u32::MAX };
+            // No two values of a call may overlap.
+            static VALUES: AtomicU16 = AtomicU16::new(0);
+            let offset = || u32::from(VALUES.fetch_add(1, Ordering::Relaxed)) << 16;
+            let content =
+                |size| NewContent::InBlob { offset: offset(), len: size as u32, checksum: u32::MAX };
             let Effects { files, sends, .. } = &mut report.effects;
             files.extend(outputs.writes.into_iter().map(|(path, size)| FileOp::Write {
                 path,

@@ -61,7 +61,7 @@ impl Run<Builtin> for PutBlock {
         if content.blocks_of(self.upload, 0).next().is_none() {
             content.unlinked.insert(self.upload, now);
         }
-        content.refer(extent, 1);
+        content.refer(extent);
         content.blocks.insert((self.upload, self.block), extent);
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_wire::content::{Address, Content, Extent, NewContent, Striped};
+use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
 
@@ -14,12 +15,10 @@ impl Txn {
         &mut self,
         convert: impl FnOnce(&mut Adoption) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let mut adoption = Adoption { txn: self, blob_references: 0, uploads: BTreeSet::new() };
+        let mut adoption = Adoption { txn: self, extents: Vec::new(), uploads: BTreeSet::new() };
         let converted = convert(&mut adoption)?;
-        let Adoption { blob_references, uploads, .. } = adoption;
-        if let Some(blob) = self.blob.filter(|_| blob_references > 0) {
-            self.system.content.refer(blob, blob_references);
-        }
+        let Adoption { extents, uploads, .. } = adoption;
+        self.system.content.refer_to_all(extents)?;
         for upload in uploads {
             for stripe in self.system.content.uploads.remove(&upload).into_iter().flat_map(|row| row.stripes)
             {
@@ -61,9 +60,11 @@ impl Adoption<'_> {
             NewContent::InBlob { offset, len, checksum } => {
                 let whole = self.txn.blob.unwrap_or_default();
                 ensure(u64::from(offset) + u64::from(len) <= whole.len.into(), Misuse::OutsideBlob)?;
-                self.blob_references += 1;
+                ensure(len as usize <= BLOCK_BYTES, Misuse::ContentBeyondBlock)?;
                 let address = Address { offset: whole.address.offset + offset, ..whole.address };
-                Ok(Content::Small { partition: self.txn.here(), extent: Extent { address, len, checksum } })
+                let extent = Extent { address, len, checksum };
+                self.extents.push(extent);
+                Ok(Content::Small { partition: self.txn.here(), extent })
             }
             NewContent::Uploaded { upload, size } => {
                 let row = self.txn.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?;

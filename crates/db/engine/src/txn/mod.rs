@@ -131,6 +131,6 @@ impl Txn {
 /// valid.
 pub struct Adoption<'a> {
     txn: &'a Txn,
-    blob_references: u32,
+    extents: Vec<Extent>,
     uploads: BTreeSet<UploadId>,
 }

@@ -30,7 +30,7 @@ pub fn mend(
             let copied = copy(node, partition, files, &[extent])?;
             lost += usize::from(copied.is_err());
             if copied == Err(Miss::Unanswered) {
-                files.unverified.add(Stretch { addresses: extent.address..end_of(extent), index });
+                files.unverified.add(Stretch { addresses: extent.address..extent.end(), index });
             }
         }
     }
@@ -75,7 +75,7 @@ pub fn live_extents(
                 .take(STEP_EXTENTS)
                 .collect()
         })?;
-        from = end_of(*step.last()?);
+        from = step.last()?.end();
         Some(step)
     })
 }
@@ -92,10 +92,6 @@ pub fn still_live(node: &Node, partition: PartitionId, mut extents: Vec<Extent>)
     live.unwrap_or_default()
 }
 
-fn end_of(extent: Extent) -> Address {
-    Address { offset: extent.address.offset + extent.len, ..extent.address }
-}
-
 /// Mends an entry for a follower, whose blobs were read from the blob log and fail their checksum. Released bytes look
 /// just like damaged ones, and only the tables can tell which are which.
 ///
@@ -108,10 +104,16 @@ pub fn mend_entry(node: &Node, partition: PartitionId, entry: &mut Entry) -> Res
     let (index, mut changed) = (entry.index, entry.extents());
     changed.retain(|&extent| !Span { address, len }.has_intact(&entry.blobs, extent));
     let wanted = node.inspect(partition, move |applied, database| {
-        changed.retain(|extent| index > applied || database.content.extent_at(extent.address).is_some());
-        changed
+        let live_in = |blob: Extent| {
+            database.content.extents_from(blob.address).take_while(move |value| value.address < blob.end())
+        };
+        if index > applied { changed } else { changed.into_iter().flat_map(live_in).collect() }
     });
-    let Some(wanted) = wanted.filter(|wanted| !wanted.is_empty()) else { return Ok(()) };
+    let mut wanted = wanted.unwrap_or_default();
+    wanted.retain(|&extent| !Span { address, len }.has_intact(&entry.blobs, extent));
+    if wanted.is_empty() {
+        return Ok(());
+    }
     if mend(node, partition, files, &wanted, 0)? > 0 {
         return Err(StoreError::damaged(files.blob_log.folder(), "an entry's blobs have changed"));
     }

@@ -29,8 +29,6 @@ use tablestack_wire::content::{Address, Extent, Segment};
 const OPEN_SEGMENTS: usize = 64;
 const GENTLE_BYTES: u64 = 4 << 20;
 const DISK_BLOCK_BYTES: u64 = 4 << 10;
-/// A smaller hole would cost the file system more than it gives back.
-const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
 /// The page cache drops only whole pages, and its largest are this big.
 const CACHE_PAGE_BYTES: u64 = 2 << 20;
 /// A write of this size to a bulk blob log goes around the cache.
@@ -300,13 +298,11 @@ fn parse_name(name: &str) -> Option<Segment> {
     Some(Segment { term: term.parse().ok()?, number: number.parse().ok()? })
 }
 
-/// Frees the whole disk blocks within a range, if it is worth it and has not been done.
+/// Frees the whole disk blocks within a range, if that has not been done.
 fn punch(file: &File, range: Range<u64>) -> io::Result<()> {
     let start = range.start.next_multiple_of(DISK_BLOCK_BYTES);
     let end = range.end / DISK_BLOCK_BYTES * DISK_BLOCK_BYTES;
-    if end < start + SMALLEST_HOLE_BYTES
-        || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end)
-    {
+    if end <= start || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end) {
         return Ok(());
     }
     match rustix::fs::fallocate(

@@ -113,9 +113,8 @@ impl Receiver<'_> {
             && !self.stream.node.is_diverged(partition);
         let from = if holds { verified.below } else { Address::default() };
         for batch in batches(database.content.extents_from(from)) {
-            let last = batch[batch.len() - 1];
             self.receive_extents(self.files.blob_log.missing(&batch)?)?;
-            let below = Address { offset: last.address.offset + last.len, ..last.address };
+            let below = batch[batch.len() - 1].end();
             *verified = Verified { below, index, unsafe_recoveries };
         }
         Ok(())
