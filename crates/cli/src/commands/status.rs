@@ -9,7 +9,12 @@ use crate::{Exit, Global, block_on, output};
 pub struct Args {}
 
 pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
-    let survey = block_on(Survey::take(&global.access()?, global.timeout))?;
+    let access = global.access()?;
+    let survey = block_on(async {
+        let mut survey = Survey::take(&access, global.timeout).await?;
+        survey.name_lost_files(&access, global.timeout).await;
+        Ok(survey)
+    })?;
     if global.json {
         output::json(&survey)?
     } else {

@@ -42,7 +42,8 @@ impl Survey {
         let set_aside =
             self.set_aside.iter().map(|it| format!("worker {} is set aside: {}", it.worker, it.why));
         let alerts = self.alerts.iter().map(|it| format!("{} ({}): {}", it.subject, it.kind, it.detail));
-        full.chain(set_aside).chain(alerts).chain((lacking > 0).then_some(few)).collect()
+        let lost = self.partitions.iter().filter_map(PartitionView::warning_of_loss);
+        lost.chain(full).chain(set_aside).chain(alerts).chain((lacking > 0).then_some(few)).collect()
     }
 
     /// A line for each reason why partitions are stuck.
@@ -66,7 +67,7 @@ impl Survey {
         let line = |(partition, replica): (&PartitionView, &ReplicaView)| {
             let (id, store, lag) = (partition.partition_id, &replica.node, replica.lag?);
             let doing = match lag {
-                0 => "is verifying the bytes of its files".into(),
+                0 => "is verifying or fetching the bytes of its files".into(),
                 _ => format!("is catching up, and is {lag} entries behind"),
             };
             replica.behind.then(|| format!("\n  partition {id}: {store} {doing}"))

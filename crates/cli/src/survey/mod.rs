@@ -4,6 +4,7 @@
 //! replicas stand behind it; what is said of any other partition is marked as stale.
 
 mod advice;
+mod lost;
 
 use crate::{Exit, OrExit};
 use futures::future::join_all;
@@ -75,6 +76,12 @@ pub struct PartitionView {
     /// Why it cannot elect a leader, if that will not pass by itself.
     pub stuck: Option<Stuck>,
     pub replicas: Vec<ReplicaView>,
+    /// How many small files, blocks and messages are known to be damaged on every store.
+    pub lost_values: u64,
+    /// Some of the files that those belong to, once they have been [looked up](Survey::name_lost_files).
+    pub lost_files: Vec<String>,
+    #[serde(skip)]
+    some_lost: Vec<(u32, u32)>,
 }
 
 #[derive(Serialize)]
@@ -235,8 +242,13 @@ impl PartitionView {
             behind: is_behind(node) && replica(node).is_some(),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
         };
+        // A follower may not know yet that what it lacks has been deleted.
+        let lost = claimant.map(|(_, leader)| leader.lost.clone()).unwrap_or_default();
         PartitionView {
             partition_id: id,
+            lost_values: lost.values,
+            lost_files: Vec::new(),
+            some_lost: lost.some,
             kind: match partition.kind {
                 PartitionKind::Map => "map",
                 PartitionKind::Work => "work",
@@ -340,6 +352,7 @@ mod tests {
             committed,
             applied,
             behind: Vec::new(),
+            lost: Default::default(),
             alerts: Vec::new(),
         };
         for has_lost_its_log in [false, true] {

@@ -19,7 +19,7 @@ pub struct Spot {
 
 impl Spot {
     /// Where one of the store's files of this kind has these bytes.
-    fn look_for(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Option<Spot> {
+    pub fn look_for(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Option<Spot> {
         let look = |path: PathBuf| {
             let content =
                 fs::read(&path).ok().filter(|_| path.extension().is_some_and(|it| it == extension))?;

@@ -1,9 +1,12 @@
 //! What some replicas lack is copied from wherever it is, and what all lack harms nothing else.
 
-use crate::damage::{ONE_BULK_PARTITION, SCRUB_OFTEN, Spot};
+use crate::damage::{ONE_BULK_PARTITION, SCRUB_NEVER, SCRUB_OFTEN, Spot};
 use crate::harness::*;
 use crate::recovery::{blob_log_bytes, rebuild_from};
 use serde_json::json;
+
+/// The bulk partition of a cluster with one of each kind.
+const BULK: usize = 2;
 
 /// Has one task write files of these sizes, as `/0`, `/1` and so on. Their bytes travel in one call.
 fn write_together(cluster: &Cluster, sizes: impl Iterator<Item = usize>) {
@@ -57,4 +60,63 @@ fn deleted_files_give_their_disk_back_though_small_ones_lie_between_them() {
     (0..60).step_by(2).for_each(|number| drop(cluster.run(&["fs", "rm", &format!("/{number}")]).ok()));
     eventually("they have gone", || STORES.iter().all(|it| blob_log_bytes(&cluster, it) < 300_000));
     assert!(kept() == before);
+}
+
+/// Four stores, three of which have `/file`. Nothing reads it unless the test does.
+fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
+    let flags = ["--stores=4", "--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER, flag];
+    let (cluster, bytes) = (Cluster::start(&flags), noise(1, 2 << 20));
+    cluster.put("/file", &bytes);
+    let spot = |store: String| (store.clone(), Spot::find(&cluster, &store, "segment", &bytes[..64]));
+    let copies = replicas(&cluster).into_iter().map(spot).collect();
+    (cluster, bytes, copies)
+}
+
+fn replicas(cluster: &Cluster) -> Vec<String> {
+    let replicas = cluster.status()["partitions"][BULK]["replicas"].as_array().cloned().unwrap_or_default();
+    replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_store_that_was_replaced_keeps_the_last_good_copy_until_the_others_have_it() {
+    let (cluster, bytes, copies) = with_file("--dead-after=5");
+    let good = &copies[2].0;
+    assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
+    cluster.kill(&[good]);
+    eventually("it has been replaced", || {
+        let replicas = replicas(&cluster);
+        replicas.len() == 3 && !replicas.contains(good)
+    });
+    eventually("status says so", || cluster.run(&["status"]).stderr.contains("fetching the bytes"));
+    cluster.heal();
+    assert!(cluster.get("/file") == bytes);
+    eventually("three stores have it intact, and the fourth has nothing", || {
+        let mut stores = cluster.nodes();
+        stores.retain(|store| !files_under(&store.data.join(format!("blob_logs/{BULK}"))).is_empty());
+        let has_it = |store: &Node| Spot::look_for(&cluster, &store.name, "segment", &bytes[..64]).is_some();
+        stores.len() == 3 && stores.iter().all(has_it)
+    });
+}
+
+#[test]
+fn status_names_a_file_that_is_lost_until_it_is_deleted_and_a_drain_still_ends() {
+    let (cluster, _, copies) = with_file("--dead-after=300");
+    cluster.put("/other", &noise(2, 2 << 20));
+    assert!(copies.iter().all(|(_, spot)| spot.damage()));
+    cluster.run(&["node", "drain", &copies[0].0]).ok();
+    let says = |words| cluster.run(&["status"]).stderr.contains(words);
+    eventually("the file is named", || says("no store has the bytes of /file;"));
+    cluster.await_health();
+    assert!(cluster.get("/other") == noise(2, 2 << 20));
+    cluster.run(&["fs", "rm", "/file"]).ok();
+    eventually("it is forgotten", || !says("no store has"));
+}
+
+#[test]
+fn the_scrub_notices_a_segment_that_is_deleted_under_a_running_store() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_OFTEN]);
+    let bytes = noise(1, 2000);
+    cluster.put("/file", &bytes);
+    std::fs::remove_file(Spot::find(&cluster, "store-1", "segment", &bytes).path).unwrap();
+    Spot::find(&cluster, "store-1", "segment", &bytes);
 }

@@ -45,8 +45,9 @@ pub enum Effect {
     /// Unless the store has a newer map, make this one durable, and then give it to
     /// [`ReplicaThread::adopt`](crate::ReplicaThread::adopt) of every replica thread. Start from it after a restart.
     KeepMap(Arc<ClusterMap>),
-    /// When the partition's earlier writes and checkpoints are done, delete its log, its checkpoint and
-    /// its blob log, in that order, and call [`ReplicaThread::discarded`](crate::ReplicaThread::discarded).
+    /// When the partition's earlier writes and checkpoints are done, delete its log and then its checkpoint, and call
+    /// [`ReplicaThread::discarded`](crate::ReplicaThread::discarded). Delete its blob log once no voter lacks bytes, or
+    /// leave it to the next replica here.
     Discard(PartitionId),
     /// The answer to [`ReplicaThread::want_snapshot`](crate::ReplicaThread::want_snapshot).
     Snapshot { token: u64, snapshot: Result<Arc<Database>, Refusal> },

@@ -5,7 +5,8 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
-    Instruments, QUERY_THREADS, Queries, Settings, pressure, replica_thread, sockets, starvation, tidy,
+    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, sockets, starvation,
+    tidy,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, mpsc};
@@ -65,6 +66,7 @@ pub fn serve(
         node.spawn(format!("replicas-{number}"), move |node| replica_thread::run(node, number));
     }
     node.spawn("maps".into(), membership::keep_maps);
+    node.spawn("leftovers".into(), damage::delete_leftovers);
     runtime.spawn(membership::leave_on(terminate, node.clone()));
     runtime.spawn(sockets::accept(node.clone(), listener, acceptor, queries.clone()));
     runtime.spawn(pressure::watch(node.clone()));

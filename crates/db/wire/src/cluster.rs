@@ -343,6 +343,15 @@ pub struct ReplicaStatus {
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
     /// replica: itself, while its blob log may lack bytes that its rows refer to.
     pub behind: Vec<NodeId>,
+    pub lost: Lost,
+}
+
+/// The values that a replica's rows refer to, and whose bytes no store has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lost {
+    pub values: u64,
+    /// The length and the checksum of the first few, by which SQL finds their files.
+    pub some: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

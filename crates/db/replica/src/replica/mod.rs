@@ -22,7 +22,7 @@ use crate::{Checkpoint, Entry, Heading, LogRead, LogState, Mark, PeerMessage, St
 use raft::StateRole;
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaRole, ReplicaStatus};
+use tablestack_wire::cluster::{ClusterMap, FolderId, Lost, ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{NodeId, PartitionId, Refusal};
@@ -221,6 +221,7 @@ impl Replica {
             applied: self.applied(),
             alerts: self.leader.as_ref().map_or_else(Vec::new, |_| self.database.alerts()),
             behind: self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.behind()),
+            lost: Lost::default(),
         }
     }
 

@@ -1,54 +1,58 @@
-//! Finding the extents of the blob log that are live, and mending them from other replicas.
+//! Finding the extents of the blob log that are live, and mending them from other stores.
 
-use crate::disk::{Partition, Span, Stretch, runs};
+use crate::disk::{Gap, Partition, Span, runs};
 use crate::error::{Result, StoreError};
 use crate::node::{Miss, Node};
 use std::iter;
 use std::ops::Range;
+use tablestack_engine::Database;
 use tablestack_replica::Entry;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::{PartitionId, codec};
 
 /// How many rows a replica thread is asked for at a time.
-const STEP_EXTENTS: usize = 1024;
+pub const STEP_EXTENTS: usize = 1024;
 
-/// Copies extents from other replicas, and returns how many none of them gave. Those that a silent replica may have are
-/// left to the refill, which finds them in the tables from entry `index` on.
+/// Copies extents from other stores, and returns the least final reason why any was not copied. Those are left to the
+/// refill, which finds them in the tables from entry `index` on.
 pub fn mend(
     node: &Node,
     partition: PartitionId,
     files: &Partition,
     extents: &[Extent],
     index: u64,
-) -> Result<usize> {
-    let mut lost = 0;
+) -> Result<Option<Miss>> {
+    let news = extents.iter().filter(|&&extent| files.unverified.want(Gap { extent, index })).count();
+    let (mut mended, mut lost, mut worst) = (Vec::new(), 0, None);
     for run in runs(extents.iter().copied()) {
         if run.len() > 1 && copy(node, partition, files, &run)?.is_ok() {
+            mended.extend(run);
             continue;
         }
         for extent in run {
-            let copied = copy(node, partition, files, &[extent])?;
-            lost += usize::from(copied.is_err());
-            if copied == Err(Miss::Unanswered) {
-                files.unverified.add(Stretch { addresses: extent.address..extent.end(), index });
-            }
+            let miss = copy(node, partition, files, &[extent])?.err();
+            mended.extend(miss.is_none().then_some(extent));
+            lost += usize::from(miss == Some(Miss::Denied) && files.unverified.give_up(extent));
+            worst = worst.max(miss);
         }
     }
-    let mended = extents.len() - lost;
     let folder = files.blob_log.folder().display();
-    if mended > 0 {
+    if !mended.is_empty() {
         files.blob_log.sync()?;
-        tracing::warn!("mended {mended} damaged extents in {folder} from other replicas");
+        mended.iter().for_each(|&extent| files.unverified.close(extent));
+        tracing::warn!("mended {} damaged extents in {folder} from other stores", mended.len());
     }
     if lost > 0 {
-        tracing::error!("{lost} extents in {folder} are damaged, and no replica in reach has them");
+        tracing::error!("{lost} extents in {folder} are damaged, and no store has them");
+    } else if news > 0 && worst > Some(Miss::Denied) {
+        tracing::error!("extents in {folder} are damaged, and a store that may have them does not answer");
     }
-    Ok(lost)
+    Ok(worst)
 }
 
-/// Copies a run from a replica that has all of it. The outer error is this store's disk's.
+/// Copies a run from a store that has all of it. The outer error is this store's disk's.
 fn copy(node: &Node, partition: PartitionId, files: &Partition, run: &[Extent]) -> Result<Result<(), Miss>> {
-    let answer = match node.runtime.block_on(node.peers.fetch(partition, run)) {
+    let answer = match node.runtime.block_on(node.peers.seek(partition, run)) {
         Ok(answer) => answer,
         Err(miss) => return Ok(Err(miss)),
     };
@@ -86,10 +90,14 @@ pub fn still_live(node: &Node, partition: PartitionId, mut extents: Vec<Extent>)
         return extents;
     }
     let live = node.inspect(partition, move |_, database| {
-        extents.retain(|extent| database.content.extent_at(extent.address).is_some());
+        extents.retain(|&extent| is_live(database, extent));
         extents
     });
     live.unwrap_or_default()
+}
+
+pub fn is_live(database: &Database, extent: Extent) -> bool {
+    database.content.extent_at(extent.address) == Some(extent)
 }
 
 /// Mends an entry for a follower, whose blobs were read from the blob log and fail their checksum. Released bytes look
@@ -114,7 +122,7 @@ pub fn mend_entry(node: &Node, partition: PartitionId, entry: &mut Entry) -> Res
     if wanted.is_empty() {
         return Ok(());
     }
-    if mend(node, partition, files, &wanted, 0)? > 0 {
+    if mend(node, partition, files, &wanted, 0)?.is_some() {
         return Err(StoreError::damaged(files.blob_log.folder(), "an entry's blobs have changed"));
     }
     entry.blobs = files.blob_log.read(Span { address, len })?.into();

@@ -9,11 +9,14 @@
 //! - A log is replaced by a checkpoint. A follower that needed its entries is sent that.
 //!
 //! Damage is met by a fetch, by a follower's catching up, by the `refill` after a start, or else by the `scrub`.
+//! A replica that is dropped keeps its `leftovers` until nobody needs them for that.
 
 mod extents;
+mod leftovers;
 mod refill;
 mod scrub;
 
 pub use extents::{mend, mend_entry};
+pub use leftovers::delete_leftovers;
 pub use refill::refill;
 pub use scrub::scrub;

@@ -93,6 +93,7 @@ impl Scrub<'_> {
     }
 
     fn check_blob_log(&mut self, partition: PartitionId, files: &Partition) -> Result<()> {
+        files.blob_log.close_segments();
         for step in live_extents(self.node, partition, Address::default()..END) {
             for run in runs(step.into_iter()) {
                 self.check_run(partition, files, &run)?;

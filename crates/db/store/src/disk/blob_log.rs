@@ -10,7 +10,7 @@ use super::IoThrottle;
 use super::direct::DirectWriter;
 use super::listing::list;
 use crate::error::{At, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -67,6 +67,9 @@ pub struct BlobLog {
     /// Set for a bulk partition. The caching of any other blob log is left to the operating system.
     bulk: Option<Bulk>,
     state: Mutex<State>,
+    /// Shared while a segment is opened, and held alone while one is deleted. Or the handle of a deleted file could be
+    /// kept, and later be written to.
+    naming: RwLock<()>,
     /// Held through a sync, so that a second one cannot return before the first has finished.
     syncing: Mutex<()>,
     direct: Mutex<DirectWriter>,
@@ -93,6 +96,7 @@ impl BlobLog {
             folder,
             bulk,
             state: Mutex::default(),
+            naming: RwLock::default(),
             syncing: Mutex::default(),
             direct: Mutex::default(),
         })
@@ -215,12 +219,13 @@ impl BlobLog {
         for (segment, path) in segments {
             while live.next_if(|span| span.address.segment < segment).is_some() {}
             if segment < below.segment && live.peek().is_none_or(|span| span.address.segment > segment) {
-                fs::remove_file(&path).at(&path)?;
-                self.state.lock().settled.remove(&segment);
-                let _closed_outside_the_lock = self.state.lock().open.remove(&segment);
+                self.delete(segment).at(&path)?;
                 continue;
             }
-            let file = self.file(segment, false).at(&path)?;
+            let file = match self.file(segment, false) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                file => file.at(&path)?,
+            };
             let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
             let end = if segment == below.segment { below.offset.into() } else { size };
             let mut dead_from = 0;
@@ -233,11 +238,38 @@ impl BlobLog {
         Ok(())
     }
 
-    /// Deletes every segment.
-    pub fn clear(&self) -> Result<()> {
-        self.segments()?.iter().try_for_each(|(_, path)| fs::remove_file(path).at(path))?;
-        let _closed_outside_the_lock = mem::take(&mut *self.state.lock());
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.segments()?.is_empty())
+    }
+
+    /// Deletes segments for as long as `permit` gives a guard, which is held while one is deleted.
+    pub fn clear<Guard>(&self, permit: impl Fn() -> Option<Guard>) -> Result<()> {
+        for (segment, path) in self.segments()? {
+            let Some(guard) = permit() else { break };
+            let _closed_outside_the_guard = self.delete(segment).at(&path)?;
+            drop(guard);
+        }
         Ok(())
+    }
+
+    /// Has later reads and writes go by name, so that they notice a segment that somebody else has deleted or replaced.
+    pub fn close_segments(&self) {
+        let _closed_outside_the_lock = mem::take(&mut self.state.lock().open);
+    }
+
+    /// Returns the file's handle. Its space is freed when that is closed, which takes long and holds no lock.
+    fn delete(&self, segment: Segment) -> io::Result<Option<File>> {
+        let (path, _naming) = (self.path(segment), self.naming.write());
+        let file = File::open(&path).ok();
+        match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            removed => removed?,
+        }
+        let mut state = self.state.lock();
+        state.settled.remove(&segment);
+        state.unsynced.remove(&segment);
+        state.open.remove(&segment);
+        Ok(file)
     }
 
     /// The segments' files, in order.
@@ -255,7 +287,7 @@ impl BlobLog {
         if let Some(file) = self.state.lock().open.get(&segment) {
             return Ok(file.clone());
         }
-        let path = self.path(segment);
+        let (path, _naming) = (self.path(segment), self.naming.read());
         let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
         if self.is_bulk() {
             // Reading ahead would fill the cache with bytes that nobody counts.

@@ -12,7 +12,7 @@
 //! The modules, from the bottom up:
 //!
 //! - `listing`, `atomic_file`, `throttle` and `direct` are ways to read and write files, and `folder` names the files.
-//! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are yet to be checked.
+//! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are unchecked or missing.
 //! - `packs` and `checkpoints` have the tables.
 //! - `engine_flaws`, `serial`, `copied`, `spares` and `engine_files` adapt raft-engine, and `log` uses it.
 //! - `recovery` opens and checks them all.
@@ -45,4 +45,4 @@ pub use log::Log;
 pub use recovery::{Partition, ReplicaThreadDisk, Verified, tolerate};
 pub use runs::runs;
 pub use throttle::IoThrottle;
-pub use unverified::{Stretch, Unverified};
+pub use unverified::{Gap, Unverified};

@@ -3,7 +3,7 @@
 //! Every byte that a replica will start from is checked first. What is damaged is set aside, and the
 //! replica starts as if from an old or empty disk, which it must assume at every start anyway.
 
-use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Stretch, Unverified};
+use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -104,7 +104,7 @@ impl ReplicaThreadDisk {
     }
 
     /// Answers [`Effect::Discard`](tablestack_replica::Effect::Discard). A crash at any point leaves
-    /// what an old disk might have.
+    /// what an old disk might have. The blob log stays, as [leftovers](crate::damage).
     pub fn discard(&self, id: PartitionId) -> Result<()> {
         let files = &self.partitions[&id];
         let mut verified = files.receiving.lock();
@@ -114,7 +114,7 @@ impl ReplicaThreadDisk {
         }
         files.checkpoints.lock().clear()?;
         files.checkpoint_bytes.store(0, Ordering::Relaxed);
-        files.blob_log.clear()
+        Ok(())
     }
 
     /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog). An entry whose blobs
@@ -154,10 +154,8 @@ impl ReplicaThreadDisk {
             open()
         })?;
         let blob_log = BlobLog::open(folder.blob_log(id), bulk)?;
-        let unverified = Unverified::default();
-        if let Some((mark, _)) = &loaded {
-            unverified.add(Stretch { addresses: Address::default()..mark.blob_log, index: mark.index });
-        }
+        let unverified =
+            Unverified::below(loaded.as_ref().map(|(mark, _)| mark.blob_log).unwrap_or_default());
         let files = Partition {
             blob_log,
             checkpoint_bytes: checkpoints.bytes().into(),

@@ -1,14 +1,20 @@
-//! The part of a blob log whose extents are not known to be on the disk. The [refill](crate::damage) works it off.
+//! What a blob log is not known to have. The [refill](crate::damage) works it off.
 //!
-//! None of this is saved, because every start puts all that its checkpoint covers here.
+//! None of this is saved, because every start reads again all that its checkpoint covers.
 
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::ops::Range;
-use tablestack_wire::content::Address;
+use tablestack_wire::cluster::Lost;
+use tablestack_wire::content::{Address, Extent};
 
-/// The extents that begin at these addresses, in the tables of entry `index` or any later one.
-pub struct Stretch {
-    pub addresses: Range<Address>,
+/// How many lost extents of one partition a status describes.
+const LOST_DESCRIBED: usize = 64;
+
+/// An extent that the disk lacks, and that the tables have from entry `index` on until it is freed.
+#[derive(Clone, Copy)]
+pub struct Gap {
+    pub extent: Extent,
     pub index: u64,
 }
 
@@ -17,41 +23,74 @@ pub struct Unverified(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// It covers all that were added since the last pass began.
-    waiting: Option<Stretch>,
-    is_in_pass: bool,
+    /// The extents that begin here have not been read since the start.
+    unread: Range<Address>,
+    /// Some store may have these.
+    wanted: BTreeMap<Address, Gap>,
+    /// Every store has said that it lacks these.
+    lost: BTreeMap<Address, Gap>,
 }
 
 impl Unverified {
+    pub fn below(end: Address) -> Unverified {
+        Unverified(State { unread: Address::default()..end, ..State::default() }.into())
+    }
+
+    /// Whether every extent is intact or lost.
     pub fn is_empty(&self) -> bool {
         let state = self.0.lock();
-        state.waiting.is_none() && !state.is_in_pass
+        state.unread.is_empty() && state.wanted.is_empty()
     }
 
-    pub fn add(&self, new: Stretch) {
-        let waiting = &mut self.0.lock().waiting;
-        *waiting = Some(match waiting.take() {
-            Some(old) => old.cover(new),
-            None => new,
-        });
+    pub fn unread(&self) -> Range<Address> {
+        self.0.lock().unread.clone()
     }
 
-    /// Gives all that waits to `pass`, which must add again what it could not settle. Only one thread may call this.
-    pub fn work_off<E>(&self, pass: impl FnOnce(Stretch) -> Result<(), E>) -> Result<(), E> {
+    pub fn note_read(&self, below: Address) {
+        self.0.lock().unread.start = below;
+    }
+
+    pub fn lacks(&self, address: Address) -> bool {
+        let state = self.0.lock();
+        state.wanted.contains_key(&address) || state.lost.contains_key(&address)
+    }
+
+    pub fn wanted(&self) -> Vec<Gap> {
+        self.0.lock().wanted.values().copied().collect()
+    }
+
+    pub fn lost(&self) -> Vec<Gap> {
+        self.0.lock().lost.values().copied().collect()
+    }
+
+    pub fn describe_lost(&self) -> Lost {
+        let lost = &self.0.lock().lost;
+        let some = lost.values().take(LOST_DESCRIBED).map(|gap| (gap.extent.len, gap.extent.checksum));
+        Lost { values: lost.len() as u64, some: some.collect() }
+    }
+
+    /// Returns whether it is news. What is lost stays so until it is [closed](Self::close).
+    pub fn want(&self, gap: Gap) -> bool {
+        let (mut state, address) = (self.0.lock(), gap.extent.address);
+        !state.lost.contains_key(&address) && state.wanted.insert(address, gap).is_none()
+    }
+
+    /// Returns whether it is news.
+    pub fn give_up(&self, extent: Extent) -> bool {
         let mut state = self.0.lock();
-        let Some(stretch) = state.waiting.take() else { return Ok(()) };
-        state.is_in_pass = true;
-        drop(state);
-        pass(stretch)?;
-        self.0.lock().is_in_pass = false;
-        Ok(())
+        state.wanted.remove(&extent.address).map(|gap| state.lost.insert(extent.address, gap)).is_some()
     }
-}
 
-impl Stretch {
-    fn cover(self, other: Stretch) -> Stretch {
-        let start = self.addresses.start.min(other.addresses.start);
-        let end = self.addresses.end.max(other.addresses.end);
-        Stretch { addresses: start..end, index: self.index.max(other.index) }
+    /// The extent is on the disk, or nobody needs it any more.
+    pub fn close(&self, extent: Extent) {
+        let mut state = self.0.lock();
+        state.wanted.remove(&extent.address);
+        state.lost.remove(&extent.address);
+    }
+
+    /// Another history may never come to a later entry than `index`.
+    pub fn go_back_to(&self, index: u64) {
+        let State { wanted, lost, .. } = &mut *self.0.lock();
+        wanted.values_mut().chain(lost.values_mut()).for_each(|gap| gap.index = gap.index.min(index));
     }
 }

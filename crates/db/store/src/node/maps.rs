@@ -1,11 +1,13 @@
 //! The map that is durable here, and the newest that waits to become so.
 
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use std::sync::Arc;
 use tablestack_wire::cluster::ClusterMap;
 
 pub struct Maps {
     kept: RwLock<Arc<ClusterMap>>,
+    /// Held while `kept` is replaced. Its readers do not wait for this.
+    replacing: Mutex<()>,
     /// The newest map that waits to be written.
     heard: Mutex<Option<Arc<ClusterMap>>>,
     news: Condvar,
@@ -13,7 +15,12 @@ pub struct Maps {
 
 impl Maps {
     pub fn new(kept: ClusterMap) -> Maps {
-        Maps { kept: RwLock::new(kept.into()), heard: Mutex::default(), news: Condvar::new() }
+        Maps {
+            kept: RwLock::new(kept.into()),
+            replacing: Mutex::default(),
+            heard: Mutex::default(),
+            news: Condvar::new(),
+        }
     }
 
     pub fn kept(&self) -> Arc<ClusterMap> {
@@ -30,7 +37,13 @@ impl Maps {
 
     /// Says that this map is on the disk.
     pub fn keep(&self, map: Arc<ClusterMap>) {
+        let _replacing = self.replacing.lock();
         *self.kept.write() = map;
+    }
+
+    /// If the kept map meets a condition, no other takes its place until the guard is dropped.
+    pub fn hold_if(&self, condition: impl FnOnce(&ClusterMap) -> bool) -> Option<MutexGuard<'_, ()>> {
+        Some(self.replacing.lock()).filter(|_| condition(&self.kept()))
     }
 
     /// Waits for a map that is newer than the one that is kept.

@@ -13,10 +13,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_net::{Connection, Connector, Gate, Service};
+use tablestack_wire::cluster::{Health, StoreStatus};
 use tablestack_wire::content::Extent;
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
 use tablestack_wire::procedure::Answer;
-use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp};
+use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp, codec};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -26,11 +27,13 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const LEFT_ALONE: Duration = Duration::from_secs(10);
 
 /// Why a fetch has brought nothing.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Miss {
-    /// Every other replica has said that it lacks some of the bytes.
+    /// Every other store has said that it lacks some of the bytes.
     Denied,
-    /// A replica that may have them has not said.
+    /// A store that is down, or is no voter, has not said.
+    Absent,
+    /// A voter that is up has not said.
     Unanswered,
 }
 
@@ -78,22 +81,49 @@ impl Peers {
         Ok(connection)
     }
 
-    /// The encoded answer of the first other replica that has all of the extents.
+    /// The encoded answer of the first other voter that has all of the extents.
     pub async fn fetch(&self, partition: PartitionId, extents: &[Extent]) -> Result<Bytes, Miss> {
         let map = self.maps.kept();
-        let replicas = &map.partitions.get(&partition).ok_or(Miss::Unanswered)?.replicas;
-        let ask = Ask::Fetch { partition, extents: extents.to_vec() };
-        let request = Request { id: 0, stamp: Stamp::default(), ask };
+        let voters = &map.partitions.get(&partition).ok_or(Miss::Unanswered)?.replicas;
         let mut miss = Miss::Denied;
-        for &id in replicas.iter().filter(|&&id| id != self.here) {
-            let peer = self.fetched_from.lock().entry(id).or_default().clone();
-            match peer.ask_unless_silent(self, id, &request).await {
+        for &id in voters.iter().filter(|&&id| id != self.here) {
+            match self.ask(id, Ask::Fetch { partition, extents: extents.to_vec() }).await {
                 Some(Ok(answer)) => return Ok(answer),
                 Some(Err(Refusal::NoBytes)) => {}
-                Some(Err(_)) | None => miss = Miss::Unanswered,
+                _ if map.is_removed(id) => {}
+                _ if map.stores[&id].health == Health::Up => miss = Miss::Unanswered,
+                _ => miss = miss.max(Miss::Absent),
             }
         }
         Err(miss)
+    }
+
+    /// Like [`fetch`](Self::fetch), but then asks all other stores too, since any may have had a replica.
+    pub async fn seek(&self, partition: PartitionId, extents: &[Extent]) -> Result<Bytes, Miss> {
+        let map = self.maps.kept();
+        let mut miss = match self.fetch(partition, extents).await {
+            Ok(answer) => return Ok(answer),
+            Err(miss) => miss,
+        };
+        for (id, _) in map.members().filter(|&(id, _)| id != self.here && !map.is_voter(id, partition)) {
+            match self.ask(id, Ask::Fetch { partition, extents: extents.to_vec() }).await {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(Refusal::NoBytes)) => {}
+                _ => miss = miss.max(Miss::Absent),
+            }
+        }
+        // A store that has stopped being a voter meanwhile may have been left out.
+        Err(if self.maps.kept().version == map.version { miss } else { Miss::Unanswered })
+    }
+
+    /// What another store believes, without its map.
+    pub async fn status(&self, of: NodeId) -> Option<StoreStatus> {
+        codec::decode(&self.ask(of, Ask::Status { known_map: u64::MAX }).await?.ok()?).ok()
+    }
+
+    async fn ask(&self, id: NodeId, ask: Ask) -> Option<Answer> {
+        let peer = self.fetched_from.lock().entry(id).or_default().clone();
+        peer.ask_unless_silent(self, id, &Request { id: 0, stamp: Stamp::default(), ask }).await
     }
 }
 

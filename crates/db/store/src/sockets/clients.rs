@@ -148,9 +148,9 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
     }
     replicas.sort_by_key(|replica| replica.partition);
     for replica in &mut replicas {
-        if node.files(replica.partition).is_some_and(|files| !files.unverified.is_empty()) {
-            replica.behind.push(node.settings.node);
-        }
+        let Some(files) = node.files(replica.partition) else { continue };
+        replica.behind.extend((!files.unverified.is_empty()).then_some(node.settings.node));
+        replica.lost = files.unverified.describe_lost();
     }
     let (kept, short_of) = (node.maps.kept(), *node.short_of.lock());
     let (map, map_version) = (kept.news_since(known_map), kept.version);

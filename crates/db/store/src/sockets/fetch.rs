@@ -29,8 +29,8 @@ pub struct Fetcher {
     node: Arc<Node>,
     outbox: Arc<Outbox>,
     reading: Arc<Semaphore>,
-    /// Whether another store is asking. Its fetch is not passed on, and raises no doubt for the scrub, or two stores
-    /// could ask each other for ever.
+    /// Whether another store is asking. It is served from leftovers too. Its fetch is not passed on, and raises no
+    /// doubt about what is known to be missing, or two stores could ask each other for ever.
     for_store: bool,
 }
 
@@ -59,7 +59,8 @@ impl Fetcher {
         }
         let permit = self.reading.clone().acquire_many_owned(cost.clamp(1, READING_BYTES) as u32).await;
         let (node, outbox, for_store) = (self.node.clone(), self.outbox.clone(), self.for_store);
-        if node.files(partition).is_none() || !node.maps.kept().is_voter(node.settings.node, partition) {
+        let may_serve = for_store || node.maps.kept().is_voter(node.settings.node, partition);
+        if node.files(partition).is_none() || !may_serve {
             tokio::spawn(async move {
                 let answer = match cost <= ON_THE_SPOT_BYTES && !for_store {
                     true => node.peers.fetch(partition, &extents).await.ok(),
@@ -77,8 +78,11 @@ impl Fetcher {
                 read.inspect_err(|error| tracing::warn!("{error}")).ok()
             };
             let answer = gather(&extents, read);
-            if let (Err(address), false) = (&answer, for_store) {
-                node.doubt(partition, *address);
+            let is_known = |address| node.files(partition).is_some_and(|it| it.unverified.lacks(address));
+            if let Err(address) = answer
+                && !(for_store && is_known(address))
+            {
+                node.doubt(partition, address);
             }
             respond(&outbox, id, answer.map_err(|_| Refusal::NoBytes));
             drop(permit);

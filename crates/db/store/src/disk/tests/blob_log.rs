@@ -1,6 +1,8 @@
 use super::{bulk, files};
 use crate::disk::{BlobLog, Span};
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use tablestack_wire::content::{Address, Segment};
 
 const LEN: u32 = 100_001;
@@ -70,4 +72,31 @@ fn large_writes_to_a_bulk_blob_log_come_back_whatever_their_alignment() {
         written.extend(bytes);
     }
     assert!(blob_log.read(Span { address: Address::default(), len: address.offset }).unwrap() == written);
+}
+
+/// The reader opens the segment as often as it can, so that some deletion falls between its opening and its keeping.
+#[test]
+fn a_read_that_races_a_deletion_keeps_no_handle_that_would_swallow_a_later_write() {
+    let folder = tempfile::tempdir().unwrap();
+    let (blob_log, done) = (BlobLog::open(folder.path().into(), None).unwrap(), AtomicBool::new(false));
+    let byte = Span { len: 1, ..span(1, 0) };
+    let is_written = |_| {
+        blob_log.close_segments();
+        blob_log.clear(|| Some(())).unwrap();
+        blob_log.write(byte.address, &[1]).unwrap();
+        !blob_log.is_empty().unwrap()
+    };
+    let all_written = thread::scope(|scope| {
+        for _ in 0..2 {
+            scope.spawn(|| {
+                while !done.load(Ordering::Relaxed) {
+                    blob_log.read(byte).unwrap();
+                }
+            });
+        }
+        let all_written = (0..3000).all(is_written);
+        done.store(true, Ordering::Relaxed);
+        all_written
+    });
+    assert!(all_written);
 }

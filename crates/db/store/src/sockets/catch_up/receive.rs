@@ -6,7 +6,7 @@
 use super::stream::{Failure, Piece, Request, Stream};
 use crate::damage;
 use crate::disk::{Partition, Verified};
-use crate::node::{Input, Node, Offer};
+use crate::node::{Input, Miss, Node, Offer};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
@@ -112,6 +112,7 @@ impl Receiver<'_> {
             && unsafe_recoveries == verified.unsafe_recoveries
             && !self.stream.node.is_diverged(partition);
         let from = if holds { verified.below } else { Address::default() };
+        self.files.unverified.go_back_to(index);
         for batch in batches(database.content.extents_from(from)) {
             self.receive_extents(self.files.blob_log.missing(&batch)?)?;
             let below = batch[batch.len() - 1].end();
@@ -135,7 +136,12 @@ impl Receiver<'_> {
                 Piece::End => break,
             }
         }
-        damage::mend(self.stream.node, self.mark.partition, self.files, &lacking, self.mark.index)?;
+        let (node, Mark { partition, index, .. }) = (self.stream.node, &self.mark);
+        let miss = damage::mend(node, *partition, self.files, &lacking, *index)?;
+        // A move must not end while the store that is left may have more. Nobody waits for a learner but the move.
+        if miss == Some(Miss::Unanswered) && !node.maps.kept().is_voter(node.settings.node, *partition) {
+            return Err(Failure::Stream("it lacks bytes, and a voter that may have them is silent".into()));
+        }
         Ok(())
     }
 }
