@@ -136,7 +136,9 @@ impl Mailbox {
             match self.open(messages).await {
                 Ok(letters) => return Ok(Delivery { version, state, letters, waiting }),
                 // Another receiver may have consumed them meanwhile, which frees their bytes.
-                Err(Error::Refused(Refusal::NoBytes)) if unreadable_version != Some(version) => {
+                Err(Error::Refused(Refusal::NoBytes) | Error::ProbablyFreed { .. })
+                    if unreadable_version != Some(version) =>
+                {
                     unreadable_version = Some(version);
                 }
                 Err(error) => return Err(error),

@@ -34,6 +34,12 @@ impl Survey {
             let advice = "remove jobs or files, or add stores";
             Some(format!("{} is short of {}, so new work is refused; {advice}", store.node, store.short_of?))
         });
+        let declining = self.map.members().filter_map(|(node, store)| {
+            let (name, count) = (&store.name, self.map.declined_by(node).len());
+            (count > 0).then(|| {
+                format!("{name} has no disk for a replica of {count} partitions, so those do not move there")
+            })
+        });
         let lacking = self.map.partitions.values().filter(|it| self.map.lacks_copies(it)).count();
         let (all, copies) = (self.partitions.len(), self.map.copies);
         let few = format!(
@@ -43,7 +49,12 @@ impl Survey {
             self.set_aside.iter().map(|it| format!("worker {} is set aside: {}", it.worker, it.why));
         let alerts = self.alerts.iter().map(|it| format!("{} ({}): {}", it.subject, it.kind, it.detail));
         let lost = self.partitions.iter().filter_map(PartitionView::warning_of_loss);
-        lost.chain(full).chain(set_aside).chain(alerts).chain((lacking > 0).then_some(few)).collect()
+        lost.chain(full)
+            .chain(declining)
+            .chain(set_aside)
+            .chain(alerts)
+            .chain((lacking > 0).then_some(few))
+            .collect()
     }
 
     /// A line for each reason why partitions are stuck.

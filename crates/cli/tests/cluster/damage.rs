@@ -181,3 +181,19 @@ fn the_scrub_mends_logs_and_checkpoints() {
         check_files(&cluster, 1);
     }
 }
+
+#[test]
+fn the_scrub_mends_the_small_files_without_which_a_start_sets_everything_aside() {
+    let cluster = Cluster::start(&[SCRUB_OFTEN, "--workers=0"]);
+    put_files(&cluster, 0);
+    let names = ["identity", "map", "logs/0/salt"];
+    let paths = STORES.map(|store| names.map(|name| cluster.node(store).data.join(name))).concat();
+    for path in &paths {
+        fs::write(path, b"rotten").unwrap();
+    }
+    eventually("all are mended", || paths.iter().all(|path| fs::read(path).unwrap() != b"rotten"));
+    cluster.kill_all();
+    cluster.heal();
+    check_files(&cluster, 1);
+    assert!(STORES.iter().all(|store| !cluster.node(store).data.join("damaged").exists()));
+}

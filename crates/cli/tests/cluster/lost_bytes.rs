@@ -35,7 +35,13 @@ fn a_file_that_is_lost_everywhere_takes_no_other_with_it() {
 
 #[test]
 fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
-    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_OFTEN]);
+    let cluster = Cluster::start(&[
+        "--partitions=1",
+        "--workers=0",
+        ONE_BULK_PARTITION,
+        SCRUB_OFTEN,
+        "--election-timeout=10",
+    ]);
     let body = noise(1, 65_536);
     cluster.with_client(async |client| {
         let mailbox = client.mailbox("in");

@@ -6,6 +6,7 @@ mod damage;
 mod driving;
 mod extremes;
 mod files;
+mod full_disks;
 mod harness;
 mod jobs;
 mod lost_bytes;

@@ -12,10 +12,13 @@ use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::{Path, Refusal, refusals};
+use tokio::time::{Instant, sleep};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// How long a failed read may spend on finding out whether its file has changed or is damaged.
 const INQUIRY: Duration = Duration::from_secs(3);
+/// The pause while the only replica that may have the bytes is away.
+const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 refusals! {
     /// Why no replica has the bytes of a file that was opened.
@@ -79,14 +82,33 @@ impl File {
         let (start, end) = (range.start, range.end.min(self.size()));
         let blocks = if start < end { start / BLOCK..end.div_ceil(BLOCK) } else { 0..0 };
         let piece = move |block: u64| async move {
-            let bytes = match self.block(block).await {
-                Ok(bytes) => bytes,
-                Err(error) => return Err(self.explain(error).await),
-            };
+            let bytes = self.block_or_why_not(block).await?;
             let offset = block * BLOCK;
             Ok(bytes.slice(start.saturating_sub(offset) as usize..(end - offset).min(BLOCK) as usize))
         };
         stream::iter(blocks).map(piece).buffered(WINDOW)
+    }
+
+    /// Looks at the path if the bytes seem to be gone. Other errors are passed on: they say nothing about the bytes, and a
+    /// file that is gone from its path may only have been moved.
+    async fn block_or_why_not(&self, block: u64) -> Result<Bytes> {
+        let started = Instant::now();
+        loop {
+            match self.block(block).await {
+                Err(Error::Refused(Refusal::NoBytes)) => {
+                    self.require_unchanged(INQUIRY).await?;
+                    return Err(Error::refused(Unreadable::Damaged(self.path.clone())));
+                }
+                Err(Error::ProbablyFreed { .. }) if started.elapsed() < self.client.timeout() => {
+                    self.require_unchanged(
+                        self.client.timeout().saturating_sub(started.elapsed()).max(INQUIRY),
+                    )
+                    .await?;
+                    sleep(ASK_AGAIN).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn block(&self, block: u64) -> Result<Bytes> {
@@ -100,18 +122,11 @@ impl File {
         }
     }
 
-    /// Turns `NoBytes` into "changed" or "damaged", by looking at what the path holds now. Other errors are passed
-    /// on: they say nothing about the bytes, and a file that is gone from its path may only have been moved.
-    async fn explain(&self, error: Error) -> Error {
-        if !matches!(error, Error::Refused(Refusal::NoBytes)) {
-            return error;
-        }
-        match self.client.with_timeout(INQUIRY).files().stat(&self.path).await {
-            Ok(node) if node.content.as_ref() == Some(&self.content) => {
-                Error::refused(Unreadable::Damaged(self.path.clone()))
-            }
-            Err(outage) if outage.named::<FileError>().is_none() => outage,
-            _ => Error::refused(Unreadable::Changed(self.path.clone())),
+    async fn require_unchanged(&self, patience: Duration) -> Result<()> {
+        match self.client.with_timeout(patience).files().stat(&self.path).await {
+            Ok(node) if node.content.as_ref() == Some(&self.content) => Ok(()),
+            Err(outage) if outage.named::<FileError>().is_none() => Err(outage),
+            _ => Err(Error::refused(Unreadable::Changed(self.path.clone()))),
         }
     }
 }

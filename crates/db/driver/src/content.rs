@@ -12,12 +12,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt};
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::{
     BeginUpload, Extent, LocateBlocks, NewContent, PutBlock, Striped, TouchUploads,
 };
 use tablestack_wire::limits::{BLOCK_BYTES, CALL_BYTES, MAX_STRIPES, PAGE_ROWS, TICK, UPLOAD_TICKS};
+use tablestack_wire::procedure::Call;
 use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, codec};
 
 /// Each stripe costs every reader a lookup, so an upload gets one more only for this many more blocks.
@@ -62,6 +65,9 @@ pub struct Uploads {
     driver: Driver,
     partition: PartitionId,
     begun: Arc<Mutex<Vec<UploadId>>>,
+    saved_bytes: AtomicU64,
+    /// Until so many bytes are saved, full stores are waited for without end.
+    patient_bytes: u64,
     _toucher: Owned,
 }
 
@@ -69,7 +75,30 @@ impl Uploads {
     pub fn new(driver: &Driver, partition: PartitionId) -> Uploads {
         let begun = Arc::<Mutex<Vec<UploadId>>>::default();
         let toucher = Owned::spawn(keep_touching(driver.clone(), partition, begun.clone()));
-        Uploads { driver: driver.clone(), partition, begun, _toucher: toucher }
+        Uploads {
+            driver: driver.clone(),
+            partition,
+            begun,
+            saved_bytes: 0.into(),
+            patient_bytes: 0,
+            _toucher: toucher,
+        }
+    }
+
+    /// Has the first `bytes` wait for room, however long that takes. Uploads that hold more may themselves be what fills
+    /// the stores, and must give up for there to be room.
+    pub fn waiting_for_room(self, bytes: u64) -> Uploads {
+        Uploads { patient_bytes: bytes, ..self }
+    }
+
+    async fn call<C: Call + Clone>(&self, partition: PartitionId, call: C, blob: Bytes) -> Result<C::Output> {
+        loop {
+            match self.driver.call_with(partition, call.clone(), blob.clone()).await {
+                Err(Error::Refused(Refusal::Full(_)))
+                    if self.saved_bytes.load(Relaxed) < self.patient_bytes => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Saves `blocks`, all but the last of which have [`BLOCK_BYTES`], with up to `window` in flight.
@@ -82,7 +111,7 @@ impl Uploads {
     ) -> Result<NewContent> {
         let stripes = &self.choose_stripes(expected_size)?;
         let begin = BeginUpload { stripes: stripes.clone() };
-        let upload = self.driver.call(self.partition, begin).await.map_err(Error::harmless)?;
+        let upload = self.call(self.partition, begin, Bytes::new()).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
         let put = |(block, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
@@ -90,8 +119,9 @@ impl Uploads {
             let call = PutBlock { upload, block: block as u64, checksum };
             let (stripe, throttle) = (stripes[block % stripes.len()], self.driver.throttle());
             let _counted = throttle.unsaved.count(stripe, bytes.len());
-            self.driver.call_with(stripe, call, bytes).await?;
+            self.call(stripe, call, bytes).await?;
             throttle.saved(size as usize);
+            self.saved_bytes.fetch_add(size, Relaxed);
             Ok::<_, Error>(size)
         };
         let saved = blocks.enumerate().map(put).buffer_unordered(window);

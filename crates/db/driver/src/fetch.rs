@@ -69,7 +69,10 @@ impl Driver {
             doubtful += u32::from(misses.not_there > replicas.len() / 2);
             // A silent replica is waited out only once.
             let rounds = if started.elapsed() < HEAD_START * LOST_AFTER { DOUBTFUL_ROUNDS } else { 1 };
-            if doubtful >= rounds || started.elapsed() >= self.timeout() {
+            if doubtful >= rounds {
+                return Err(Error::ProbablyFreed { partition, cause });
+            }
+            if started.elapsed() >= self.timeout() {
                 return Err(Error::Unavailable { partition, cause });
             }
             sleep(backoff.next(self.random())).await;

@@ -36,8 +36,8 @@ pub enum Effect {
     /// [`ReplicaThread::checkpoint_received`](crate::ReplicaThread::checkpoint_received). The sending host calls
     /// [`ReplicaThread::checkpoint_sent`](crate::ReplicaThread::checkpoint_sent), also if it fails or stalls.
     ///
-    /// The checkpoint is the one that was written last. Until it has been sent, no other is written and no blob log is
-    /// released, unless the log outgrows [`Config::kept_log_bytes`](crate::Config).
+    /// The checkpoint is the one that was written last. Another may be written before it has been sent, and extents
+    /// that were freed in between may be released. Those are left out.
     SendCheckpoint { to: NodeId, checkpoint: Checkpoint },
     /// On another thread, [make](DeltaJob::make) a delta and send it, over a connection on which it holds up no other
     /// message. Then call [`ReplicaThread::delta_sent`](crate::ReplicaThread::delta_sent).

@@ -10,7 +10,7 @@
 use crate::context::Context;
 use crate::peer::Says;
 use crate::{Effect, Heading};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::cluster::ClusterMap;
@@ -27,6 +27,8 @@ pub(crate) struct Gossip {
     spoke_at: Duration,
     /// The last store to which the map was sent for want of a roll call.
     shown: NodeId,
+    /// The partitions of which this store has no room for a new replica.
+    pub declined: BTreeSet<PartitionId>,
 }
 
 impl Gossip {
@@ -68,6 +70,9 @@ impl Gossip {
         }
         self.spoke_at = cx.now;
         cx.send_to_map(Says::Alive);
+        if self.declined != cx.map.declined_by(cx.node) {
+            cx.send_to_map(Says::Declined(self.declined.clone()));
+        }
         if cx.since(self.roll_called_at) > cx.config.silent_after {
             let others = || cx.map.members().map(|(node, _)| node).filter(|&node| node != cx.node);
             let next = others().find(|&node| node > self.shown).or(others().next());

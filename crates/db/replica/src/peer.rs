@@ -7,6 +7,7 @@ use crate::{Entry, Mark, Shortage};
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::Room;
@@ -73,6 +74,8 @@ pub(crate) enum Says {
     RollCall(Option<Arc<ClusterMap>>),
     /// To the map partition: the sender is alive.
     Alive,
+    /// To the map partition, while the map says otherwise: the sender has no room for a new replica of these.
+    Declined(BTreeSet<PartitionId>),
     /// To the map partition: how far a partition's move has got.
     Moved(MoveReport),
     /// Carries the sender's time, which comes back at once in an `Echo`.

@@ -20,6 +20,12 @@ pub struct Shortage {
     pub node: NodeId,
 }
 
+impl Shortage {
+    pub fn is_of_disk(self) -> bool {
+        self.of == Resource::Disk
+    }
+}
+
 impl fmt::Display for Shortage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let state = match self.of {

@@ -67,6 +67,12 @@ impl StoreError {
     }
 }
 
+/// Whether a read has met a bad sector. Some file systems give the same for a wrong checksum of their own.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::NODATA))
+}
+
 /// Says where a disk operation failed.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T>;

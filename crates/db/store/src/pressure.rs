@@ -1,13 +1,16 @@
 //! Watches memory and disk, so that a store refuses new work before it runs out of either.
 
 use crate::Settings;
+use crate::disk::ReplicaThreadDisk;
 use crate::machine::{free_disk, resident_memory};
 use crate::node::{Input, Node};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tablestack_engine::Room;
 use tablestack_replica::Shortage;
+use tablestack_wire::PartitionId;
 use tablestack_wire::cluster::Resource;
 use tablestack_wire::limits::MIN_ROOM_BYTES;
 
@@ -35,8 +38,9 @@ pub async fn watch(node: Arc<Node>) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PURGE_KIB);
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let (mut before, mut room_before, mut purged_at) = (None, None, Instant::now());
+    let mut declined_before = BTreeSet::new();
     loop {
-        let now = shortage(&node.settings, reserve(&node), before);
+        let now = shortage(&node.settings, reserve(&node), spare_disk(&node), before);
         if now != before {
             match now {
                 Some(now @ Shortage { severe: true, .. }) => tracing::warn!("starting no work: {now}"),
@@ -55,6 +59,11 @@ pub async fn watch(node: Arc<Node>) {
         let room = room(&node.settings, now);
         if room_before.replace(room) != Some(room) {
             node.inboxes().for_each(|inbox| inbox.push(Input::Room(room)));
+        }
+        let declined = declined(&node, now);
+        if declined != declined_before {
+            node.inbox_of(PartitionId::MAP).push(Input::Declined(declined.clone()));
+            declined_before = declined;
         }
         tokio::time::sleep(INTERVAL).await;
     }
@@ -75,23 +84,48 @@ fn room(settings: &Settings, shortage: Option<Shortage>) -> Room {
     Room {
         now: (left / 2 / step).max(1) * step,
         assured: settings.memory_limit / ASSURED_DIVISOR,
-        disk_is_short: shortage.is_some_and(|shortage| shortage.of == Resource::Disk),
+        disk_is_short: shortage.is_some_and(Shortage::is_of_disk),
     }
 }
 
 /// The memory to keep free for receiving a checkpoint, which a replica holds beside its old tables. There is room above
 /// the limit for a small checkpoint, so this is zero unless a store has few partitions.
 fn reserve(node: &Node) -> u64 {
-    let partitions = node
-        .replica_threads
-        .iter()
-        .filter_map(|port| port.disk.get())
-        .flat_map(|disk| disk.partitions.values());
-    let largest = partitions.map(|files| files.checkpoint_bytes.load(Ordering::Relaxed)).max().unwrap_or(0);
+    let largest = largest_checkpoints(node).max().unwrap_or(0);
     largest.saturating_sub((node.settings.memory_limit as f64 * SMALL_CHECKPOINT) as u64)
 }
 
-fn shortage(settings: &Settings, reserve: u64, before: Option<Shortage>) -> Option<Shortage> {
+/// The free disk, less what checkpoints may need. Each replica thread writes one at a time, beside the old one. After a
+/// deletion that can be all of its pages, and nothing is given back until it is done.
+pub fn spare_disk(node: &Node) -> Option<u64> {
+    Some(free_disk(&node.settings.data)?.saturating_sub(largest_checkpoints(node).sum()))
+}
+
+/// The size of each replica thread's largest checkpoint.
+fn largest_checkpoints(node: &Node) -> impl Iterator<Item = u64> {
+    let largest = |disk: &ReplicaThreadDisk| {
+        disk.partitions.values().map(|files| files.checkpoint_bytes.load(Ordering::Relaxed)).max()
+    };
+    node.replica_threads.iter().filter_map(|port| port.disk.get()).filter_map(largest)
+}
+
+/// The partitions of which this store has no room for a new replica.
+fn declined(node: &Node, shortage: Option<Shortage>) -> BTreeSet<PartitionId> {
+    let (map, here) = (node.maps.kept(), node.settings.node);
+    if !shortage.is_some_and(Shortage::is_of_disk) {
+        return node.space.declined();
+    }
+    // Giving up a learner may end the shortage, and its move would bring it back.
+    map.held_by(here).filter(|&id| !map.is_voter(here, id)).for_each(|id| node.space.decline(id));
+    map.partitions.keys().copied().filter(|&id| !map.is_voter(here, id)).collect()
+}
+
+fn shortage(
+    settings: &Settings,
+    reserve: u64,
+    spare_disk: Option<u64>,
+    before: Option<Shortage>,
+) -> Option<Shortage> {
     let Settings { node, memory_limit, disk_reserve, .. } = *settings;
     let judge = |of, excess: f64, severe_excess: f64| {
         let was = |severe| before.is_some_and(|before| before.of == of && before.severe >= severe);
@@ -99,7 +133,7 @@ fn shortage(settings: &Settings, reserve: u64, before: Option<Shortage>) -> Opti
         beyond(0.0, false).then(|| Shortage { severe: beyond(severe_excess, true), of, node })
     };
     let memory = resident_memory().map(|used| (used + reserve) as f64 / memory_limit as f64 - 1.0);
-    let disk = free_disk(&settings.data).map(|free| 1.0 - free as f64 / disk_reserve as f64);
+    let disk = spare_disk.map(|free| 1.0 - free as f64 / disk_reserve as f64);
     let memory = memory.and_then(|excess| judge(Resource::Memory, excess, SEVERE_MEMORY));
     memory.max(disk.and_then(|excess| judge(Resource::Disk, excess, SEVERE_DISK)))
 }

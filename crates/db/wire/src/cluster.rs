@@ -75,6 +75,8 @@ pub struct Partition {
     /// Whether a leader has [reported](crate::membership::MoveReport) on this configuration.
     pub settled: bool,
     pub moving: Option<Move>,
+    /// The stores that have said that they have no room for a new replica of it.
+    pub too_full: BTreeSet<NodeId>,
     /// How many [unsafe recoveries](ClusterMap::abandon) have let it go on without its majority.
     pub unsafe_recoveries: u32,
     /// It has had an unsafe recovery and has not settled since, so its replicas go on with whatever they have.
@@ -155,6 +157,7 @@ impl Partition {
             configuration: 0,
             settled: true,
             moving: None,
+            too_full: BTreeSet::new(),
             unsafe_recoveries: 0,
             accepts_loss: false,
         }
@@ -265,6 +268,18 @@ impl ClusterMap {
 
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = PartitionId> + '_ {
         self.partitions.iter().filter(move |(_, partition)| partition.is_on(node)).map(|(&id, _)| id)
+    }
+
+    /// The partitions for which a store has said that it has no room.
+    pub fn declined_by(&self, node: NodeId) -> BTreeSet<PartitionId> {
+        self.partitions.iter().filter(|(_, it)| it.too_full.contains(&node)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn set_declined(&mut self, node: NodeId, declined: &BTreeSet<PartitionId>) {
+        for (id, partition) in &mut self.partitions {
+            partition.too_full.remove(&node);
+            partition.too_full.extend(declined.contains(id).then_some(node));
+        }
     }
 
     /// Whether a partition has fewer voters than the cluster keeps, as it has after an unsafe recovery.

@@ -13,6 +13,8 @@ pub struct TendMap {
     /// [imposed](crate::frames::Ask::Impose).
     pub imposed: Option<ClusterMap>,
     pub health: Vec<(NodeId, Health)>,
+    /// Stores, each with all the partitions of which it has no room for a new replica.
+    pub declined: Vec<(NodeId, BTreeSet<PartitionId>)>,
     pub reports: Vec<MoveReport>,
 }
 

@@ -112,7 +112,7 @@ impl ClusterMap {
     fn drop_hopeless(&mut self, id: PartitionId) {
         let mut partition = self.partitions[&id].clone();
         let is_removed = |node| self.stores.get(&node).is_none_or(|it| it.state == StoreState::Removed);
-        if partition.learner().is_some_and(|learner| !self.takes_replicas(learner)) {
+        if partition.learner().is_some_and(|learner| !self.takes(learner, &partition)) {
             partition.moving = None;
             // The learner's store will drop its replica, so no report on that replica may count for a later move.
             partition.begin_configuration();
@@ -179,6 +179,10 @@ impl ClusterMap {
 
     fn is_up(&self, node: NodeId) -> bool {
         self.stores.get(&node).is_some_and(|it| it.health == Health::Up && it.state != StoreState::Removed)
+    }
+
+    fn takes(&self, node: NodeId, partition: &Partition) -> bool {
+        self.takes_replicas(node) && !partition.too_full.contains(&node)
     }
 
     fn takes_replicas(&self, node: NodeId) -> bool {
@@ -256,7 +260,8 @@ impl<'a> Planner<'a> {
     /// twice.
     fn best_place(&self, partition: &Partition, from: Option<NodeId>) -> Option<NodeId> {
         let stores = self.map.stores.keys().copied();
-        let free = stores.filter(|node| self.map.takes_replicas(*node) && !partition.replicas.contains(node));
+        let free =
+            stores.filter(|node| self.map.takes(*node, partition) && !partition.replicas.contains(node));
         free.min_by_key(|&to| {
             (self.crowding(partition, from, to), self.load(partition, to), self.receiving.get(&to).copied())
         })

@@ -358,7 +358,9 @@ impl<T> From<tablestack_client::Result<T>> for Answer<T> {
         let refusal = match result {
             Ok(value) => return Answer::Done(value),
             Err(Error::Refused(refusal)) => refusal,
-            Err(Error::Unavailable { .. } | Error::Unreachable { .. }) => return Answer::Unavailable,
+            Err(Error::Unavailable { .. } | Error::ProbablyFreed { .. } | Error::Unreachable { .. }) => {
+                return Answer::Unavailable;
+            }
             Err(Error::OutcomeUnknown { .. }) => return Answer::Unknown,
             Err(other) => return Answer::Broken(other.to_string()),
         };

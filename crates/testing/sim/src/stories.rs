@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_client::files::WriteOptions;
+use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Error};
 use tablestack_engine::Database;
@@ -94,6 +94,35 @@ fn a_read_that_cannot_tell_why_its_bytes_are_gone_blames_the_outage() {
         sim.world().network.cut(&pairs);
         let error = file.read(0..5).await.unwrap_err();
         assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    });
+}
+
+#[test]
+fn a_file_that_is_deleted_under_a_reader_is_called_so_though_a_store_is_down() {
+    tell(async |sim, client| {
+        let (files, path) = (client.files(), write_file(&client, "/file").await);
+        let file = files.open(&path).await.unwrap();
+        files.delete(&path, false).await.unwrap();
+        sim.world().crash(NodeId(3), true);
+        sleep(Duration::from_secs(15)).await;
+        let error = file.read(0..5).await.unwrap_err();
+        assert!(error.is(Unreadable::Changed(path)), "{error}");
+    });
+}
+
+#[test]
+fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
+    tell(async |sim, client| {
+        let _workers = Workers::start(sim);
+        let line = br#"{"id":"t","sim":{"sleep_ms":5000,"writes":[{"path":"/out","bytes":100000}]}}"#;
+        let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
+        let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
+        sim.world().store(shortage.node).set_shortage(Some(shortage));
+        sleep(Duration::from_secs(60)).await;
+        assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
+        sim.world().store(shortage.node).set_shortage(None);
+        client.jobs().wait(&job, |_| {}).await.unwrap();
+        assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, 1);
     });
 }
 

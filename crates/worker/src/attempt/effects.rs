@@ -238,7 +238,8 @@ impl Attempt {
         blocks: impl Stream<Item = tablestack_client::Result<Bytes>>,
     ) -> Result<NewContent, AttemptError> {
         let _admitted = self.workshop.client.throttle().admit(size.min(WINDOW_BYTES) as usize).await;
-        let begin = || Box::new(Uploads::new(&self.workshop.client, self.partition));
+        let begin =
+            || Box::new(Uploads::new(&self.workshop.client, self.partition).waiting_for_room(WINDOW_BYTES));
         let uploads = self.draft.uploads.get_or_insert_with(begin);
         let blocks = blocks.inspect_ok(|block| self.draft.uploaded += block.len() as u64);
         match uploads.write(blocks, Some(size), WINDOW).await {
@@ -250,8 +251,8 @@ impl Attempt {
         }
     }
 
-    /// Whether to blame this task for stores that are full. An attempt that finds them full from the start is given
-    /// back at no cost. One that has uploaded more than a window may itself have used up the room, and would do so
+    /// Whether to blame this task for stores that are full. An attempt that finds them full from the start
+    /// waits. One that has uploaded more than a window may itself have used up the room, and would do so
     /// again on every retry.
     fn has_filled_the_stores(&self) -> bool {
         self.draft.uploaded > WINDOW_BYTES && self.assignment.attempt > FREE_ATTEMPTS_AT_FILLING

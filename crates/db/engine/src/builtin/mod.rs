@@ -96,6 +96,7 @@ impl Run<Builtin> for TendMap {
         for (node, health) in self.health {
             map.stores.entry(node).and_modify(|store| store.health = health);
         }
+        self.declined.iter().for_each(|(node, declined)| map.set_declined(*node, declined));
         self.reports.into_iter().for_each(|report| _ = map.advance(report));
         txn.commit_map(map);
         Ok(())

@@ -236,13 +236,17 @@ impl Followers {
         alive.map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)
     }
 
-    /// The followers that need a checkpoint, because the entries that they lack are gone, or they have diverged.
+    /// The followers that need a checkpoint, because the entries that they lack are gone, or they have no disk for
+    /// those, or they have diverged.
     pub fn stranded(&self, cx: &Context, raft: &Raft) -> Vec<NodeId> {
         let first = raft.raft_log.first_index();
         let is_stranded = |node: NodeId| raft.prs().get(node.0.into()).is_some_and(|at| at.next_idx < first);
+        let lacks_disk = |it: &Follower| {
+            it.votes && it.is_behind && it.standing.shortage.is_some_and(Shortage::is_of_disk)
+        };
         let waiting = self.all.iter().filter(|(_, it)| it.is_alive(cx) && cx.now >= it.installing_until);
         waiting
-            .filter(|&(&node, it)| it.standing.diverged || is_stranded(node))
+            .filter(|&(&node, it)| it.standing.diverged || is_stranded(node) || lacks_disk(it))
             .map(|(&node, _)| node)
             .collect()
     }

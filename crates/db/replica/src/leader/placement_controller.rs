@@ -22,6 +22,7 @@ const ABSENT_CALLED_AT_ONCE: usize = 8;
 pub(crate) struct PlacementController {
     silence: BTreeMap<NodeId, Duration>,
     reports: BTreeMap<PartitionId, MoveReport>,
+    declined: BTreeMap<NodeId, BTreeSet<PartitionId>>,
     /// The last version of the map that was sent to all stores.
     announced: u64,
     called_at: Duration,
@@ -42,6 +43,10 @@ impl PlacementController {
         self.connected.remove(&node);
     }
 
+    pub fn on_declined(&mut self, node: NodeId, partitions: BTreeSet<PartitionId>) {
+        self.declined.insert(node, partitions);
+    }
+
     pub fn on_report(&mut self, report: MoveReport) {
         self.reports.insert(report.partition, report);
     }
@@ -54,12 +59,15 @@ impl PlacementController {
         }
         self.call_absent(cx);
         let map = database.map();
+        self.declined.retain(|&node, declined| *declined != map.declined_by(node));
         let news = TendMap {
+            declined: mem::take(&mut self.declined).into_iter().collect(),
             imposed: (cx.map.version > map.version).then(|| ClusterMap::clone(&cx.map)),
             health: self.changes_of_health(cx, map),
             reports: self.reports_that_advance(map),
         };
-        (news.imposed.is_some() || !news.health.is_empty() || !news.reports.is_empty()).then_some(news)
+        let of_stores = !news.health.is_empty() || !news.declined.is_empty();
+        (news.imposed.is_some() || of_stores || !news.reports.is_empty()).then_some(news)
     }
 
     fn call_roll(&mut self, cx: &mut Context) {

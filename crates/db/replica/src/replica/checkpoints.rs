@@ -176,8 +176,11 @@ impl Replica {
         let (config, checkpoints) = (&cx.config, &self.checkpoints);
         let Checkpoints { stretch, latest, .. } = *checkpoints;
         let logged = checkpoints.logged - latest.logged;
+        // Only a checkpoint gives back what has been deleted.
+        let quiet_since = checkpoints.busy_at.map(|at| if cx.shortage.is_some() { latest.at } else { at });
+        let may_free = quiet_since.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(stretch));
         if !checkpoints.sending.is_empty() {
-            return logged > checkpoints.kept_log_bytes(cx);
+            return may_free || logged > checkpoints.kept_log_bytes(cx);
         }
         // Bulk partitions are exempt: their entries take no time to run, and a follower that needs a checkpoint must be
         // sent every block.
@@ -185,14 +188,12 @@ impl Replica {
             && logged > config.checkpoint_bytes / BUSY_DIVISOR
             && self.database.stamp().time.since(checkpoints.saved_until)
                 > config.checkpoint_busy.mul_f64(stretch);
-        // Only a checkpoint gives back what has been deleted.
-        let quiet_since = checkpoints.busy_at.map(|at| if cx.shortage.is_some() { latest.at } else { at });
         is_slow_to_run
             || checkpoints.hastened
             || latest.index < checkpoints.damaged
             || logged as f64 > config.checkpoint_bytes as f64 * stretch
             || logged > 0 && cx.since(latest.at) > config.checkpoint_interval.mul_f64(stretch)
-            || quiet_since.is_some_and(|at| cx.since(at) > config.checkpoint_idle.mul_f64(stretch))
+            || may_free
             || !self.stranded_followers(cx).is_empty()
     }
 

@@ -9,13 +9,16 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::log::Position;
 use crate::peer::{self, Kind, RaftMessage, Readiness, Says, Standing};
-use crate::{Effect, Entry, Write};
+use crate::{Effect, Entry, Shortage, Write};
 use raft::StateRole;
 use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 use tablestack_wire::NodeId;
 use tablestack_wire::planted::Bug;
+
+/// An append with fewer bytes of committed blobs is taken in spite of a shortage. Its follower is only a little slow.
+const OLD_BLOBS_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -85,6 +88,7 @@ impl Replica {
                 self.recovery.may_elect(Position { term: message.log_term, index: message.index })
             }
             Kind::PreVote | Kind::Vote => message.to_incarnation == Some(cx.incarnation(self.partition)),
+            Kind::Append if self.has_no_disk_for(cx, message) => false,
             // A dropped append is sent again, by which time a slow disk may have caught up.
             Kind::Append => self.writes.bytes <= 2 * cx.config.follower_window_bytes,
             // The leader may remember a log that this disk no longer has, and Raft commits what a
@@ -108,6 +112,16 @@ impl Replica {
                 false
             }
         }
+    }
+
+    /// A store that is short of disk takes no entries as a learner, and no old blobs as a voter. Those may have been
+    /// deleted since, and nothing has made sure that they fit. The leader sends a checkpoint instead.
+    fn has_no_disk_for(&self, cx: &Context, append: &RaftMessage) -> bool {
+        if append.entries.is_empty() || !cx.shortage.is_some_and(Shortage::is_of_disk) {
+            return false;
+        }
+        let old = append.entries.iter().filter(|entry| entry.index <= append.commit);
+        !self.is_voter(cx.node) || old.map(|entry| entry.blobs.len()).sum::<usize>() >= OLD_BLOBS_BYTES
     }
 
     /// Follows up on whatever Raft has just done: a change of role, and messages.

@@ -143,6 +143,7 @@ impl Replica {
                 self.on_stream(cx, Route { node: origin.unwrap_or(from), via: origin.map(|_| from) }, news);
             }
             (Says::Alive, Some(leader)) => leader.placement_controller.on_heartbeat(from),
+            (Says::Declined(ids), Some(leader)) => leader.placement_controller.on_declined(from, ids),
             (Says::Moved(report), Some(leader)) => leader.placement_controller.on_report(report),
             (Says::Moved(report), None) if report.leader == from => {
                 // The sender may be cut off from the map's leader, and from nobody else.
@@ -151,7 +152,7 @@ impl Replica {
                 }
             }
             // These are for a leader, or for the replica thread as a whole.
-            (Says::Alive | Says::Moved(_), None)
+            (Says::Alive | Says::Declined(_) | Says::Moved(_), None)
             | (Says::New { .. }, _)
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {

@@ -14,7 +14,7 @@ use crate::ticker::Ticker;
 use crate::{
     Checkpoint, Config, ConnectionId, Cpu, Effect, Entry, Heading, LogRead, PeerMessage, Shortage, Weighed,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -233,6 +233,12 @@ impl ReplicaThread {
     /// While this store is short of memory or disk, its partitions refuse `Growth` calls, whoever leads.
     pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
         self.cx.shortage = shortage;
+    }
+
+    /// No replica of these partitions will be moved here, and such a move that is under way is given up. Only the replica
+    /// thread of the map partition need be told.
+    pub fn set_declined(&mut self, partitions: BTreeSet<PartitionId>) {
+        self.gossip.declined = partitions;
     }
 
     /// Says how much one large transaction may stage on this store.

@@ -78,6 +78,8 @@ impl Scrub<'_> {
     }
 
     fn pass(&mut self) -> Result<()> {
+        self.node.folder.mend_small_files()?;
+        self.disk.log.mend_small_files()?;
         let mut log_is_whole = true;
         for (&partition, files) in &self.disk.partitions {
             self.check_checkpoint(partition, files)?;

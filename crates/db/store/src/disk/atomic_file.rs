@@ -1,6 +1,6 @@
 //! Small files that are replaced atomically. Each holds a checksum, the format version, and one encoded value.
 
-use crate::error::{At, Result, StoreError};
+use crate::error::{At, Result, StoreError, is_unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::Path;
@@ -31,6 +31,18 @@ pub fn upgrade<T: Serialize + DeserializeOwned>(path: &Path) -> Result<Option<T>
     Ok(value)
 }
 
+/// Writes a file again if it is damaged or missing.
+pub fn mend<T: Serialize>(path: &Path, value: &T) -> Result<()> {
+    let damage = match open(path) {
+        Ok(Some(_)) => return Ok(()),
+        Ok(None) => StoreError::damaged(path, "it is missing"),
+        Err(error) if error.is_damage() => error,
+        Err(error) => return Err(error),
+    };
+    tracing::error!("{damage}; writing it again");
+    write(path, value)
+}
+
 /// Refuses a file whose format this release does not read. Any other fault is left for the file's reader to find.
 pub fn check_format(path: &Path) -> Result<()> {
     match open(path) {
@@ -43,6 +55,7 @@ pub fn check_format(path: &Path) -> Result<()> {
 fn open(path: &Path) -> Result<Option<(Format, Vec<u8>)>> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if is_unreadable(&error) => return Err(StoreError::damaged(path, error)),
         bytes => bytes.at(path)?,
     };
     let (&format, value) = bytes

@@ -7,9 +7,10 @@
 //! WiscKey, live blobs never move: space comes back by punching holes and deleting dead segments.
 
 use super::IoThrottle;
+use super::bad_pages;
 use super::direct::DirectWriter;
 use super::listing::list;
-use crate::error::{At, Result};
+use crate::error::{At, Result, is_unreadable};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
@@ -19,7 +20,7 @@ use std::io::{self, IoSliceMut};
 use std::mem;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tablestack_net::private;
@@ -119,7 +120,7 @@ impl BlobLog {
                 let path = self.path(address.segment);
                 self.direct.lock().write(&path, &file, address.offset.into(), bytes, throttle)
             }
-            None => file.write_all_at(bytes, address.offset.into()),
+            None => bad_pages::write_over(&*file, address.offset.into(), bytes),
         };
         written.at(&self.folder)?;
         let mut state = self.state.lock();
@@ -178,7 +179,7 @@ impl BlobLog {
         Ok(true)
     }
 
-    /// Whatever was released or never written reads as zeros.
+    /// Whatever was released, was never written, or is on a bad sector reads as zeros.
     pub fn read(&self, span: Span) -> Result<Vec<u8>> {
         let mut bytes = vec![0; span.len as usize];
         let file = match self.file(span.address.segment, false) {
@@ -187,6 +188,13 @@ impl BlobLog {
         };
         match self.read_in_turns(&file, span.range().start, &mut bytes) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            Err(error) if is_unreadable(&error) => {
+                tracing::warn!(
+                    "a part of {} cannot be read: {error}",
+                    self.path(span.address.segment).display()
+                );
+                bad_pages::read_around(&*file, span.range().start, &mut bytes).at(&self.folder)?;
+            }
             read => read.at(&self.folder)?,
         }
         self.note_cached(span);
@@ -236,6 +244,11 @@ impl BlobLog {
             punch(&file, dead_from..end).at(&path)?;
         }
         Ok(())
+    }
+
+    pub fn disk_bytes(&self) -> Result<u64> {
+        let sizes = self.segments()?.into_iter().filter_map(|(_, path)| path.metadata().ok());
+        Ok(sizes.map(|size| size.blocks() * 512).sum())
     }
 
     pub fn is_empty(&self) -> Result<bool> {

@@ -53,7 +53,12 @@ impl Checkpoints {
     }
 
     pub fn write(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {
-        let keepable = if self.distrusted { HashMap::new() } else { self.keepable()? };
+        self.write_within(mark, tables, u64::MAX)
+    }
+
+    /// Writes no more than `room` bytes of pages that have not changed.
+    pub fn write_within(&mut self, mark: &Mark, tables: &impl Persist, room: u64) -> Result<()> {
+        let keepable = if self.distrusted { HashMap::new() } else { self.keepable(room)? };
         let mut writer = PackWriter::new(&self.folder, self.next_pack, keepable);
         tables.save(&mut writer);
         let (pages, next_pack) = writer.close()?;
@@ -96,6 +101,16 @@ impl Checkpoints {
         latest.map(|latest| PackReader::open(&self.folder, latest.pages.clone())).transpose()
     }
 
+    pub fn mark(&self) -> Option<&Mark> {
+        self.latest.as_ref().map(|latest| &latest.mark)
+    }
+
+    /// The size of the packs, with the pages that the latest checkpoint does not use.
+    pub fn disk_bytes(&self) -> Result<u64> {
+        let packs = list(&self.folder, packs::parse_name)?;
+        packs.iter().map(|(_, path)| Ok(path.metadata().at(path)?.len())).sum()
+    }
+
     /// The size of the latest checkpoint's pages.
     pub fn bytes(&self) -> u64 {
         self.latest_pages().map(|page| u64::from(page.len)).sum()
@@ -112,14 +127,17 @@ impl Checkpoints {
         live
     }
 
-    /// The pages of packs that are at least half live. The rest are written again, which frees their packs.
-    fn keepable(&self) -> Result<HashMap<PageId, PageAddress>> {
+    /// The pages of packs that are at least half live. The rest are written again, which frees their packs, as far as
+    /// there is `room`.
+    fn keepable(&self, mut room: u64) -> Result<HashMap<PageId, PageAddress>> {
         let live = self.live_bytes();
         let mut dense = Vec::new();
         for (pack, path) in list(&self.folder, packs::parse_name)? {
             let size = path.metadata().at(&path)?.len();
-            if live.get(&pack).is_some_and(|&live| live >= SMALLEST_PACK_BYTES.max(size / 2)) {
-                dense.push(pack);
+            match live.get(&pack) {
+                Some(&live) if live >= SMALLEST_PACK_BYTES.max(size / 2) || live > room => dense.push(pack),
+                Some(live) => room -= live,
+                None => {}
             }
         }
         dense.sort_unstable();

@@ -38,6 +38,10 @@ impl Copied {
         if is_whole { Ok(noted) } else { Err(StoreError::damaged(&path, "it is missing or cut short")) }
     }
 
+    pub fn mend(&self, folder: &Path) -> Result<()> {
+        if *self == Copied::default() { Ok(()) } else { atomic_file::mend(&folder.join(COPIED), self) }
+    }
+
     /// Whether a cut of the file at `offset` would take copies whose originals may be gone.
     pub fn goes_beyond(&self, path: &Path, offset: usize) -> bool {
         path.file_name() == Some(&self.name) && self.bytes > offset as u64

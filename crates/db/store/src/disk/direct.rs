@@ -4,6 +4,7 @@
 //! on bytes that nobody reads soon, which is most of a follower's. And a sync would hand the disk all of
 //! them at once, where these writes [take turns](super::throttle).
 
+use super::bad_pages::write_over;
 use super::throttle::IoThrottle;
 use rustix::fs::{Mode, OFlags};
 use std::fs::File;
@@ -32,7 +33,7 @@ impl DirectWriter {
         let Ok(direct) =
             rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty())
         else {
-            return cached.write_all_at(bytes, offset);
+            return write_over(cached, offset, bytes);
         };
         let (head, rest) = bytes.split_at(bytes.len().min(offset.wrapping_neg() as usize % ALIGNMENT));
         let (middle, tail) = rest.split_at(rest.len() / ALIGNMENT * ALIGNMENT);
@@ -52,7 +53,7 @@ impl DirectWriter {
             }
             at += piece.len() as u64;
         }
-        cached.write_all_at(head, offset)?;
-        cached.write_all_at(tail, at)
+        write_over(cached, offset, head)?;
+        write_over(cached, at, tail)
     }
 }

@@ -4,7 +4,8 @@ use super::atomic_file;
 use super::checkpoints::MANIFEST;
 use super::listing::list;
 use super::serial::SALT;
-use crate::error::{At, Result, StoreError};
+use crate::error::{At, Result, StoreError, is_unreadable};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -59,6 +60,9 @@ struct Identity {
 /// A data folder, locked for as long as this lives.
 pub struct Folder {
     path: PathBuf,
+    /// What was last read or written, from which they are mended. A lock is held while its file is written.
+    identity: Mutex<Option<Identity>>,
+    map: Mutex<Option<ClusterMap>>,
     _lock: File,
 }
 
@@ -68,8 +72,14 @@ impl Folder {
     pub fn lock(path: &Path) -> Result<Folder> {
         private::create_folder(path).at(path)?;
         let lock = File::open(path).at(path)?;
+        let (identity, map) = Default::default();
         match lock.try_lock() {
-            Ok(()) => private::sync_tree(path).at(path).map(|()| Folder { path: path.into(), _lock: lock }),
+            Ok(()) => private::sync_tree(path).at(path).map(|()| Folder {
+                path: path.into(),
+                identity,
+                map,
+                _lock: lock,
+            }),
             Err(TryLockError::WouldBlock) => Err(StoreError::FolderInUse(path.into())),
             Err(TryLockError::Error(error)) => Err(error).at(path),
         }
@@ -100,7 +110,10 @@ impl Folder {
                 return Err(StoreError::OtherApplication { path, found: found.application, ours });
             }
             Ok(Some(found)) if found.node != node => return foreign(format!("store {}", found.node)),
-            Ok(Some(found)) => return atomic_file::upgrade::<Identity>(&path).map(|_| found.layout),
+            Ok(Some(found)) => {
+                atomic_file::upgrade::<Identity>(&path)?;
+                return Ok(self.identity.lock().insert(found).layout.clone());
+            }
             Ok(None) => (!self.is_unused()).then(|| StoreError::damaged(&path, "it is missing")),
             Err(error) => Some(error),
         };
@@ -116,7 +129,13 @@ impl Folder {
         let identity =
             Identity { application: application.into(), cluster: cluster.into(), node, layout: fresh };
         atomic_file::write(&path, &identity)?;
-        Ok(identity.layout)
+        Ok(self.identity.lock().insert(identity).layout.clone())
+    }
+
+    /// Writes the identity and the map again, if they are damaged.
+    pub fn mend_small_files(&self) -> Result<()> {
+        self.identity.lock().iter().try_for_each(|it| atomic_file::mend(&self.path.join(IDENTITY), it))?;
+        self.map.lock().iter().try_for_each(|map| atomic_file::mend(&self.path.join(MAP), map))
     }
 
     /// Refuses the whole folder if any log or checkpoint is too new or too old, while all the others are untouched too.
@@ -150,12 +169,15 @@ impl Folder {
             None if bootstrap.partitions.keys().any(has_moved_here) => {
                 Err(StoreError::damaged(&path, "it is missing"))
             }
-            kept => Ok(kept),
+            kept => {
+                self.map.lock().clone_from(&kept);
+                Ok(kept)
+            }
         }
     }
 
     pub fn write_map(&self, map: &ClusterMap) -> Result<()> {
-        atomic_file::write(&self.path.join(MAP), map)
+        atomic_file::write(&self.path.join(MAP), self.map.lock().insert(map.clone()))
     }
 
     pub fn log(&self, replica_thread: usize) -> PathBuf {
@@ -184,7 +206,7 @@ impl Folder {
         let (place, files) = (self.clear_place_for(part)?, list(part, |name| Some(name.to_owned()))?);
         let copied = private::create_folder(&place)
             .and_then(|()| {
-                files.iter().try_for_each(|(name, path)| fs::copy(path, place.join(name)).map(drop))
+                files.iter().try_for_each(|(name, path)| copy_what_can_be_read(path, &place.join(name)))
             })
             .and_then(|()| private::sync_tree(&place));
         // Half a copy would only keep a full disk full.
@@ -201,4 +223,9 @@ impl Folder {
         }
         Ok(place)
     }
+}
+
+/// The copy ends at the first bad sector.
+fn copy_what_can_be_read(from: &Path, to: &Path) -> std::io::Result<()> {
+    fs::copy(from, to).map(drop).or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })
 }

@@ -11,7 +11,7 @@ use super::engine_files::{EngineFiles, REFUSED_CUT};
 use super::serial::{Salt, Serial};
 use super::spares::Spares;
 use super::{BlobLog, Span, engine_flaws};
-use crate::error::{At, Result, StoreError};
+use crate::error::{At, Result, StoreError, is_unreadable};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry as Record;
@@ -81,6 +81,16 @@ pub struct Log {
 impl Log {
     /// Cuts off a torn tail. Damage elsewhere is an error, now or when it is read.
     pub fn open(folder: PathBuf) -> Result<Log> {
+        Log::try_to_open(folder.clone()).map_err(|error| match &error {
+            // Opening writes too, and a write that fails is no reason to give up a log.
+            StoreError::Disk { cause, .. } if is_unreadable(cause) => {
+                find_bad_sector(&folder).unwrap_or(error)
+            }
+            _ => error,
+        })
+    }
+
+    fn try_to_open(folder: PathBuf) -> Result<Log> {
         private::create_folder(&folder).at(&folder)?;
         let salt = Salt::of_log(&folder)?;
         engine_flaws::check(&folder)?;
@@ -174,8 +184,17 @@ impl Log {
         match fetch().or_else(|_| fetch()) {
             Ok(records) => records.into_iter().map(|record| self.unpack(record)).collect(),
             Err(EntryCompacted | EntryNotFound) => Ok(Vec::new()),
+            Err(raft_engine::Error::Io(cause)) if is_unreadable(&cause) => {
+                Err(StoreError::damaged(&self.folder, cause))
+            }
             Err(error) => Err(translate(error, &self.folder)),
         }
+    }
+
+    /// Writes the small files beside the log again, if they are damaged.
+    pub fn mend_small_files(&self) -> Result<()> {
+        self.files.salt.mend(&self.folder)?;
+        self.rewriting.lock().mend(&self.folder)
     }
 
     /// For tests, which cannot wait until a file is full.
@@ -280,6 +299,13 @@ fn save_together<'a>(mut blob_logs: impl Iterator<Item = (&'a BlobLog, &'a Piece
         let others: Vec<_> = blob_logs.map(|work| scope.spawn(move || save(work))).collect();
         save(first)?;
         others.into_iter().try_for_each(|other| other.join().expect("a panic ends the process"))
+    })
+}
+
+fn find_bad_sector(folder: &Path) -> Option<StoreError> {
+    engine_flaws::files(folder).ok()?.into_iter().find_map(|path| {
+        let error = std::fs::read(&path).err().filter(is_unreadable)?;
+        Some(StoreError::damaged(&path, error))
     })
 }
 

@@ -11,13 +11,14 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `listing`, `atomic_file`, `throttle` and `direct` are ways to read and write files, and `folder` names the files.
+//! - `listing`, `atomic_file`, `bad_pages`, `throttle` and `direct` are ways to read and write files, and `folder` names the files.
 //! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are unchecked or missing.
 //! - `packs` and `checkpoints` have the tables.
 //! - `engine_flaws`, `serial`, `copied`, `spares` and `engine_files` adapt raft-engine, and `log` uses it.
 //! - `recovery` opens and checks them all.
 
 mod atomic_file;
+mod bad_pages;
 mod blob_log;
 mod checkpoints;
 mod copied;

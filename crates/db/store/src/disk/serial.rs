@@ -44,6 +44,10 @@ impl Salt {
         }
     }
 
+    pub fn mend(self, folder: &Path) -> Result<()> {
+        atomic_file::mend(&folder.join(SALT), &self)
+    }
+
     /// Batches count from 1.
     pub fn serial(self, number: u64) -> Serial {
         Serial { salt: self, number, checksum: codec::checksum(&number.to_le_bytes()) }

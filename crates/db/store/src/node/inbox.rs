@@ -8,6 +8,7 @@
 
 use super::outbox::Outbox;
 use parking_lot::{Condvar, Mutex};
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
@@ -44,6 +45,7 @@ pub enum Input {
     LogDamaged(PartitionId),
     Shortage(Option<Shortage>),
     Room(Room),
+    Declined(BTreeSet<PartitionId>),
     Cpu(Cpu),
     /// A quick look at the replicas, for another thread.
     Inspect(Box<dyn FnOnce(&ReplicaThread) + Send>),

@@ -7,6 +7,7 @@ mod intake;
 mod maps;
 mod outbox;
 mod peers;
+mod space;
 mod tunnels;
 
 pub use doubts::Doubts;
@@ -23,6 +24,7 @@ use maps::Maps;
 use parking_lot::Mutex;
 pub use peers::Miss;
 use peers::Peers;
+use space::Space;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -50,6 +52,7 @@ pub struct Node {
     pub admission: Admission,
     pub peers: Peers,
     pub intake: Intake,
+    pub space: Space,
     pub tunnels: Tunnels,
     pub runtime: Handle,
     pub short_of: Mutex<Option<Resource>>,
@@ -99,6 +102,7 @@ impl Node {
             replica_threads: layout.replica_threads.iter().map(|_| Port::default()).collect(),
             peers: Peers::new(&settings, gate.clone(), maps.clone())?,
             intake: Intake::default(),
+            space: Space::default(),
             tunnels: Tunnels::default(),
             incarnation: RandomState::new().hash_one(SystemTime::now()),
             throttle: Arc::default(),

@@ -14,6 +14,7 @@
 
 use crate::disk::Span;
 use crate::error::{Result, StoreError};
+use crate::machine::free_disk;
 use crate::node::{Input, Node, Port};
 use crate::sockets::Links;
 use crate::{damage, tidy};
@@ -25,6 +26,7 @@ use std::{mem, thread};
 use tablestack_engine::Database;
 use tablestack_replica::{Checkpoint, DeltaJob, Entry, LogRead, Write};
 use tablestack_wire::PartitionId;
+use tablestack_wire::cluster::Resource;
 use tablestack_wire::content::Address;
 
 /// A batch takes no more writes once it is this large.
@@ -34,6 +36,8 @@ const UNSYNCED_BLOB_LOG_BYTES: u64 = 2 << 20;
 /// A follower for which this much waits would get its next delta too late to use it.
 const DELTA_BACKLOG_BYTES: usize = 16 << 20;
 const DELTA_IDLE_BYTES: usize = 256 << 10;
+/// A checkpoint may take the free disk divided by this, to merge old packs.
+const MERGING_DIVISOR: u64 = 3;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The engine copies the entries that outlast ten purges. So ten purges must take longer than a checkpoint does, and
 /// longer than a log is kept for a replica that is down.
@@ -71,10 +75,10 @@ impl IoThreads {
             write(node, &node.replica_threads[number], work, saver)
         });
         node.spawn(format!("saver-{number}"), move |node| {
-            tidy::between(&saves).try_for_each(|work| save(&node.replica_threads[number], work))
+            tidy::between(&saves).try_for_each(|work| save(node, &node.replica_threads[number], work))
         });
         node.spawn(format!("reader-{number}"), move |node| read(node, &node.replica_threads[number], reads));
-        node.spawn(format!("sweeper-{number}"), move |node| sweep(&node.replica_threads[number]));
+        node.spawn(format!("sweeper-{number}"), move |node| sweep(node, &node.replica_threads[number]));
         node.spawn(format!("scrubber-{number}"), move |node| {
             damage::scrub(node, &node.replica_threads[number])
         });
@@ -150,14 +154,19 @@ fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<
     Ok(())
 }
 
-fn save(port: &Port, work: Save) -> Result<()> {
+fn save(node: &Node, port: &Port, work: Save) -> Result<()> {
     let (disk, inbox) = (port.disk.wait(), &port.inbox);
     match work {
         Save::Checkpoint(Checkpoint { mark, database }) => {
             let files = &disk.partitions[&mark.partition];
             files.blob_log.sync()?;
             let mut checkpoints = files.checkpoints.lock();
-            checkpoints.write(&mark, &*database)?;
+            let room = || free_disk(&node.settings.data).map_or(u64::MAX, |free| free / MERGING_DIVISOR);
+            checkpoints.write_within(&mark, &*database, room())?;
+            // Packs that this checkpoint has left sparse are merged by the next, which may be minutes away.
+            if is_short_of_disk(node) && checkpoints.disk_bytes()? > 2 * checkpoints.bytes() {
+                checkpoints.write_within(&mark, &*database, room())?;
+            }
             files.checkpoint_bytes.store(checkpoints.bytes(), Ordering::Relaxed);
             tracing::debug!(partition = %mark.partition, mark.index, "wrote a checkpoint");
             inbox.push(Input::CheckpointWritten(mark.partition));
@@ -168,6 +177,10 @@ fn save(port: &Port, work: Save) -> Result<()> {
         }
         Save::Discard(partition) => disk.discard(partition).map(|()| inbox.push(Input::Discarded(partition))),
     }
+}
+
+fn is_short_of_disk(node: &Node) -> bool {
+    *node.short_of.lock() == Some(Resource::Disk)
 }
 
 fn read(node: &Node, port: &Port, reads: Receiver<LogRead>) -> Result<()> {
@@ -191,7 +204,7 @@ fn is_applied(node: &Node, read: &LogRead) -> bool {
     node.inspect(read.partition, |applied, _| applied).is_some_and(|applied| applied >= read.range.start)
 }
 
-fn sweep(port: &Port) -> Result<()> {
+fn sweep(node: &Node, port: &Port) -> Result<()> {
     let (disk, inbox) = (port.disk.wait(), &port.inbox);
     let purge = || {
         let laggards = disk.log.purge()?;
@@ -212,10 +225,10 @@ fn sweep(port: &Port) -> Result<()> {
             }
         }
         was_busy = disk.log.written_bytes() >= before + BUSY_GROWTH_BYTES;
-        if !was_busy || disk.log.size() > BUSY_LOG_BYTES {
+        if !was_busy || is_short_of_disk(node) || disk.log.size() > BUSY_LOG_BYTES {
             purge()?;
         }
-        if !was_busy {
+        if !was_busy || is_short_of_disk(node) {
             disk.log.drop_spares()?;
         }
     }

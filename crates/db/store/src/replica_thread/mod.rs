@@ -118,6 +118,7 @@ impl Host<'_> {
             Input::LogDamaged(partition) => replica_thread.log_damaged(partition),
             Input::Shortage(shortage) => replica_thread.set_shortage(shortage),
             Input::Room(room) => replica_thread.set_room(room),
+            Input::Declined(partitions) => replica_thread.set_declined(partitions),
             Input::Cpu(cpu) => replica_thread.set_cpu(cpu),
             Input::Inspect(look) => look(replica_thread),
             Input::Discarded(partition) => replica_thread.discarded(partition),

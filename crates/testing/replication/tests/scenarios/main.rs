@@ -14,6 +14,7 @@ mod deltas;
 mod disk;
 mod divergence;
 mod elections;
+mod full_disks;
 mod leases;
 mod loss;
 mod mayhem;

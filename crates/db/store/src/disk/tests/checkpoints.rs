@@ -102,3 +102,18 @@ fn any_damage_is_noticed_and_can_be_repaired_from_memory() {
         assert_holds(folder.path(), 0, &table);
     }
 }
+
+#[test]
+fn a_sparse_pack_is_merged_only_when_there_is_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut checkpoints, mut table) = first_checkpoint(folder.path());
+    let whole = pack_bytes(folder.path());
+    (ROWS / 3..ROWS).for_each(|key| drop(table.remove(&key)));
+    for index in 1..=2 {
+        checkpoints.write_within(&mark(index), &table, whole / 4).unwrap();
+        assert!((whole..whole + whole / 10).contains(&pack_bytes(folder.path())));
+    }
+    checkpoints.write_within(&mark(2), &table, whole / 2).unwrap();
+    assert!(pack_bytes(folder.path()) < whole / 2);
+    assert_holds(folder.path(), 2, &table);
+}

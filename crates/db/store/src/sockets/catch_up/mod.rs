@@ -12,6 +12,7 @@
 
 mod pace;
 mod receive;
+mod room;
 mod send;
 mod stream;
 

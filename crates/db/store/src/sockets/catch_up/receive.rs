@@ -3,6 +3,7 @@
 //! Its disk may be old, torn or damaged, so the rows alone say what it has. It reads each extent from the
 //! disk, and asks for all that do not match their checksums.
 
+use super::room::Room;
 use super::stream::{Failure, Piece, Request, Stream};
 use crate::damage;
 use crate::disk::{Partition, Verified};
@@ -23,6 +24,8 @@ const BATCH_BYTES: u64 = 32 << 20;
 const BATCH_EXTENTS: usize = 16 << 10;
 /// How often the receiver looks whether there is room, or whether the replica has installed the checkpoint.
 const NAP: Duration = Duration::from_millis(100);
+/// How long a receiver without room keeps the stream open, since the sender would begin again at once.
+const NO_ROOM_PAUSE: Duration = Duration::from_secs(3);
 /// No pack here has a received page, so the first checkpoint writes them all.
 const FOREIGN_PAGE: PageId = PageId(u64::MAX - 1);
 
@@ -41,12 +44,15 @@ pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, offer: Offer, connecti
     node.spawn(format!("receive-{partition}"), move |node| {
         let Some(files) = node.files(partition) else { return Ok(()) };
         let stream = Stream { node, connection };
-        let receiver = Receiver { stream, files, mark, page: Bytes::new(), blob_log_bytes: 0 };
+        let mut receiver = Receiver { stream, files, mark, page: Bytes::new(), blob_log_bytes: 0 };
         match receiver.run(from, page_bytes) {
             Ok(()) => {}
             Err(Failure::Disk(error)) => return Err(error),
             Err(failure) => {
-                tracing::warn!(%partition, "cannot receive a checkpoint from store {from}: {failure}")
+                tracing::warn!(%partition, "cannot receive a checkpoint from store {from}: {failure}");
+                if matches!(failure, Failure::NoRoom(_)) {
+                    thread::sleep(NO_ROOM_PAUSE);
+                }
             }
         }
         Ok(())
@@ -54,7 +60,7 @@ pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, offer: Offer, connecti
 }
 
 impl Receiver<'_> {
-    fn run(mut self, from: NodeId, page_bytes: u64) -> Result<(), Failure> {
+    fn run(&mut self, from: NodeId, page_bytes: u64) -> Result<(), Failure> {
         let node = self.stream.node;
         let Mark { partition, index, .. } = self.mark;
         let _reservation = loop {
@@ -66,7 +72,8 @@ impl Receiver<'_> {
         };
         let Some(mut verified) = self.files.receiving.try_lock() else { return Ok(()) };
         let database = Arc::new(self.receive_pages()?);
-        self.complete_blob_log(&database, &mut verified)?;
+        let mut room = Room::make(node, self.files, &self.mark, &database, page_bytes)?;
+        self.complete_blob_log(&database, &mut verified, &mut room)?;
         let in_use = Arc::downgrade(&database);
         node.inbox_of(partition)
             .push(Input::CheckpointReceived(Checkpoint { mark: self.mark.clone(), database }));
@@ -104,7 +111,12 @@ impl Receiver<'_> {
     ///
     /// An extent is live from when it is written until it is freed. So an earlier checkpoint had all the extents that a
     /// later one has below some address, and what was verified for the earlier need not be read again.
-    fn complete_blob_log(&mut self, database: &Database, verified: &mut Verified) -> Result<(), Failure> {
+    fn complete_blob_log(
+        &mut self,
+        database: &Database,
+        verified: &mut Verified,
+        room: &mut Room,
+    ) -> Result<(), Failure> {
         let Mark { partition, index, .. } = self.mark;
         let unsafe_recoveries = database.header().unsafe_recoveries;
         // An unsafe recovery begins another history, and tables that were wrong may have had live bytes released.
@@ -114,7 +126,9 @@ impl Receiver<'_> {
         let from = if holds { verified.below } else { Address::default() };
         self.files.unverified.go_back_to(index);
         for batch in batches(database.content.extents_from(from)) {
-            self.receive_extents(self.files.blob_log.missing(&batch)?)?;
+            let missing = self.files.blob_log.missing(&batch)?;
+            room.take(missing.iter().map(|extent| u64::from(extent.len)).sum())?;
+            self.receive_extents(missing)?;
             let below = batch[batch.len() - 1].end();
             *verified = Verified { below, index, unsafe_recoveries };
         }

@@ -1,0 +1,156 @@
+//! A store on a disk that is really small. Nothing that the cluster does may fill it.
+
+use crate::damage::ONE_BULK_PARTITION;
+use crate::driving::Background;
+use crate::harness::*;
+use crate::recovery::CHECKPOINT_OFTEN;
+use serde_json::json;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+const MIB: usize = 1 << 20;
+const RESERVE_MIB: usize = 40;
+const SMALL: [&str; 3] = ["--partitions=1", "--workers=0", ONE_BULK_PARTITION];
+
+/// A store whose folder is a file system in memory, in namespaces of its own.
+struct Cramped {
+    process: Background,
+    /// The folder, as it is reached from outside.
+    data: PathBuf,
+}
+
+fn in_namespaces(script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    command
+}
+
+fn can_mount() -> bool {
+    let can = in_namespaces("mount -t tmpfs none /tmp").stderr(Stdio::null()).status();
+    let can = can.is_ok_and(|status| status.success());
+    if !can {
+        report_untested("user namespaces");
+    }
+    can
+}
+
+impl Cramped {
+    /// Takes the place of one of the cluster's stores, as an empty disk.
+    fn replace(cluster: &Cluster, number: usize, mib: usize) -> Cramped {
+        cluster.kill(&[&format!("store-{number}")]);
+        let (data, config) = (cluster.path("cramped"), cluster.path("store.toml"));
+        fs::create_dir(&data).unwrap();
+        let flags =
+            format!("--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN}");
+        let script =
+            format!("mount -t tmpfs -o size={mib}m none $1 && exec $0 store --data $1 --config $2 {flags}");
+        let mut command = in_namespaces(&script);
+        command.args([env!("CARGO_BIN_EXE_tablestack"), &data, &config]);
+        let process =
+            Background::start(command.stderr(fs::File::create(cluster.path("logs/cramped.log")).unwrap()));
+        let data = format!("/proc/{}/root{data}", process.0.id()).into();
+        cluster.await_health();
+        Cramped { process, data }
+    }
+
+    fn bytes_under(&self, part: &str) -> usize {
+        let files = files_under(&self.data.join(part));
+        files.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() as usize * 512).sum()
+    }
+
+    /// Fails at once if the store has died.
+    #[track_caller]
+    fn lives_until(&mut self, what: &str, mut holds: impl FnMut(&Cramped) -> bool) {
+        eventually(what, || {
+            assert!(self.process.0.try_wait().unwrap().is_none(), "the store has died");
+            holds(self)
+        });
+    }
+}
+
+fn holders(cluster: &Cluster, partition: usize) -> Vec<String> {
+    let replicas =
+        cluster.status()["partitions"][partition]["replicas"].as_array().cloned().unwrap_or_default();
+    replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_replica_is_not_rebuilt_on_a_store_that_has_no_room_for_it_but_on_one_that_joins() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&[&SMALL[..], &["--stores=4", "--dead-after=4", CHECKPOINT_OFTEN]].concat());
+    let voters = holders(&cluster, 2);
+    let spare = (1..=4).find(|number| !voters.contains(&format!("store-{number}"))).unwrap();
+    let mut cramped = Cramped::replace(&cluster, spare, 70);
+    let bytes = noise(1, 72 * MIB);
+    cluster.put("/file", &bytes);
+    let dead = holders(&cluster, 2).into_iter().find(|store| *store != format!("store-{spare}")).unwrap();
+    cluster.kill(&[&dead]);
+    cramped.lives_until("it has declined", |_| cluster.run(&["status"]).stderr.contains("has no disk for"));
+    cluster.put("/small", b"there is room for this");
+
+    let address = std::net::TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap().to_string();
+    let (config, data) = (cluster.path("store.toml"), cluster.path("roomy"));
+    let mut join = cluster.command(&["store", "--config", &config, "--data", &data, "--join", &address]);
+    let _roomy =
+        Background::start(join.args(["--disk-reserve=16M", "--replica-threads=1"]).stderr(Stdio::null()));
+    cramped.lives_until("the replica is rebuilt", |_| {
+        let holders = holders(&cluster, 2);
+        holders.contains(&"store-5".into()) && !holders.contains(&dead)
+    });
+    assert!(cluster.get("/file") == bytes);
+}
+
+#[test]
+fn a_store_that_was_away_frees_what_was_deleted_before_it_takes_what_was_written() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&[&SMALL[..], &[CHECKPOINT_OFTEN, "--kept-log=1K"]].concat());
+    let mut cramped = Cramped::replace(&cluster, 3, 130);
+    cluster.put("/monday", &noise(1, 70 * MIB));
+    cramped.lives_until("it has the file", |it| it.bytes_under("blob_logs") >= 70 * MIB);
+    cramped.process.pause();
+    // This is more than is sent to a follower that does not answer, so the deletions are not on their way to it.
+    cluster.put("/filler", &vec![1; 20 * MIB]);
+    cluster.run(&["fs", "rm", "/monday"]).ok();
+    cluster.run(&["fs", "rm", "/filler"]).ok();
+    let bytes = noise(2, 70 * MIB);
+    cluster.put("/tuesday", &bytes);
+    cramped.process.signal(rustix::process::Signal::CONT);
+    let last = &bytes[bytes.len() - MIB..][..64];
+    cramped.lives_until("it has caught up", |it| {
+        let has_last =
+            |file: &PathBuf| fs::read(file).is_ok_and(|it| it.chunks(MIB).any(|it| it.starts_with(last)));
+        cluster.run(&["status"]).code == Some(0)
+            && files_under(&it.data.join("blob_logs")).iter().any(has_last)
+    });
+    assert!(cluster.get("/tuesday") == bytes);
+}
+
+#[test]
+fn a_store_is_short_of_disk_while_it_could_still_write_a_whole_checkpoint_and_deleting_ends_that() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&SMALL);
+    let mut cramped = Cramped::replace(&cluster, 3, 150);
+    let id = |number| String::from_iter(noise(number, 90).iter().map(|byte| format!("{byte:02x}")));
+    cluster.with_job("submit", "job", (0..20_000).map(|number| json!({"id": id(number), "sim": {}}))).ok();
+    cramped.lives_until("there is a checkpoint", |it| it.bytes_under("checkpoints/1") > 2 * MIB);
+    cramped.lives_until("it is short of disk with more than the reserve", |it| {
+        let (ballast, disk) = (it.data.join("ballast"), rustix::fs::statvfs(&it.data).unwrap());
+        let free = disk.f_bavail * disk.f_frsize + ballast.metadata().map_or(0, |ballast| ballast.len());
+        let len = free - ((RESERVE_MIB + 1) * MIB) as u64;
+        let ballast = fs::File::options().create(true).append(true).open(ballast).unwrap();
+        ballast.set_len(len).unwrap();
+        rustix::fs::fallocate(ballast, rustix::fs::FallocateFlags::empty(), 0, len).unwrap();
+        cluster.run(&["status"]).stderr.contains("store-3 is short of disk")
+    });
+    cluster.run(&["job", "cancel", "job"]).ok();
+    cluster.run(&["job", "rm", "job"]).ok();
+    cramped.lives_until("the pages have gone", |it| it.bytes_under("checkpoints/1") < MIB);
+}

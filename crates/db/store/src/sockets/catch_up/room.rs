@@ -1,0 +1,89 @@
+//! Making sure that a checkpoint and its extents fit on the disk, before any of them is written.
+//!
+//! A learner leaves the whole reserve alone, and its move is given up if it does not fit. A voter may use most of the
+//! reserve, since its partition may need it for a majority, and needs that even to delete.
+
+use super::stream::Failure;
+use crate::disk::{Partition, Span};
+use crate::machine::free_disk;
+use crate::node::Node;
+use crate::pressure::spare_disk;
+use tablestack_engine::Database;
+use tablestack_replica::Mark;
+use tablestack_wire::PartitionId;
+
+/// A voter leaves the reserve divided by this, or [`MOST_LEFT_BYTES`] if that is less.
+const LEFT_DIVISOR: u64 = 4;
+const MOST_LEFT_BYTES: u64 = 256 << 20;
+
+/// The disk that one transfer has been promised, until this is dropped.
+pub struct Room<'a> {
+    node: &'a Node,
+    partition: PartitionId,
+    page_bytes: u64,
+    /// About how much of the blob log is yet to come.
+    blob_log_bytes: u64,
+}
+
+impl<'a> Room<'a> {
+    pub fn make(
+        node: &'a Node,
+        files: &Partition,
+        mark: &Mark,
+        database: &Database,
+        page_bytes: u64,
+    ) -> Result<Room<'a>, Failure> {
+        let live: u64 = database.content.extents().map(|extent| u64::from(extent.len)).sum();
+        let mut room = Room { node, partition: mark.partition, page_bytes, blob_log_bytes: live };
+        if !room.fits() {
+            room.release_dead(files, mark, database)?;
+        }
+        room.blob_log_bytes = live.saturating_sub(files.blob_log.disk_bytes()?);
+        room.take(0).map(|()| room)
+    }
+
+    /// Comes before so many bytes are written to the blob log. Others may have used the room up meanwhile.
+    pub fn take(&mut self, bytes: u64) -> Result<(), Failure> {
+        self.blob_log_bytes = self.blob_log_bytes.max(bytes);
+        if !self.fits() {
+            if self.is_learner() {
+                self.node.space.decline(self.partition);
+            }
+            return Err(Failure::NoRoom(self.page_bytes + self.blob_log_bytes));
+        }
+        self.blob_log_bytes -= bytes;
+        Ok(())
+    }
+
+    /// Frees what has been deleted while this replica was away. Its old tables are on their way out, and nobody reads
+    /// those bytes by them. The blobs after its own checkpoint stay, since a start checks those against the log.
+    fn release_dead(&self, files: &Partition, mark: &Mark, database: &Database) -> Result<(), Failure> {
+        let unsafe_recoveries = self.node.maps.kept().partitions[&self.partition].unsafe_recoveries;
+        let own = files.checkpoints.lock().mark().map(|own| own.blob_log);
+        if let Some(own) = own.filter(|_| database.header().unsafe_recoveries == unsafe_recoveries) {
+            files.blob_log.release(own.min(mark.blob_log), database.content.extents().map(Span::from))?;
+        }
+        Ok(())
+    }
+
+    fn fits(&self) -> bool {
+        let reserve = self.node.settings.disk_reserve;
+        // The pages of a new replica are also added to what the store keeps free for checkpoints.
+        let (free, left) = match self.is_learner() {
+            true => (spare_disk(self.node), reserve.saturating_add(self.page_bytes)),
+            false => (free_disk(&self.node.settings.data), MOST_LEFT_BYTES.min(reserve / LEFT_DIVISOR)),
+        };
+        let free = free.map_or(u64::MAX, |free| free.saturating_sub(left));
+        self.node.space.promise(self.partition, self.page_bytes + self.blob_log_bytes, free)
+    }
+
+    fn is_learner(&self) -> bool {
+        !self.node.maps.kept().is_voter(self.node.settings.node, self.partition)
+    }
+}
+
+impl Drop for Room<'_> {
+    fn drop(&mut self) {
+        self.node.space.withdraw_promise(self.partition);
+    }
+}

@@ -1,0 +1,69 @@
+//! Stores that are short of disk are sent nothing that may not fit, and deleting gives the disk back.
+
+use crate::calls::short_of_disk;
+use crate::catching_up::{churn, cramped};
+use crate::cluster::{Cluster, seconds};
+use crate::{A, C, D, HOME};
+use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_replica::Config;
+
+#[test]
+fn a_learner_without_disk_takes_nothing_and_its_move_waits_for_room() {
+    let mut cluster = Cluster::of(3);
+    churn(&mut cluster);
+    cluster.replace(C, D);
+    cluster.replica_thread(D).set_shortage(Some(short_of_disk(D)));
+    let is_learning = |cluster: &Cluster| cluster.newest_map().partitions[&HOME].learner() == Some(D);
+    cluster.run_until(is_learning);
+    cluster.run(seconds(2.0));
+    assert!(cluster.disk(D, HOME).blob_log.is_empty());
+
+    cluster.replica_thread(D).set_declined([HOME].into());
+    cluster.run_until(|cluster| !is_learning(cluster));
+    cluster.replica_thread(D).set_shortage(None);
+    cluster.run(seconds(5.0));
+    assert_eq!(Vec::from_iter(cluster.newest_map().held_by(C)), [HOME]);
+    assert!(!is_learning(&cluster));
+
+    cluster.replica_thread(D).set_declined([].into());
+    cluster.await_drained(C);
+}
+
+#[test]
+fn a_follower_without_disk_catches_up_by_a_checkpoint_and_not_by_blobs_that_have_been_replaced() {
+    let mut cluster = Cluster::of(3);
+    cluster.replica_thread(C).set_shortage(Some(short_of_disk(C)));
+    cluster.isolate(C);
+    cluster.run(seconds(2.0));
+    for round in 1..=3 {
+        let call = cluster.write_file(A, "/file", &[round; 70_000]);
+        cluster.answer(call).unwrap();
+    }
+    cluster.heal();
+    cluster.run_until(|cluster| {
+        assert!(cluster.stores[&C].disks[&HOME].blob_log.len() <= 70_000);
+        cluster.checkpoints_sent > 0
+    });
+    cluster.converge();
+}
+
+#[test]
+fn deleting_gives_the_disk_back_while_a_checkpoint_is_being_sent() {
+    let mut cluster = Cluster::with(3, Config { checkpoint_bytes: 100_000, ..cramped() });
+    cluster.kill(C);
+    churn(&mut cluster);
+    cluster.run(seconds(4.0));
+    cluster.late_checkpoints = Some(Vec::new());
+    cluster.restart(C);
+    cluster
+        .run_until(|cluster| cluster.late_checkpoints.iter().flatten().any(|it| it.2.mark.partition == HOME));
+
+    let delete = |file| FileOp::Delete { path: format!("/file-{file}").parse().unwrap(), recursive: false };
+    let call = cluster.call(A, HOME, Transact { ops: (1..10).map(delete).collect() }, &[]);
+    cluster.answer(call).unwrap();
+    cluster.run_until(|cluster| cluster.stores[&A].disks[&HOME].blob_log.len() == 100);
+    for (from, to, checkpoint) in cluster.late_checkpoints.take().unwrap() {
+        cluster.send_checkpoint(from, to, checkpoint);
+    }
+    cluster.converge();
+}
