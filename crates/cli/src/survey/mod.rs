@@ -96,6 +96,8 @@ pub struct ReplicaView {
     pub committed: Option<u64>,
     /// It is up, and it or its leader says that it has yet to catch up.
     pub behind: bool,
+    /// While it verifies or fetches its bytes: how many values it has found missing so far, which some store may have.
+    pub wanted_values: Option<u64>,
 }
 
 /// Each names stores.
@@ -240,15 +242,16 @@ impl PartitionView {
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
             committed: replica(node).map(|it| it.committed),
             behind: is_behind(node) && replica(node).is_some(),
+            wanted_values: replica(node).filter(|it| it.behind.contains(&node)).map(|it| it.gaps.wanted),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
         };
         // A follower may not know yet that what it lacks has been deleted.
-        let lost = claimant.map(|(_, leader)| leader.lost.clone()).unwrap_or_default();
+        let gaps = claimant.map(|(_, leader)| leader.gaps.clone()).unwrap_or_default();
         PartitionView {
             partition_id: id,
-            lost_values: lost.values,
+            lost_values: gaps.lost,
             lost_files: Vec::new(),
-            some_lost: lost.some,
+            some_lost: gaps.some_lost,
             kind: match partition.kind {
                 PartitionKind::Map => "map",
                 PartitionKind::Work => "work",
@@ -352,7 +355,7 @@ mod tests {
             committed,
             applied,
             behind: Vec::new(),
-            lost: Default::default(),
+            gaps: Default::default(),
             alerts: Vec::new(),
         };
         for has_lost_its_log in [false, true] {

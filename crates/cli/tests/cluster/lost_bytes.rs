@@ -126,3 +126,27 @@ fn the_scrub_notices_a_segment_that_is_deleted_under_a_running_store() {
     std::fs::remove_file(Spot::find(&cluster, "store-1", "segment", &bytes).path).unwrap();
     Spot::find(&cluster, "store-1", "segment", &bytes);
 }
+
+#[test]
+fn a_store_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_or_given_up() {
+    for comes_back in [true, false] {
+        let (cluster, bytes, copies) = with_file("--dead-after=300");
+        let good = &copies[2].0;
+        assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
+        cluster.kill(&[good]);
+        cluster.run(&["node", "drain", good]).ok();
+        eventually("it is refused", || {
+            let removed = cluster.run(&["node", "remove", good, "--timeout=1"]);
+            assert_ne!(removed.code, Some(0));
+            removed.stderr.contains("may have the last good copy")
+        });
+        if comes_back {
+            cluster.up_with(&[]).ok();
+            cluster.run(&["node", "remove", good]).ok();
+            assert!(cluster.get("/file") == bytes);
+        } else {
+            cluster.run(&["node", "remove", good, "--accept-data-loss"]).ok();
+            eventually("it is named", || cluster.run(&["status"]).stderr.contains("the bytes of /file;"));
+        }
+    }
+}

@@ -358,15 +358,18 @@ pub struct ReplicaStatus {
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
     /// replica: itself, while its blob log may lack bytes that its rows refer to.
     pub behind: Vec<NodeId>,
-    pub lost: Lost,
+    pub gaps: Gaps,
 }
 
-/// The values that a replica's rows refer to, and whose bytes no store has.
+/// The values that a replica's rows refer to, and that its disk is known to lack.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Lost {
-    pub values: u64,
-    /// The length and the checksum of the first few, by which SQL finds their files.
-    pub some: Vec<(u32, u32)>,
+pub struct Gaps {
+    /// How many of them some store may still have.
+    pub wanted: u64,
+    /// How many no store has.
+    pub lost: u64,
+    /// The length and the checksum of the first few that are lost, by which SQL finds their files.
+    pub some_lost: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

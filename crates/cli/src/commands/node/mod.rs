@@ -28,7 +28,13 @@ pub enum Verb {
     /// End a drain: the stores take replicas again
     Undrain(Stores),
     /// Drain stores, living or dead, and then remove them for good. Their processes exit
-    Remove(Stores),
+    Remove {
+        #[command(flatten)]
+        stores: Stores,
+        /// Go ahead even if replicas lack bytes of which these stores may have the last good copy
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Wait until every partition has all its replicas on stores that are up, and none is moving
     Settle,
     /// Unsafe recovery: give up dead stores or lost logs, so that partitions that lost their majority with them go on
@@ -50,7 +56,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             Verb::Undrain(Stores { stores }) => {
                 set(&global.client().await?, &stores, StoreState::Active).await
             }
-            Verb::Remove(Stores { stores }) => remove(&global.client().await?, stores).await,
+            Verb::Remove { stores, accept_data_loss } => {
+                remove(global, stores.stores, accept_data_loss).await
+            }
             Verb::Settle => settle(&global.client().await?).await,
             Verb::Abandon(args) => abandon::run(args, global).await,
         }
@@ -99,11 +107,47 @@ async fn drain(client: &Client, stores: &[NodeId]) -> anyhow::Result<()> {
     .await
 }
 
-async fn remove(client: &Client, mut stores: Vec<NodeId>) -> anyhow::Result<()> {
+async fn remove(global: &Global, mut stores: Vec<NodeId>, accepts_loss: bool) -> anyhow::Result<()> {
+    let client = &global.client().await?;
     let map = client.read(PartitionId::MAP, GetMap).await?;
     stores.retain(|&store| !map.is_removed(store));
     drain(client, &stores).await?;
+    if !accepts_loss && !stores.is_empty() {
+        await_bytes(global).await?;
+    }
     set(client, &stores, StoreState::Removed).await
+}
+
+/// Waits until no replica is looking for bytes, since nobody asks a removed store for any.
+async fn await_bytes(global: &Global) -> anyhow::Result<()> {
+    let (mut told, mut changed_at) = (None, Instant::now());
+    loop {
+        let survey = Survey::take(&global.access()?, global.timeout).await?;
+        let replicas = survey.partitions.iter().flat_map(|partition| &partition.replicas);
+        let wanted = replicas.clone().filter_map(|it| it.wanted_values).reduce(|sum, more| sum + more);
+        let is_up =
+            |name: &str| survey.map.members().any(|(_, it)| it.name == name && it.health == Health::Up);
+        let all_have_said =
+            !survey.partitions.is_empty() && replicas.clone().all(|it| it.lag.is_some() || !is_up(&it.node));
+        if all_have_said && wanted.is_none() {
+            return Ok(());
+        }
+        let wanted = wanted.unwrap_or(0);
+        if told.replace(wanted) != Some(wanted) {
+            eprintln!("replicas are verifying or fetching their bytes; known to be missing: {wanted}");
+            changed_at = Instant::now();
+        }
+        if !all_have_said && wanted == 0 && changed_at.elapsed() > global.timeout {
+            return Err(Exit::Unavailable.because(format!("nothing was removed: {}", survey.summary())));
+        }
+        if wanted > 0 && changed_at.elapsed() > global.timeout {
+            return Err(Exit::Failed.because(
+                "nothing was removed, since replicas lack bytes of which a store that does not answer may have the \
+                 last good copy; start it, or give those bytes up with --accept-data-loss",
+            ));
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 async fn settle(client: &Client) -> anyhow::Result<()> {

@@ -22,7 +22,7 @@ use crate::{Checkpoint, Entry, Heading, LogRead, LogState, Mark, PeerMessage, St
 use raft::StateRole;
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_wire::cluster::{ClusterMap, FolderId, Lost, ReplicaRole, ReplicaStatus};
+use tablestack_wire::cluster::{ClusterMap, FolderId, Gaps, ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{NodeId, PartitionId, Refusal};
@@ -222,7 +222,7 @@ impl Replica {
             applied: self.applied(),
             alerts: self.leader.as_ref().map_or_else(Vec::new, |_| self.database.alerts()),
             behind: self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.behind()),
-            lost: Lost::default(),
+            gaps: Gaps::default(),
         }
     }
 

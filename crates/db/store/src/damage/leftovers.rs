@@ -68,7 +68,7 @@ fn voters_are_whole(
                 && it.term == leader.term
                 && !it.behind.contains(voter)
                 && !leader.behind.contains(voter)
-                && (may_have_lost || it.lost.values == 0)
+                && (may_have_lost || it.gaps.lost == 0)
         })
     };
     let is_down = |voter: &NodeId| statuses[voter].is_none() && map.stores[voter].health != Health::Up;

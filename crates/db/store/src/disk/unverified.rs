@@ -5,7 +5,7 @@
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use tablestack_wire::cluster::Lost;
+use tablestack_wire::cluster::Gaps;
 use tablestack_wire::content::{Address, Extent};
 
 /// How many lost extents of one partition a status describes.
@@ -63,10 +63,10 @@ impl Unverified {
         self.0.lock().lost.values().copied().collect()
     }
 
-    pub fn describe_lost(&self) -> Lost {
-        let lost = &self.0.lock().lost;
+    pub fn describe(&self) -> Gaps {
+        let State { wanted, lost, .. } = &*self.0.lock();
         let some = lost.values().take(LOST_DESCRIBED).map(|gap| (gap.extent.len, gap.extent.checksum));
-        Lost { values: lost.len() as u64, some: some.collect() }
+        Gaps { wanted: wanted.len() as u64, lost: lost.len() as u64, some_lost: some.collect() }
     }
 
     /// Returns whether it is news. What is lost stays so until it is [closed](Self::close).

@@ -150,7 +150,7 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
     for replica in &mut replicas {
         let Some(files) = node.files(replica.partition) else { continue };
         replica.behind.extend((!files.unverified.is_empty()).then_some(node.settings.node));
-        replica.lost = files.unverified.describe_lost();
+        replica.gaps = files.unverified.describe();
     }
     let (kept, short_of) = (node.maps.kept(), *node.short_of.lock());
     let (map, map_version) = (kept.news_since(known_map), kept.version);

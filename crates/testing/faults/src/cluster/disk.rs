@@ -115,6 +115,28 @@ impl Disk {
         copy(&self.backup, &self.data).await
     }
 
+    /// Changes a few bytes of each of this disk's segments on the other disks, and returns how many. This disk's store must
+    /// be dead.
+    pub fn rot_other_copies(&self, others: [&Disk; 2], random: &mut SmallRng) -> Result<usize> {
+        let (mut segments, mut rotted) = (Vec::new(), 0);
+        find_files(&self.data.join("blob_logs"), &mut segments)?;
+        segments.sort();
+        others.iter().try_for_each(|other| other.set_damaged(true))?;
+        for path in segments {
+            let (bytes, name) = (fs::read(&path)?, path.strip_prefix(&self.data)?);
+            // A zero may be in a hole, and then this is no good copy.
+            let offsets = (0..8).map(|_| random.random_range(0..bytes.len())).filter(|&at| bytes[at] != 0);
+            for offset in offsets {
+                let open = |other: &&Disk| File::options().write(true).open(other.data.join(name)).ok();
+                for copy in others.iter().filter_map(open) {
+                    copy.write_all_at(&[!bytes[offset]], offset as u64)?;
+                }
+                rotted += 1;
+            }
+        }
+        Ok(rotted)
+    }
+
     /// Spoils one file whose path has `part` in it, and says how. Without such a file, any will do.
     pub fn damage(&self, part: &str, random: &mut SmallRng) -> Result<String> {
         self.set_damaged(true)?;

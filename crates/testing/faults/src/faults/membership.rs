@@ -56,6 +56,14 @@ impl Harm<'_> {
         self.change("node settle").await
     }
 
+    pub(super) async fn rot_and_rebuild(&mut self) -> Result<()> {
+        self.store(0).kill().await;
+        let others = [self.disk(1), self.disk(2)];
+        let rotted = self.disk(0).rot_other_copies(others, &mut self.random)?;
+        self.store(0).note(&format!("it has the last good copy of {rotted} bytes"));
+        self.rebuild_dead_store().await
+    }
+
     /// If a store that has just `restarted` has not recovered yet, this harms two replicas of three. Their
     /// partition must then have no leader, say just that, and recover by itself when the newcomer is back.
     async fn kill_and_remove(&self, newcomer: &Node, name: &str, restarted: &[Restart]) -> Result<()> {

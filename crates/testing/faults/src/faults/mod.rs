@@ -85,6 +85,8 @@ pub enum Fault {
     CutThenPauseWorker,
     /// One worker lacks a program that a job without retries needs.
     BreakWorker,
+    /// As rebuild-dead-store, while the dead store has the last good copy of some bytes.
+    RotAndRebuild,
 }
 
 impl Fault {
@@ -111,7 +113,13 @@ impl Fault {
 
     /// Whether it is drawn only by name.
     pub fn is_aimed(self) -> bool {
-        matches!(self, Fault::StutterAndKillWorker | Fault::CutThenPauseWorker | Fault::BreakWorker)
+        matches!(
+            self,
+            Fault::StutterAndKillWorker
+                | Fault::CutThenPauseWorker
+                | Fault::BreakWorker
+                | Fault::RotAndRebuild
+        )
     }
 
     /// Whether every partition keeps a majority, and so must go on while the fault lasts.
@@ -124,6 +132,7 @@ impl Fault {
                 | Fault::RollBackMajority
                 | Fault::RollBackToBootstrap
                 | Fault::Flurry
+                | Fault::RotAndRebuild
         )
     }
 }
@@ -259,6 +268,7 @@ impl<'a> Harm<'a> {
             Fault::CrashInCatchUp => self.crash_in_catch_up().await?,
             Fault::ChangeMembers => self.change_members().await?,
             Fault::RebuildDeadStore => self.rebuild_dead_store().await?,
+            Fault::RotAndRebuild => self.rot_and_rebuild().await?,
             Fault::Flurry => self.flurry().await?,
             Fault::StopWorker => self.stop_worker().await?,
             Fault::KillWorker | Fault::PauseWorker | Fault::CutWorker | Fault::KillLeaderAndWorkers => {
