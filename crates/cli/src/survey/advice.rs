@@ -37,7 +37,7 @@ impl Survey {
         let declining = self.map.members().filter_map(|(node, store)| {
             let (name, count) = (&store.name, self.map.declined_by(node).len());
             (count > 0).then(|| {
-                format!("{name} has no disk for a replica of {count} partitions, so those do not move there")
+                format!("{name} has no room for a replica of {count} partitions, so those do not move there")
             })
         });
         let lacking = self.map.partitions.values().filter(|it| self.map.lacks_copies(it)).count();

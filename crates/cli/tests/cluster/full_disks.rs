@@ -89,7 +89,7 @@ fn a_replica_is_not_rebuilt_on_a_store_that_has_no_room_for_it_but_on_one_that_j
     cluster.put("/file", &bytes);
     let dead = holders(&cluster, 2).into_iter().find(|store| *store != format!("store-{spare}")).unwrap();
     cluster.kill(&[&dead]);
-    cramped.lives_until("it has declined", |_| cluster.run(&["status"]).stderr.contains("has no disk for"));
+    cramped.lives_until("it has declined", |_| cluster.run(&["status"]).stderr.contains("has no room for"));
     cluster.put("/small", b"there is room for this");
 
     let address = std::net::TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap().to_string();
@@ -153,4 +153,24 @@ fn a_store_is_short_of_disk_while_it_could_still_write_a_whole_checkpoint_and_de
     cluster.run(&["job", "cancel", "job"]).ok();
     cluster.run(&["job", "rm", "job"]).ok();
     cramped.lives_until("the pages have gone", |it| it.bytes_under("checkpoints/1") < MIB);
+}
+
+#[test]
+fn a_store_that_is_short_of_memory_is_given_no_replica_until_it_has_room() {
+    let cluster = Cluster::start(&SMALL);
+    let address = std::net::TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap().to_string();
+    let (config, data) = (cluster.path("store.toml"), cluster.path("newcomer"));
+    let join = |limit| {
+        let mut join = cluster.command(&["store", "--config", &config, "--data", &data, "--join", &address]);
+        // It is alone in its zone, so every partition wants a replica there.
+        join.args(["--zone=far", "--disk-reserve=16M", "--replica-threads=1", limit]);
+        Background::start(join.stderr(Stdio::null()))
+    };
+    let full = join("--memory-limit=1M");
+    eventually("it has declined", || cluster.run(&["status"]).stderr.contains("store-4 has no room for"));
+    drop(full);
+    let _roomy = join("--memory-limit=1G");
+    eventually("it has all", || {
+        (0..3).all(|partition| holders(&cluster, partition).contains(&"store-4".into()))
+    });
 }

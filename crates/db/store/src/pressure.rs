@@ -112,12 +112,13 @@ fn largest_checkpoints(node: &Node) -> impl Iterator<Item = u64> {
 /// The partitions of which this store has no room for a new replica.
 fn declined(node: &Node, shortage: Option<Shortage>) -> BTreeSet<PartitionId> {
     let (map, here) = (node.maps.kept(), node.settings.node);
-    if !shortage.is_some_and(Shortage::is_of_disk) {
-        return node.space.declined();
+    // A mild shortage of memory often passes within seconds, and is no reason to give up a learner. Giving one up may end
+    // a shortage, which its next move would bring back.
+    if shortage.is_some_and(|shortage| shortage.severe || shortage.is_of_disk()) {
+        map.held_by(here).filter(|&id| !map.is_voter(here, id)).for_each(|id| node.space.decline(id));
     }
-    // Giving up a learner may end the shortage, and its move would bring it back.
-    map.held_by(here).filter(|&id| !map.is_voter(here, id)).for_each(|id| node.space.decline(id));
-    map.partitions.keys().copied().filter(|&id| !map.is_voter(here, id)).collect()
+    let others = map.partitions.keys().copied().filter(|&id| shortage.is_some() && !map.holds(here, id));
+    others.chain(node.space.declined()).collect()
 }
 
 fn shortage(

@@ -41,8 +41,10 @@ pub fn refill(node: &Node, port: &Port) -> Result<()> {
 }
 
 fn read_on(node: &Node, partition: PartitionId, files: &Partition) -> Result<()> {
-    let (began, unread) = (Instant::now(), files.unverified.unread());
-    if unread.is_empty() {
+    let (began, (unread, index)) = (Instant::now(), files.unverified.unread());
+    if unread.is_empty()
+        || node.inspect(partition, |applied, _| applied).is_some_and(|applied| applied < index)
+    {
         return Ok(());
     }
     for step in live_extents(node, partition, unread.clone()) {

@@ -184,9 +184,17 @@ impl ReplicaThreadDisk {
             for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
                 if let Some((span, checksum)) = logged.apart {
                     let is_released = span.address < released;
-                    if !is_released && codec::checksum(&blob_log.read(span)?) != checksum {
-                        return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
+                    if is_released || codec::checksum(&blob_log.read(span)?) == checksum {
+                        continue;
                     }
+                    // An old entry comes with zeros for what its leader has released. A third store may have mended those
+                    // since. Such an entry is committed, so the refill can check what is live of it.
+                    let calls = logged.entry.extents();
+                    let whole = codec::checksum_of_pieces(calls.iter().map(|it| (it.len, it.checksum)));
+                    let Some(last) = calls.last().filter(|_| whole != checksum) else {
+                        return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
+                    };
+                    self.partitions[&id].unverified.read_up_to(last.end(), logged.entry.index);
                 } else if let Some((address, _)) = logged.entry.placement() {
                     blob_log.write(address, &logged.entry.blobs)?;
                 }

@@ -25,6 +25,8 @@ pub struct Unverified(Mutex<State>);
 struct State {
     /// The extents that begin here have not been read since the start.
     unread: Range<Address>,
+    /// The tables have all of those from this entry on.
+    unread_index: u64,
     /// Some store may have these.
     wanted: BTreeMap<Address, Gap>,
     /// Every store has said that it lacks these.
@@ -42,8 +44,15 @@ impl Unverified {
         state.unread.is_empty() && state.wanted.is_empty()
     }
 
-    pub fn unread(&self) -> Range<Address> {
-        self.0.lock().unread.clone()
+    /// What is to be read, once the replica has applied that entry.
+    pub fn unread(&self) -> (Range<Address>, u64) {
+        let state = self.0.lock();
+        (state.unread.clone(), state.unread_index)
+    }
+
+    pub fn read_up_to(&self, end: Address, index: u64) {
+        let mut state = self.0.lock();
+        (state.unread.end, state.unread_index) = (end, index);
     }
 
     pub fn note_read(&self, below: Address) {
@@ -90,7 +99,8 @@ impl Unverified {
 
     /// Another history may never come to a later entry than `index`.
     pub fn go_back_to(&self, index: u64) {
-        let State { wanted, lost, .. } = &mut *self.0.lock();
+        let State { wanted, lost, unread_index, .. } = &mut *self.0.lock();
+        *unread_index = index.min(*unread_index);
         wanted.values_mut().chain(lost.values_mut()).for_each(|gap| gap.index = gap.index.min(index));
     }
 }

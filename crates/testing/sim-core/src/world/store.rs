@@ -184,6 +184,10 @@ impl Store {
     pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
         if let Some(incarnation) = &mut self.incarnation {
             incarnation.replica_thread.set_shortage(shortage);
+            let map = incarnation.replica_thread.map().clone();
+            let declined =
+                self.partitions.iter().filter(|&&id| shortage.is_some() && !map.is_voter(self.node, id));
+            incarnation.replica_thread.set_declined(declined.copied().collect());
         }
     }
 

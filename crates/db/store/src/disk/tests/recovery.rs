@@ -337,3 +337,20 @@ fn a_log_with_a_hole_is_set_aside() {
     middle.set_len(HEADER_BYTES as u64).unwrap();
     assert!(matches!(recover_even_if_it_takes_two_starts(&disk).1, Start { log: None, .. }));
 }
+
+#[test]
+fn an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harming_the_log() {
+    let disk = Disk::with_blocks(&[LARGE]);
+    let (opened, Start { log, .. }) = disk.recover(3).unwrap();
+    let blob_log = &opened.partitions[&BULK].blob_log;
+    let with_zeros = |entry: &Entry| Entry { blobs: vec![0; entry.blobs.len()].into(), ..entry.clone() };
+    let entries = disk.entries.iter().map(with_zeros).collect();
+    let write = Write { number: 0, partition: BULK, clear: false, entries, state: log.clone().unwrap() };
+    opened.log.append(&[write], |_| blob_log).unwrap();
+    blob_log.write(disk.spans()[0].address, &content(0, LARGE)).unwrap();
+    drop(opened);
+
+    let (opened, start) = disk.recover(3).unwrap();
+    assert_eq!(start.log, log);
+    assert!(!opened.partitions[&BULK].unverified.is_empty());
+}
