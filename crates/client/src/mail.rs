@@ -158,7 +158,9 @@ impl Mailbox {
             match opened {
                 Ok((lost, letters)) => return Ok(Delivery { version, state, letters, waiting, lost }),
                 // Another receiver may have consumed them meanwhile, which frees their bytes.
-                Err(Error::Refused(Refusal::NoBytes)) if unreadable_version != Some(version) => {
+                Err(Error::Refused(Refusal::NoBytes) | Error::ProbablyFreed { .. })
+                    if unreadable_version != Some(version) =>
+                {
                     unreadable_version = Some(version);
                 }
                 Err(error) => return Err(error),

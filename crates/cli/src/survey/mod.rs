@@ -4,6 +4,7 @@
 //! replicas stand behind it; what is said of any other partition is marked as stale.
 
 mod advice;
+mod lost;
 
 use crate::{Exit, OrExit};
 use futures::future::join_all;
@@ -75,6 +76,12 @@ pub struct PartitionView {
     /// Why it cannot elect a leader, if that will not pass by itself.
     pub stuck: Option<Stuck>,
     pub replicas: Vec<ReplicaView>,
+    /// How many small files, blocks and messages are known to be damaged on every store.
+    pub lost_values: u64,
+    /// Some of the files that those belong to, once they have been [looked up](Survey::name_lost_files).
+    pub lost_files: Vec<String>,
+    #[serde(skip)]
+    some_lost: Vec<(u32, u32)>,
 }
 
 #[derive(Serialize)]
@@ -89,6 +96,8 @@ pub struct ReplicaView {
     pub committed: Option<u64>,
     /// It is up, and it or its leader says that it has yet to catch up.
     pub behind: bool,
+    /// While it verifies or fetches its bytes: how many values it has found missing so far, which some store may have.
+    pub wanted_values: Option<u64>,
 }
 
 /// Each names stores.
@@ -239,10 +248,16 @@ impl PartitionView {
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
             committed: replica(node).map(|it| it.committed),
             behind: is_behind(node) && replica(node).is_some(),
+            wanted_values: replica(node).filter(|it| it.behind.contains(&node)).map(|it| it.gaps.wanted),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
         };
+        // A follower may not know yet that what it lacks has been deleted.
+        let gaps = claimant.map(|(_, leader)| leader.gaps.clone()).unwrap_or_default();
         PartitionView {
             partition_id: id,
+            lost_values: gaps.lost,
+            lost_files: Vec::new(),
+            some_lost: gaps.some_lost,
             kind: match partition.kind {
                 PartitionKind::Map => "map",
                 PartitionKind::Work => "work",
@@ -351,6 +366,7 @@ mod tests {
             committed,
             applied,
             behind: Vec::new(),
+            gaps: Default::default(),
             alerts: Vec::new(),
         };
         for has_lost_its_log in [false, true] {

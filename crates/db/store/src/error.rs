@@ -77,6 +77,11 @@ fn explain(path: &Path, cause: &io::Error) -> String {
         }
         _ => format!("the disk failed at {path}: {cause}; free or replace it"),
     }
+    }
+
+/// Whether a read has met a bad sector. Some file systems give the same for a wrong checksum of their own.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::NODATA))
 }
 
 /// Says where a disk operation failed.

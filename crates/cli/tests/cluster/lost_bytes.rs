@@ -1,0 +1,152 @@
+//! What some replicas lack is copied from wherever it is, and what all lack harms nothing else.
+
+use crate::damage::{ONE_BULK_PARTITION, SCRUB_NEVER, SCRUB_OFTEN, Spot};
+use crate::harness::*;
+use crate::recovery::{blob_log_bytes, rebuild_from};
+use serde_json::json;
+
+/// The bulk partition of a cluster with one of each kind.
+const BULK: usize = 2;
+
+/// Has one task write files of these sizes, as `/0`, `/1` and so on. Their bytes travel in one call.
+fn write_together(cluster: &Cluster, sizes: impl Iterator<Item = usize>) {
+    let writes = sizes.enumerate().map(|(number, size)| json!({"path": format!("/{number}"), "bytes": size}));
+    cluster.with_job("run", "job", [json!({"id": "t", "sim": {"writes": Vec::from_iter(writes)}})]).ok();
+}
+
+fn await_checkpoints(cluster: &Cluster, partition: usize) {
+    let manifest = |store| cluster.node(store).data.join(format!("checkpoints/{partition}/manifest"));
+    eventually("there are checkpoints", || STORES.into_iter().all(|store| manifest(store).exists()));
+}
+
+#[test]
+fn a_file_that_is_lost_everywhere_takes_no_other_with_it() {
+    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION]);
+    write_together(&cluster, [2000; 3].into_iter());
+    let files = ["/0", "/1", "/2"].map(|path| cluster.get(path));
+    await_checkpoints(&cluster, 1);
+    assert!(STORES.iter().all(|store| Spot::find(&cluster, store, "segment", &files[1]).damage()));
+    rebuild_from(&cluster, "store-1");
+    cluster.wipe("store-1");
+    cluster.heal();
+    assert!(cluster.get("/0") == files[0] && cluster.get("/2") == files[2]);
+    cluster.run(&["fs", "get", "/1", "-"]).fails(1, "is damaged");
+}
+
+#[test]
+fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
+    let cluster = Cluster::start(&[
+        "--partitions=1",
+        "--workers=0",
+        ONE_BULK_PARTITION,
+        SCRUB_OFTEN,
+        "--election-timeout=10",
+    ]);
+    let body = noise(1, 65_536);
+    cluster.with_client(async |client| {
+        let mailbox = client.mailbox("in");
+        mailbox.send("test", "go").await?;
+        let step = mailbox.receive(1).await?.step();
+        mailbox.commit((0..1030).fold(step, |step, _| step.send("out", body.clone()))).await?;
+        Ok(())
+    });
+    eventually("the store has it all", || blob_log_bytes(&cluster, "store-1") >= 1030 << 16);
+    let spot = Spot::at_start_of_blob_log(&cluster, "store-1", 1);
+    assert!(spot.damage());
+    eventually("it is mended", || spot.is_intact());
+}
+
+#[test]
+fn deleted_files_give_their_disk_back_though_small_ones_lie_between_them() {
+    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION]);
+    write_together(&cluster, (0..60).map(|number| [30_000, 100][number % 2]));
+    let kept = || Vec::from_iter((1..60).step_by(2).map(|number| cluster.get(&format!("/{number}"))));
+    let before = kept();
+    eventually("every store has them", || STORES.iter().all(|it| blob_log_bytes(&cluster, it) > 900_000));
+    (0..60).step_by(2).for_each(|number| drop(cluster.run(&["fs", "rm", &format!("/{number}")]).ok()));
+    eventually("they have gone", || STORES.iter().all(|it| blob_log_bytes(&cluster, it) < 300_000));
+    assert!(kept() == before);
+}
+
+/// Four stores, three of which have `/file`. Nothing reads it unless the test does.
+fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
+    let flags = ["--stores=4", "--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER, flag];
+    let (cluster, bytes) = (Cluster::start(&flags), noise(1, 2 << 20));
+    cluster.put("/file", &bytes);
+    let spot = |store: String| (store.clone(), Spot::find(&cluster, &store, "segment", &bytes[..64]));
+    let copies = replicas(&cluster).into_iter().map(spot).collect();
+    (cluster, bytes, copies)
+}
+
+fn replicas(cluster: &Cluster) -> Vec<String> {
+    let replicas = cluster.status()["partitions"][BULK]["replicas"].as_array().cloned().unwrap_or_default();
+    replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_store_that_was_replaced_keeps_the_last_good_copy_until_the_others_have_it() {
+    let (cluster, bytes, copies) = with_file("--dead-after=5");
+    let good = &copies[2].0;
+    assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
+    cluster.kill(&[good]);
+    eventually("it has been replaced", || {
+        let replicas = replicas(&cluster);
+        replicas.len() == 3 && !replicas.contains(good)
+    });
+    eventually("status says so", || cluster.run(&["status"]).stderr.contains("fetching the bytes"));
+    cluster.heal();
+    assert!(cluster.get("/file") == bytes);
+    eventually("three stores have it intact, and the fourth has nothing", || {
+        let mut stores = cluster.nodes();
+        stores.retain(|store| !files_under(&store.data.join(format!("blob_logs/{BULK}"))).is_empty());
+        let has_it = |store: &Node| Spot::look_for(&cluster, &store.name, "segment", &bytes[..64]).is_some();
+        stores.len() == 3 && stores.iter().all(has_it)
+    });
+}
+
+#[test]
+fn status_names_a_file_that_is_lost_until_it_is_deleted_and_a_drain_still_ends() {
+    let (cluster, _, copies) = with_file("--dead-after=300");
+    cluster.put("/other", &noise(2, 2 << 20));
+    assert!(copies.iter().all(|(_, spot)| spot.damage()));
+    cluster.run(&["node", "drain", &copies[0].0]).ok();
+    let says = |words| cluster.run(&["status"]).stderr.contains(words);
+    eventually("the file is named", || says("no store has the bytes of /file;"));
+    cluster.await_health();
+    assert!(cluster.get("/other") == noise(2, 2 << 20));
+    cluster.run(&["fs", "rm", "/file"]).ok();
+    eventually("it is forgotten", || !says("no store has"));
+}
+
+#[test]
+fn the_scrub_notices_a_segment_that_is_deleted_under_a_running_store() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_OFTEN]);
+    let bytes = noise(1, 2000);
+    cluster.put("/file", &bytes);
+    std::fs::remove_file(Spot::find(&cluster, "store-1", "segment", &bytes).path).unwrap();
+    Spot::find(&cluster, "store-1", "segment", &bytes);
+}
+
+#[test]
+fn a_store_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_or_given_up() {
+    for comes_back in [true, false] {
+        let (cluster, bytes, copies) = with_file("--dead-after=300");
+        let good = &copies[2].0;
+        assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
+        cluster.kill(&[good]);
+        cluster.run(&["node", "drain", good]).ok();
+        eventually("it is refused", || {
+            let removed = cluster.run(&["node", "remove", good, "--timeout=1"]);
+            assert_ne!(removed.code, Some(0));
+            removed.stderr.contains("may have the last good copy")
+        });
+        if comes_back {
+            cluster.up_with(&[]).ok();
+            cluster.run(&["node", "remove", good]).ok();
+            assert!(cluster.get("/file") == bytes);
+        } else {
+            cluster.run(&["node", "remove", good, "--accept-data-loss"]).ok();
+            eventually("it is named", || cluster.run(&["status"]).stderr.contains("the bytes of /file;"));
+        }
+    }
+}
