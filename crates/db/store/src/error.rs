@@ -77,7 +77,7 @@ fn explain(path: &Path, cause: &io::Error) -> String {
         }
         _ => format!("the disk failed at {path}: {cause}; free or replace it"),
     }
-    }
+}
 
 /// Whether a read has met a bad sector. Some file systems give the same for a wrong checksum of their own.
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
