@@ -75,6 +75,11 @@ impl Peers {
         Peers { dialer, idle_limit, parked: Mutex::default(), role: Mutex::new(Role::Store) }
     }
 
+    /// No other lock is taken while this one is held.
+    fn role(&self) -> Role {
+        *lock(&self.role)
+    }
+
     /// The stores count the lines that are parked against the role that they were dialed for.
     pub fn work_for(&self, role: Role) {
         if std::mem::replace(&mut *lock(&self.role), role) != role {
@@ -83,7 +88,7 @@ impl Peers {
     }
 
     pub async fn send(self: &Arc<Self>, store: NodeId, request: &Request) -> Result<Line, Broken> {
-        let (role, parked) = (*lock(&self.role), self.unpark(store));
+        let (role, parked) = (self.role(), self.unpark(store));
         let is_new = parked.is_none();
         let Dialed { connection, is_detour } = match parked {
             Some(connection) => Dialed { connection, is_detour: false },
@@ -159,7 +164,7 @@ impl Line {
     pub fn park(self) {
         let mut parked = lock(&self.peers.parked);
         let lines = parked.entry(self.store).or_default();
-        if lines.len() < PARKED_LINES && self.may_be_parked && self.role == *lock(&self.peers.role) {
+        if lines.len() < PARKED_LINES && self.may_be_parked && self.role == self.peers.role() {
             lines.push(Parked { since: Instant::now(), connection: self.connection });
         }
     }
