@@ -54,6 +54,8 @@ impl Engine {
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
         let mut optimization = PhysicalOptimizer::new().rules;
+        // These match columns by their bare names, and so apply a condition to both sides of a join.
+        optimization.retain(|rule| !rule.name().starts_with("FilterPushdown"));
         optimization.insert(0, Arc::new(padding::MarkPadding));
         optimization.push(Arc::new(remote::PushDown));
         let state = SessionStateBuilder::new_with_default_features()

@@ -94,3 +94,5 @@ select id, n from tasks t, lateral (select slots as n from tasks u where u.id = 
 with r as (select random() as x) select a.x = b.x from r a, r b
 select (select id from tasks u where u.slots >= t.slots) from tasks t -- fails
 select sum(slots) / 8 from tasks
+select id from tasks where id in (select id from tasks t join tasks u on t.slots = u.slots + 1) -- fails
+select id from tasks t where exists (select 1 from (select 1 as n) t where t.slots = 1) -- fails

@@ -1,7 +1,9 @@
 //! The names that a `FROM` offers, and what a join with [`USING`](super::using) makes of them.
 
 use super::build::{call, quoted, refuse};
+use super::order::folded;
 use crate::error::{Error, Result};
+use crate::view::PUBLIC;
 use datafusion::sql::sqlparser::ast::*;
 
 /// The operator that compares a pair of columns, of which the first is shown.
@@ -78,6 +80,10 @@ impl Scope {
         self.columns.iter().any(|column| column.name == name)
     }
 
+    fn table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name.last().is_some_and(|last| folded(last) == name))
+    }
+
     pub fn has_pairs(&self) -> bool {
         self.columns.iter().any(Column::is_pair)
     }
@@ -146,4 +152,36 @@ fn named(table: &[Ident]) -> Result<&[Ident]> {
 
 fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+/// A name means the nearest row that has it. DataFusion would look further out if it is ambiguous there, or if
+/// the table lacks the column. And it would take a table further out for a nearer column of that name.
+pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
+    let mut outwards = scopes.iter().rev();
+    match name {
+        Expr::Identifier(name) => match outwards.find(|scope| scope.has(&folded(name))) {
+            Some(nearest) if nearest.only(&folded(name)).is_err() => {
+                Err(Error::Invalid(format!("the column {name} is ambiguous; put its table before it")))
+            }
+            _ => Ok(()),
+        },
+        Expr::CompoundIdentifier(words) if let [table, column] = &words[..] => {
+            let (table, column) = (folded(table), folded(column));
+            let Some(distance) = outwards.position(|scope| scope.table(&table).is_some()) else {
+                return Ok(());
+            };
+            let (further, near) = scopes.split_at(scopes.len() - 1 - distance);
+            let has_column =
+                |scope: &Scope| scope.table(&table).is_some_and(|it| it.columns.contains(&column));
+            if !has_column(&near[0]) && further.iter().any(has_column) {
+                return Err(Error::Invalid(format!("the nearest table {table} has no column {column}")));
+            }
+            if near[1..].iter().any(|scope| scope.has(&table)) {
+                let schema = near[0].table(&table).and_then(|it| it.name.iter().nth_back(1));
+                words.insert(0, schema.cloned().unwrap_or(quoted(PUBLIC)));
+            }
+            Ok(())
+        }
+        _ => Ok(()),
+    }
 }

@@ -6,7 +6,7 @@
 
 use super::build::{quoted, select_all_from};
 use super::order::folded;
-use super::scope::{Column, MATCHES, Scope, Shown, Table};
+use super::scope::{self, Column, MATCHES, Scope, Shown, Table};
 use crate::dialect::headings::{heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;
@@ -53,10 +53,13 @@ impl VisitorMut for Walk<'_> {
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
-        if let Some(pair) = self.pair_named(expression).filter(|_| self.depth == 0) {
+        if self.depth > 0 {
+            return ControlFlow::Continue(());
+        }
+        if let Some(pair) = self.pair_named(expression) {
             *expression = pair;
         }
-        ControlFlow::Continue(())
+        super::flow(scope::pin_name(expression, &self.scopes))
     }
 }
 

@@ -17,8 +17,8 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, Window,
-    binary_expr, lit, when,
+    Aggregate, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Sort, Subquery,
+    Window, binary_expr, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -64,6 +64,7 @@ impl Names {
             LogicalPlan::Filter(Filter { predicate, input, .. }) => {
                 self.filter((*input).clone(), predicate)?
             }
+            LogicalPlan::Sort(sort) => self.compute_below(with_all_it_names(sort)?)?,
             _ => self.compute_below(operator)?,
         };
         LogicalPlanBuilder::from(wider).project(shown)?.build()
@@ -81,10 +82,10 @@ impl Names {
     }
 
     fn compute_below(&mut self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        use LogicalPlan::{Distinct, Projection};
+        use LogicalPlan::{Distinct, Projection, Sort};
         if !matches!(
             operator,
-            Projection(_) | Distinct(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)
+            Projection(_) | Distinct(_) | Sort(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)
         ) {
             return not_impl_err!(
                 "such a subquery cannot stand here; make it a column of a subquery in FROM"
@@ -231,6 +232,22 @@ impl Names {
             .otherwise(lit(false))
             .map(Some)
     }
+}
+
+/// DataFusion selects the further columns that a sort names, but not those that its subqueries do.
+fn with_all_it_names(mut sort: Sort) -> Result<LogicalPlan> {
+    if let LogicalPlan::Projection(selected) = &*sort.input {
+        let mut values = selected.expr.clone();
+        for key in &sort.expr {
+            for column in named_in(&key.expr)? {
+                if !selected.schema.has_column(&column) && !values.contains(&column.clone().into()) {
+                    values.push(column.into());
+                }
+            }
+        }
+        sort.input = LogicalPlanBuilder::from(selected.input.clone()).project(values)?.build()?.into();
+    }
+    Ok(LogicalPlan::Sort(sort))
 }
 
 /// DataFusion marks a `LATERAL` subquery, which it would try to unnest though it depends on no row any more.

@@ -120,3 +120,9 @@ select worker, error from tasks except all (select worker, error from tasks wher
 select slots / 2.0 from tasks intersect all select round(slots / 2.0, 1) from tasks where state = 'done'
 select min(distinct run_ms), max(distinct run_ms) from tasks
 select (select min(size) from files f join lateral (select job from jobs j where j.job < f.job) x on true) from jobs
+
+-- Names that several tables have
+select f.path, g.path from files f join files g on f.directory = g.directory where f.size > g.size + (select min(size) from files) and f.job = 'good' and g.job = 'good'
+select t.id, l.id from tasks t join logs l on t.job = l.job and (t.id = (select min(id) from logs) or l.job = 'x') where t.state <> 'x' and l.attempt > 0
+select count(*) from tasks where exists (select 1 from jobs where jobs.job = tasks.job and failed > 0)
+select state from jobs j order by (select count(*) from files f where f.job = j.job), job in (select job from leases), job -- in order
