@@ -25,7 +25,7 @@ impl Cluster {
     }
 
     /// Runs `--bootstrap` as on a new machine, which has no receipt.
-    fn bootstrap_on_new_machine(&self, node: u32, folder: &str) {
+    pub fn bootstrap_on_new_machine(&self, node: u32, folder: &str) {
         fs::remove_file(self.path(&format!("store-{node}.bootstrapped"))).unwrap();
         assert_eq!(Outcome::of(self.store_on(node, folder).arg("--bootstrap"), &[]).ok().stderr, "");
     }

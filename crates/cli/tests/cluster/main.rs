@@ -7,6 +7,7 @@ mod driving;
 mod extremes;
 mod files;
 mod harness;
+mod histories;
 mod jobs;
 mod mailboxes;
 mod manual;

@@ -43,8 +43,11 @@ pub(crate) struct Route {
 
 impl Directory {
     pub fn learn(&mut self, status: StoreStatus) {
+        if self.map.is_disowned_by(&status.map) {
+            (self.map, self.hints) = Default::default();
+        }
         // A store with so old a map may be a retired one, which has leaders of its own.
-        if self.map.is_far_ahead_of(status.map_version) {
+        if self.map.is_far_ahead_of(status.map_version) || self.map.disowns(&status.map) {
             return;
         }
         self.sightings.note(&status);

@@ -12,6 +12,7 @@ use tablestack_engine::{Application, Room};
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::histogram::Histogram;
+use tablestack_wire::history::History;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Epoch, NodeId, PartitionId, Stamp};
@@ -21,12 +22,14 @@ pub(crate) struct Context {
     pub config: Config,
     pub node: NodeId,
     incarnation: u64,
-    /// How often this incarnation of the store has dropped its replica of each partition.
+    /// How often this incarnation of the store has ended an incarnation of its replica of each partition.
     drops: BTreeMap<PartitionId, u64>,
     /// The map that every partition's log begins from.
     pub bootstrap: Arc<ClusterMap>,
     /// The newest map that is durable here.
     pub map: Arc<ClusterMap>,
+    /// That map's history. Until there is a map that has one, the logs say which bootstrap they are of.
+    pub history: Option<History>,
     /// Whether the store has had its [chance](crate::greeting) to hear of a newer map.
     pub has_greeted: bool,
     /// Whether some store has yet to answer this store's greeting.
@@ -82,6 +85,7 @@ impl Context {
             incarnation,
             drops: BTreeMap::new(),
             map: bootstrap.clone(),
+            history: bootstrap.history(),
             bootstrap,
             has_greeted: Bug::SkipGreeting.is_planted(),
             lacks_answers: false,
@@ -107,7 +111,7 @@ impl Context {
 
     /// The replica's incarnation. It differs for every start, also when one process drops a replica and gets it again.
     pub fn incarnation(&self, partition: PartitionId) -> u64 {
-        self.incarnation.wrapping_add(self.drops.get(&partition).copied().unwrap_or(0))
+        self.incarnation.wrapping_add(self.drops.get(&partition).copied().unwrap_or(0) << 32)
     }
 
     pub fn end_incarnation(&mut self, partition: PartitionId) {
@@ -146,6 +150,7 @@ impl Context {
             clock: self.clock.read(self.node, self.now),
             incarnation: self.incarnation(partition),
             map_version: self.map.version,
+            history: self.history,
         }
     }
 

@@ -48,6 +48,11 @@ pub enum Effect {
     /// When the partition's earlier writes and checkpoints are done, delete its log, its checkpoint and
     /// its blob log, in that order, and call [`ReplicaThread::discarded`](crate::ReplicaThread::discarded).
     Discard(PartitionId),
+    /// An unsafe recovery has undone some of what this replica holds, and no other may have that. Keep its files for the
+    /// operator. An [`Effect::Discard`] follows.
+    SetAside(PartitionId),
+    /// The store's folder is of another [history](tablestack_wire::history) than the cluster. Stop, and delete nothing.
+    Superseded,
     /// The answer to [`ReplicaThread::want_snapshot`](crate::ReplicaThread::want_snapshot).
     Snapshot { token: u64, snapshot: Result<Arc<Database>, Refusal> },
 }

@@ -6,6 +6,9 @@
 //! turn.
 //!
 //! A map that is heard of goes to the host, and counts only when that has made it durable.
+//!
+//! Only a map that goes on from the store's own [history](tablestack_wire::history) is taken. A store of another history
+//! is only shown the map, in case that disowns its own.
 
 use crate::context::Context;
 use crate::peer::Says;
@@ -18,8 +21,8 @@ use tablestack_wire::{NodeId, PartitionId};
 
 #[derive(Default)]
 pub(crate) struct Gossip {
-    /// The newest version that has gone to the host.
-    offered: u64,
+    /// The newest map that has gone to the host.
+    offered: Option<Arc<ClusterMap>>,
     pub adopted_at: Duration,
     pub roll_called_at: Duration,
     /// When each store was last told that its version differs.
@@ -31,22 +34,25 @@ pub(crate) struct Gossip {
 
 impl Gossip {
     pub fn offer(&mut self, cx: &mut Context, map: &Arc<ClusterMap>) {
-        if map.version > self.offered.max(cx.map.version) {
-            self.offered = map.version;
+        let newest = self.offered.as_ref().filter(|_| self.awaits_disk(cx)).unwrap_or(&cx.map);
+        if map.version > newest.version && newest.may_lead_to(map) {
+            self.offered = Some(map.clone());
             cx.effects.push(Effect::KeepMap(map.clone()));
         }
     }
 
     /// Whether a newer map has been heard of, and is not durable yet.
     pub fn awaits_disk(&self, cx: &Context) -> bool {
-        self.offered > cx.map.version
+        self.offered_version() > cx.map.version
+    }
+
+    fn offered_version(&self) -> u64 {
+        self.offered.as_ref().map_or(0, |map| map.version)
     }
 
     pub fn compare(&mut self, cx: &mut Context, heading: &Heading) {
         let &Heading { from: peer, partition, map_version: version, .. } = heading;
-        if version == cx.map.version
-            || self.told_at.get(&peer).is_some_and(|&at| cx.since(at) < 2 * cx.config.heartbeat)
-        {
+        if version == cx.map.version || self.has_just_told(cx, peer) {
             return;
         }
         let (partition, says) = match version < cx.map.version {
@@ -54,11 +60,23 @@ impl Gossip {
             true if cx.since(self.adopted_at) >= cx.config.heartbeat => {
                 (partition, Says::Map(cx.map.clone()))
             }
-            false if version > self.offered => (PartitionId::MAP, Says::Alive),
+            false if version > self.offered_version() => (PartitionId::MAP, Says::Alive),
             _ => return,
         };
         self.told_at.insert(peer, cx.now);
         cx.send(peer, partition, says);
+    }
+
+    /// Sends the map to a store of another history.
+    pub fn show(&mut self, cx: &mut Context, peer: NodeId) {
+        if !self.has_just_told(cx, peer) && cx.map.stores.contains_key(&peer) {
+            self.told_at.insert(peer, cx.now);
+            cx.send(peer, PartitionId::MAP, Says::Map(cx.map.clone()));
+        }
+    }
+
+    fn has_just_told(&self, cx: &Context, peer: NodeId) -> bool {
+        self.told_at.get(&peer).is_some_and(|&at| cx.since(at) < 2 * cx.config.heartbeat)
     }
 
     /// Tells the map partition that this store is alive. Only one of the store's replica threads does this.

@@ -17,8 +17,8 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `config`, `ticker`, `clock`, `pace`, `cadence`, `room`, `weighed`, `checkpoint`, `entry` and `log` each keep one
-//!   kind of state.
+//! - `config`, `ticker`, `clock`, `pace`, `cadence`, `room`, `weighed`, `checkpoint`, `entry`, `lives` and `log` each
+//!   keep one kind of state.
 //! - `peer` is what stores say to each other, `delta` makes the largest of those messages, and `effect` is what a host
 //!   is asked to do.
 //! - `context` is what the replicas of a thread share. `repeats`, `gossip`, `greeting`, `bootstrap` and `recovery` are
@@ -37,6 +37,7 @@ mod entry;
 mod gossip;
 mod greeting;
 mod leader;
+mod lives;
 mod log;
 mod pace;
 mod peer;

@@ -4,12 +4,13 @@
 //! follower it is told to wait, and the host reads them meanwhile, so the thread never waits for a disk.
 
 use crate::Entry;
+use crate::lives::Lives;
 use raft::eraftpb::{self, ConfState, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
-use tablestack_wire::cluster::{FolderId, Partition};
+use tablestack_wire::cluster::{FolderId, Partition, TERMS_A_RECOVERY};
 
 pub(crate) type Raft = raft::Raft<Log>;
 
@@ -18,6 +19,13 @@ pub(crate) type Raft = raft::Raft<Log>;
 pub(crate) struct Position {
     pub term: u64,
     pub index: u64,
+}
+
+impl Position {
+    /// How many unsafe recoveries came before its term.
+    pub fn recoveries(self) -> u64 {
+        self.term / TERMS_A_RECOVERY
+    }
 }
 
 /// The vote, and the outline of the log: all that a replica needs to start without reading entries.
@@ -33,6 +41,9 @@ pub struct LogState {
     pub(crate) bootstrap: Option<FolderId>,
     /// The tables that go with this log differ from the leader's.
     pub(crate) diverged: bool,
+    /// The [bootstrap](tablestack_wire::history::History::bootstrap) of the cluster that it was written in.
+    pub(crate) cluster: Option<u64>,
+    pub(crate) lives: Lives,
     /// The entry before the first that is held.
     base: Position,
     last: u64,
@@ -40,7 +51,30 @@ pub struct LogState {
     terms: Vec<Position>,
 }
 
+/// Which entries a log has, without their contents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    base: Position,
+    last: u64,
+    terms: Vec<Position>,
+}
+
+impl Outline {
+    /// Whether the log is sure to go on from an entry that was once committed.
+    pub fn follows(&self, entry: Position) -> bool {
+        if entry.index < self.base.index {
+            return entry.index == 0 || entry.recoveries() == self.base.recoveries();
+        }
+        let start = self.terms.iter().rfind(|start| start.index <= entry.index).unwrap_or(&self.base);
+        entry.index <= self.last && start.term == entry.term
+    }
+}
+
 impl LogState {
+    pub(crate) fn outline(&self) -> Outline {
+        Outline { base: self.base, last: self.last, terms: self.terms.clone() }
+    }
+
     /// The log of a replica that is to bootstrap a cluster. It gives no right to vote.
     pub fn bootstrap(folder: FolderId) -> LogState {
         LogState { incomplete: true, bootstrap: Some(folder), ..LogState::default() }
@@ -127,8 +161,13 @@ impl Log {
 
     /// Drops all entries, to go on from a checkpoint that they do not lead to.
     pub fn restart_after(&mut self, base: Position) {
-        let state =
-            LogState { committed: base.index, base, last: base.index, terms: Vec::new(), ..self.state };
+        let state = LogState {
+            committed: base.index,
+            base,
+            last: base.index,
+            terms: Vec::new(),
+            ..self.state.clone()
+        };
         *self = Log { must_clear: true, must_write: true, ..Log::new(state, self.members.clone()) };
     }
 

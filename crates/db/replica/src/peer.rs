@@ -1,7 +1,8 @@
 //! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
 use crate::clock::Reading;
-use crate::log::Position;
+use crate::lives::Lives;
+use crate::log::{Outline, Position};
 use crate::pace::Cpu;
 use crate::{Entry, Mark, Shortage};
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tablestack_engine::Room;
 use tablestack_tables::{Delta, Sample};
 use tablestack_wire::cluster::{ClusterMap, FolderId};
+use tablestack_wire::history::History;
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::{NodeId, PartitionId};
 
@@ -38,6 +40,7 @@ pub struct Heading {
     /// The sending replica's incarnation, which differs for each of its starts.
     pub(crate) incarnation: u64,
     pub(crate) map_version: u64,
+    pub(crate) history: Option<History>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,8 +49,11 @@ pub(crate) enum Says {
     /// A replica that has just started asks how far the others have got.
     RecoveryRequest {
         round: u64,
+        lives: Lives,
     },
-    RecoveryResponse(RecoveryResponse),
+    RecoveryResponse(RecoveryResponse, Lives),
+    /// The only answer that a life gets once it has been replaced.
+    Replaced(Lives),
     /// This incarnation of the store that [bootstraps](crate::bootstrap) the cluster asks a replica if it is new.
     Census {
         incarnation: u64,
@@ -89,6 +95,19 @@ pub(crate) enum Says {
         asker: PartitionId,
     },
     ClockResponse,
+}
+
+impl Says {
+    /// The lives that the sender knew of, if this bears on a majority.
+    pub fn lives(&self) -> Option<&Lives> {
+        match self {
+            Says::Raft(RaftMessage { lives, .. })
+            | Says::RecoveryRequest { lives, .. }
+            | Says::RecoveryResponse(_, lives)
+            | Says::Replaced(lives) => Some(lives),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,6 +209,9 @@ pub(crate) struct RaftMessage {
     pub context: Bytes,
     pub entries: Vec<Entry>,
     pub sender: Standing,
+    pub lives: Lives,
+    /// From a leader whose partition has had an unsafe recovery: its log.
+    pub outline: Option<Box<Outline>>,
     /// In a vote, the incarnation of the candidate that asked for it.
     pub to_incarnation: Option<u64>,
 }
@@ -285,7 +307,7 @@ impl RaftMessage {
         matches!(self.kind, Kind::RequestVote | Kind::Vote) && !self.reject
     }
 
-    pub fn from_raft(message: Message, sender: Standing) -> Option<RaftMessage> {
+    pub fn from_raft(message: Message, sender: Standing, lives: &Lives) -> Option<RaftMessage> {
         Some(RaftMessage {
             kind: Kind::from_raft(message.msg_type)?,
             term: message.term,
@@ -297,6 +319,8 @@ impl RaftMessage {
             entries: message.entries.iter().map(Entry::from_raft).collect(),
             context: message.context,
             sender,
+            lives: lives.clone(),
+            outline: None,
             to_incarnation: None,
         })
     }

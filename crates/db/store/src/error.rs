@@ -16,6 +16,11 @@ pub enum StoreError {
     NoSuchNode(NodeId),
     #[error("store {0} has been removed from the cluster; to use its machine, join it with an empty folder")]
     Removed(NodeId),
+    #[error(
+        "the data folder {0} is not of the history that the other stores serve: the cluster was begun anew, \
+         or a map was imposed on only some stores. It is untouched; move it away, and start with an empty one"
+    )]
+    Superseded(PathBuf),
     #[error(transparent)]
     Credentials(#[from] AccessError),
     #[error("the address {0} is in use; stop whatever listens there, or choose another")]

@@ -5,14 +5,16 @@
 use crate::Settings;
 use crate::disk::{Folder, Layout, tolerate};
 use crate::error::{Result, StoreError};
-use crate::node::{Input, Node};
+use crate::node::{Input, Maps, Node, Peers};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
+use tablestack_net::Gate;
 use tablestack_wire::NodeId;
-use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::cluster::{ClusterMap, ReplicaRole};
 use tokio::signal::unix::Signal;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 /// A store that has just been killed holds its folder and its port until its memory has been freed.
@@ -21,6 +23,9 @@ const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LEADERSHIP_TRANSFER_LIMIT: Duration = Duration::from_secs(3);
 /// How long it then stays, to tell clients who leads now.
 const LINGER: Duration = Duration::from_millis(150);
+
+/// A store that starts asks this many others what is revoked. The newest are the likeliest to be members still.
+const MOST_ASKED: usize = 16;
 
 /// The number of the store whose folder this is, if the folder has a map to start from.
 pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
@@ -86,6 +91,31 @@ pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
         tolerate(error, &Vec::from_iter(bootstrap.partitions.keys().copied()), bootstrap).map(|()| None)
     })?;
     admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)
+}
+
+/// Has the gate refuse what the other stores know as revoked, since this store's own map may be old. It comes before any
+/// port is opened. One store that follows a leader is enough, and stores that do not answer are not waited for long.
+pub async fn learn_revocations(settings: &Settings, map: &ClusterMap, gate: &Gate) -> Result<()> {
+    let peers = Arc::new(Peers::new(settings, gate.clone(), Maps::new(map.clone()).into())?);
+    let others: Vec<_> = map.members().map(|(node, _)| node).filter(|&node| node != settings.node).collect();
+    let mut asking = JoinSet::new();
+    for node in others.into_iter().rev().take(MOST_ASKED) {
+        let peers = peers.clone();
+        asking.spawn(async move { peers.status(node).await });
+    }
+    let hearing = async {
+        while let Some(asked) = asking.join_next().await {
+            let Ok(Some(status)) = asked else { continue };
+            if !map.disowns(&status.map) {
+                gate.revoke(&status.map.revoked);
+            }
+            if status.replicas.iter().any(|it| it.leader.is_some() && it.role != ReplicaRole::Recovering) {
+                break;
+            }
+        }
+    };
+    let _ = timeout(2 * settings.replica.election, hearing).await;
+    Ok(())
 }
 
 /// Writes each new map to the disk, and then gives it to the replica threads. Runs on a thread of its own.

@@ -56,6 +56,7 @@ pub fn serve(
     let runtime = socket_threads(&settings)?;
     let terminate =
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
+    runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let queries: Arc<dyn Queries> = start_queries(&map, &gate).map_err(StoreError::NoQueries)?.into();

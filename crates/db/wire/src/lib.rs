@@ -20,6 +20,7 @@ pub mod cost;
 pub mod format;
 pub mod frames;
 pub mod histogram;
+pub mod history;
 pub mod ids;
 pub mod limits;
 pub mod membership;

@@ -67,9 +67,14 @@ impl ClusterMap {
         };
         let is_numbered = next.stores.keys().zip(1..).all(|(node, number)| node.0 == number);
         let is_whole = self.partitions.keys().all(|id| next.partitions.contains_key(id));
-        let has_room = next.version < u64::MAX / 2;
+        let has_room =
+            next.version < u64::MAX / 2 && next.impositions.len() <= MAX_UNSAFE_RECOVERIES as usize;
         ensure(
-            is_numbered && is_whole && has_room && next.partitions.values().all(is_sound),
+            is_numbered
+                && is_whole
+                && has_room
+                && self.may_lead_to(next)
+                && next.partitions.values().all(is_sound),
             Misuse::ForeignMap,
         )
     }

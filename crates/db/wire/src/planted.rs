@@ -51,4 +51,6 @@ planted_bugs! {
     SkipFree,
     ReuseStreamNumbers,
     DeltaOlderTables,
+    HeedReplacedLives,
+    KeepUndoneLog,
 }

@@ -52,6 +52,8 @@ pub enum Fault {
     RollBackWitnessFar,
     /// All stores but one start without their disks, and with `--bootstrap`. Then the disks are back.
     BootstrapAgain,
+    /// Like `RollBackWitness`, but B has been replaced while it was frozen, and it is the frozen process that comes back.
+    WakeReplacedStore,
 }
 
 /// An application's long-lived client processes, numbered from 0. There is at least one.
@@ -112,6 +114,12 @@ pub fn draw_lanes(climate: Climate, replicas: usize, random: &mut SmallRng) -> V
                 .map(|_| all.choose_multiple(random, 3).copied().collect())
                 .collect()
         }
+    }
+}
+
+impl Fault {
+    pub fn harms_disks(self) -> bool {
+        matches!(self, HarmDisk | RollBackWitness | RollBackWitnessFar | BootstrapAgain | WakeReplacedStore)
     }
 }
 
@@ -223,6 +231,7 @@ impl<W: Workers> Faults<'_, W> {
                 self.roll_back_witness(&stores, copy, time, random).await
             }
             BootstrapAgain => self.bootstrap_again(time, random).await,
+            WakeReplacedStore => self.wake_replaced_store(&stores, time, random).await,
         }
     }
 
@@ -317,15 +326,22 @@ impl<W: Workers> Faults<'_, W> {
         cut.map(|(from, to)| (from.0, to.0)).collect()
     }
 
-    /// Kills the store and harms its disk, or puts this `copy` in its place, if the rule on disks allows.
-    fn harm_disk(&self, node: NodeId, copy: Option<Disk>, random: &mut SmallRng) {
+    /// Returns whether the rule on disks allows that.
+    fn count_as_harmed(&self, node: NodeId) -> bool {
         let (mut world, mut harmed) = (self.sim.world(), lock(&self.harmed));
         world.learn_map();
         harmed.retain(|&other| !has_recovered(&world, other));
-        if harmed.iter().filter(|&&other| other != node).count() >= (self.sim.setup.replicas - 1) / 2 {
+        let may = harmed.iter().filter(|&&other| other != node).count() < (self.sim.setup.replicas - 1) / 2;
+        harmed.extend(may.then_some(node));
+        may
+    }
+
+    /// Kills the store and harms its disk, or puts this `copy` in its place, if the rule on disks allows.
+    fn harm_disk(&self, node: NodeId, copy: Option<Disk>, random: &mut SmallRng) {
+        if !self.count_as_harmed(node) {
             return;
         }
-        harmed.insert(node);
+        let mut world = self.sim.world();
         world.crash(node, true);
         let disk = &mut world.store(node).disk;
         if let Some(copy) = copy {
@@ -354,6 +370,28 @@ impl<W: Workers> Faults<'_, W> {
             harmed.extend(&nodes);
         }
         old_disks::bootstrap_again(self.sim, &nodes, time, random).await;
+    }
+
+    async fn wake_replaced_store(&self, stores: &[NodeId], time: Duration, random: &mut SmallRng) {
+        let mut stores = stores.to_vec();
+        stores[..2].shuffle(random);
+        let (other, twin) = (stores[0], stores[1]);
+        if !self.count_as_harmed(twin) {
+            return;
+        }
+        let frozen = self.sim.world().store(twin).freeze();
+        self.sim.world().restart(twin);
+        await_joining(self.sim, twin).await;
+        if !has_recovered(&self.sim.world(), twin) {
+            return;
+        }
+        let behind =
+            stores[stores.len() / 2 + 1..].iter().flat_map(|&node| self.around(Endpoint::Store(node), false));
+        self.cut(&behind.collect::<Vec<_>>(), time / 3).await;
+        self.sim.world().crash(twin, false);
+        self.sim.world().store(twin).thaw(frozen);
+        self.cut(&self.around(Endpoint::Store(other), true), time / 3 * 2).await;
+        self.crash(twin, true, Duration::ZERO).await;
     }
 
     async fn roll_back_witness(

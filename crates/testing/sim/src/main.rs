@@ -61,6 +61,12 @@ struct Arguments {
     /// Replaces the initial stores, and has them boot again
     #[arg(long, conflicts_with_all = ["moves", "unsafe_recovery", "overload", "old_disks"])]
     retired: bool,
+    /// Also replaces stores that are frozen, and wakes them again
+    #[arg(long, conflicts_with_all = ["moves", "unsafe_recovery", "overload", "old_disks", "retired"])]
+    twins: bool,
+    /// Has the lost stores go on with empty disks, and later gives one its old disk back
+    #[arg(long, requires = "unsafe_recovery")]
+    undone: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -96,6 +102,8 @@ fn main() -> ExitCode {
         giants,
         old_disks,
         retired,
+        twins,
+        undone,
         threads,
     } = Arguments::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
@@ -115,6 +123,8 @@ fn main() -> ExitCode {
     let draw = |seed| if uneven { draw(seed).with_uneven() } else { draw(seed) };
     let draw = |seed| if old_disks { draw(seed).with_old_disks() } else { draw(seed) };
     let draw = |seed| if retired { draw(seed).with_retired() } else { draw(seed) };
+    let draw = |seed| if twins { draw(seed).with_twins() } else { draw(seed) };
+    let draw = |seed| if undone { draw(seed).with_undone() } else { draw(seed) };
     let draw = |seed| if giants { draw(seed).with_giants() } else { draw(seed) };
     let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)).map(draw);
     thread::scope(|scope| {

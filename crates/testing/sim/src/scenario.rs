@@ -57,6 +57,10 @@ pub struct Scenario {
     pub old_disks: bool,
     /// Whether the initial stores are removed and boot again, in place of all other faults and work.
     pub retired: bool,
+    /// Whether stores that were replaced while frozen wake again.
+    pub twins: bool,
+    /// Whether an unsafe recovery abandons no store, and a disk from before it comes back.
+    pub undone: bool,
 }
 
 impl Scenario {
@@ -80,6 +84,8 @@ impl Scenario {
             giants: false,
             old_disks: false,
             retired: false,
+            twins: false,
+            undone: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -186,6 +192,14 @@ impl Scenario {
         Scenario { old_disks: true, climate: Climate::Storm, replicas, stores, ..self }
     }
 
+    /// A woken process passes for recovered until it is told, so no other fault may harm a disk meanwhile.
+    pub fn with_twins(mut self) -> Scenario {
+        self.lanes.iter_mut().for_each(|lane| lane.retain(|fault| !fault.harms_disks()));
+        self.lanes.push(vec![Fault::WakeReplacedStore]);
+        let (replicas, stores) = (self.replicas.max(3), self.stores.max(3));
+        Scenario { twins: true, climate: Climate::Storm, replicas, stores, ..self }
+    }
+
     pub fn replay_command(&self) -> String {
         let flags = [
             (self.heavy, " --heavy"),
@@ -200,6 +214,8 @@ impl Scenario {
             (self.giants, " --giants"),
             (self.old_disks, " --old-disks"),
             (self.retired, " --retired"),
+            (self.twins, " --twins"),
+            (self.undone, " --undone"),
         ];
         let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         format!("cargo run --profile sim -p tablestack-sim -- --seed {}{flags}", self.seed)

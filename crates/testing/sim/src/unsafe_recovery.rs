@@ -13,10 +13,11 @@ use rand::seq::SliceRandom;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::admin::Abandon;
+use tablestack_protocol::cluster::ReplicaRole;
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::chance::a_while;
 use tablestack_sim_core::record::{count, ensure, violate};
-use tablestack_sim_core::world::Endpoint;
+use tablestack_sim_core::world::{Disk, Endpoint, Store};
 use tokio::time::{sleep, timeout};
 
 /// Longer than a lease, as any operator is.
@@ -30,19 +31,29 @@ impl Scenario {
         let (stores, climate) = (replicas as u32 + (self.seed % 4) as u32, Climate::Storm);
         Scenario { unsafe_recovery: true, replicas, stores, climate, lanes: Vec::new(), ..self }
     }
+
+    /// Every store has every partition, so each keeps a replica.
+    pub fn with_undone(self) -> Scenario {
+        let scenario = self.with_unsafe_recovery();
+        Scenario { undone: true, stores: scenario.replicas as u32, ..scenario }
+    }
 }
 
 pub async fn story(sim: &Arc<Sim>) {
     let _workers = Workers::start(sim);
-    let lost = tokio::select! {
+    let (lost, cut) = tokio::select! {
         biased;
         lost = lose_majority(sim) => lost,
         () = workloads::run(sim) => return,
     };
     sleep(DELIBERATION).await;
     let recovery = async {
-        recover(sim, lost).await;
+        let old_disk = sim.scenario.undone.then(|| (lost[0], sim.world().store(lost[0]).disk.clone()));
+        recover(sim, lost, &cut).await;
         sleep(DELIBERATION).await;
+        if let Some((node, disk)) = old_disk {
+            put_back(sim, node, disk).await;
+        }
         workloads::delete_everything(sim).await;
         workloads::run_one_job(sim).await;
     };
@@ -66,7 +77,7 @@ pub async fn story(sim: &Arc<Sim>) {
 }
 
 /// The survivors are cut off first, so that they lack the last entries.
-async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
+async fn lose_majority(sim: &Sim) -> (Vec<NodeId>, Vec<(Endpoint, Endpoint)>) {
     let random = &mut sim.random();
     sleep(Duration::from_secs(1) + a_while(random, Duration::from_secs(25))).await;
     let map = sim.world().learn_map();
@@ -82,10 +93,34 @@ async fn lose_majority(sim: &Sim) -> Vec<NodeId> {
     sleep(a_while(random, Duration::from_secs(8))).await;
     tracing::info!(target: "fault", ?lost, "a majority was lost");
     lost.iter().for_each(|&node| sim.world().crash(node, true));
-    lost
+    (lost, cut)
 }
 
-async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>) {
+/// The store replays what was undone until a leader tells it. Once it votes again, it must agree with the others.
+async fn put_back(sim: &Sim, node: NodeId, disk: Disk) {
+    await_votes(sim).await;
+    {
+        let mut world = sim.world();
+        world.replicas.ignore(node);
+        world.crash(node, true);
+        world.store(node).disk = disk;
+        world.restart(node);
+    }
+    await_votes(sim).await;
+    sim.world().replicas.stop_ignoring(node);
+}
+
+async fn await_votes(sim: &Sim) {
+    let votes = |store: &Store| {
+        let voting = store.status().into_iter().filter(|replica| replica.role != ReplicaRole::Recovering);
+        voting.count() == store.partitions.len()
+    };
+    while !sim.world().stores.values().all(votes) {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>, cut: &[(Endpoint, Endpoint)]) {
     let client = sim.connect(sim.new_process(), RECOVERY).await;
     let living = {
         let world = sim.world();
@@ -100,8 +135,16 @@ async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>) {
         partition.replicas.iter().filter(|node| !stores.contains(node)).count()
             <= partition.replicas.len() / 2
     });
-    let abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
+    let mut abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
     sim.world().replicas.begin_again();
+    if sim.scenario.undone {
+        let mut world = sim.world();
+        world.network.mend(cut);
+        for node in abandon.stores.drain(..) {
+            world.store(node).disk = Disk::default();
+            world.restart(node);
+        }
+    }
     if abandon.partitions.contains(&PartitionId::MAP) {
         count("unsafe recovery: the map partition too");
         let recovered =

@@ -58,6 +58,7 @@ planted! {
     saved_means_synced: DbBug::AcknowledgeBeforeSync breaks AGREEMENT in Storm with CutAllPower;
     an_empty_disk_must_not_vote: DbBug::VoteWithEmptyDisk breaks AGREEMENT in Storm with RollBackWitness;
     a_bootstrap_disk_must_not_vote: DbBug::VoteWithBootstrapDisk breaks AGREEMENT in Storm with RollBackWitnessFar;
+    a_replaced_store_must_not_vote: DbBug::HeedReplacedLives breaks AGREEMENT in Storm with WakeReplacedStore;
     a_delta_keeps_only_unchanged_pages: DbBug::DeltaOlderTables breaks AGREEMENT in Storm with BadWeather;
     a_read_needs_a_majority: DbBug::ReadWithoutMajority breaks MAJORITY in Storm with IsolateStore;
     a_global_snapshot_needs_frozen_partitions: DbBug::SkipFreeze breaks SNAPSHOT in Calm with;
@@ -92,6 +93,12 @@ fn an_unsafe_recovery_needs_new_stream_numbers() {
 fn an_unsafe_recovery_needs_a_recount_of_loans() {
     OsBug::SkipRecount.plant();
     assert!(stalls_after_an_unsafe_recovery());
+}
+
+#[test]
+fn what_an_unsafe_recovery_has_undone_must_be_set_aside() {
+    DbBug::KeepUndoneLog.plant();
+    assert!((0..SEEDS).any(|seed| run(&Scenario::draw(seed).with_undone(), false).violation.is_some()));
 }
 
 /// Among three stores every commit tells all of them the epoch, so this takes more.

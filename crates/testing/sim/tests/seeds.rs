@@ -45,6 +45,16 @@ fn partitions_work_again_after_an_unsafe_recovery() {
 }
 
 #[test]
+fn a_disk_from_before_an_unsafe_recovery_catches_up() {
+    sweep(8, Scenario::with_undone);
+}
+
+#[test]
+fn a_store_that_wakes_after_its_replacement_breaks_no_promise() {
+    sweep(8, Scenario::with_twins);
+}
+
+#[test]
 fn overload_alone_runs_no_task_twice() {
     sweep(8, Scenario::with_overload);
 }

@@ -36,13 +36,14 @@ pub struct Args {
 pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let survey = Survey::take(&global.access()?, global.timeout).await?;
     let abandon = plan(&survey, args.stores)?;
-    let map = survey.map.abandon(&abandon.stores, &abandon.partitions)?;
+    let mut map = survey.map.abandon(&abandon.stores, &abandon.partitions)?;
     describe(&survey, &abandon);
     if !args.accept_data_loss {
         return Err(Exit::Usage.because("nothing was changed; to go ahead, add --accept-data-loss"));
     }
     let client = global.client().await?;
     if abandon.partitions.contains(&PartitionId::MAP) {
+        map.sign(global.access()?.credential()?, client.random());
         for (_, store) in map.members() {
             client.impose(&store.address, map.clone()).await?;
         }

@@ -31,6 +31,11 @@ impl Writes {
     pub fn hold_ballot(&self) -> bool {
         self.under_way.iter().flat_map(|write| &write.promises).any(|(_, promise)| promise.is_ballot())
     }
+
+    pub fn forget_promises(&mut self) {
+        self.promises.clear();
+        self.under_way.iter_mut().for_each(|write| write.promises.clear());
+    }
 }
 
 struct Unfinished {
@@ -53,7 +58,10 @@ impl Replica {
     ) {
         let is_response = matches!(message.kind, Kind::AppendResponse | Kind::HeartbeatResponse);
         let is_member = self.is_voter(from) || is_response && self.members().learner() == Some(from);
-        if !is_member || !self.admit(cx, from, incarnation, &mut message) {
+        if !is_member
+            || self.is_of_later_recovery(&message)
+            || !self.admit(cx, from, incarnation, &mut message)
+        {
             return;
         }
         let (kind, term, sender) = (message.kind, message.term, message.sender);
@@ -136,7 +144,7 @@ impl Replica {
         let mut messages = mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             if let (Some(to), Some(message)) =
-                (peer::node(message.to), RaftMessage::from_raft(message, standing))
+                (peer::node(message.to), RaftMessage::from_raft(message, standing, self.lives()))
             {
                 self.dispatch(cx, to, message);
             }
@@ -169,7 +177,10 @@ impl Replica {
         }
     }
 
-    fn dispatch(&mut self, cx: &mut Context, to: NodeId, message: RaftMessage) {
+    fn dispatch(&mut self, cx: &mut Context, to: NodeId, mut message: RaftMessage) {
+        if self.members().unsafe_recoveries > 0 && matches!(message.kind, Kind::Append | Kind::Heartbeat) {
+            message.outline = Some(self.raft.store().state.outline().into());
+        }
         match message.kind {
             Kind::Append => {
                 if let Some(leader) = &mut self.leader {
@@ -209,6 +220,7 @@ impl Replica {
         {
             entries.iter().for_each(|entry| log.append(entry.clone()));
             (log.state.term, log.state.vote, log.state.committed) = (term, vote, committed);
+            log.state.cluster = log.state.cluster.or(cx.history.map(|history| history.bootstrap));
             cx.last_write += 1;
             let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
             let attaches = entries.iter().any(|entry| !entry.blobs.is_empty());

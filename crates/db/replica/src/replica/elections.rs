@@ -182,18 +182,15 @@ impl Replica {
         let me = cx.node;
         for &peer in self.members().replicas.iter().filter(|&&voter| voter != me) {
             if let Some(round) = self.recovery.question_for(peer) {
-                cx.send(peer, self.partition, Says::RecoveryRequest { round });
+                cx.send(peer, self.partition, Says::RecoveryRequest { round, lives: self.lives().clone() });
             }
         }
     }
 
     pub(super) fn respond_to_recovery(&self, cx: &mut Context, to: NodeId, to_incarnation: u64, round: u64) {
         let (configuration, term, log) = (self.members().configuration, self.raft.term, self.evidence());
-        cx.send(
-            to,
-            self.partition,
-            Says::RecoveryResponse(RecoveryResponse { to_incarnation, round, configuration, term, log }),
-        );
+        let response = RecoveryResponse { to_incarnation, round, configuration, term, log };
+        cx.send(to, self.partition, Says::RecoveryResponse(response, self.lives().clone()));
     }
 
     fn evidence(&self) -> Evidence {

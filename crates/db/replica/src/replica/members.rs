@@ -37,7 +37,10 @@ impl Replica {
                 self.step_down(cx);
             }
         }
-        self.raft.mut_store().members = new.clone();
+        let log = self.raft.mut_store();
+        log.members = new.clone();
+        log.state.lives.retain(|node| new.is_on(node));
+        self.leap_term(cx);
         self.reconfigure_raft(&old, new);
         self.timer.rank(cx, self.partition);
         if let Some(leader) = &mut self.leader {

@@ -10,6 +10,7 @@ mod consensus;
 mod deltas;
 mod divergence;
 mod elections;
+mod history;
 mod members;
 mod packing;
 
@@ -81,7 +82,7 @@ impl Replica {
         }
         cx.hear(database.stamp());
         cx.clock.recall(database.stamp().time);
-        Replica {
+        let mut replica = Replica {
             partition,
             found_on_disk: raft.raft_log.last_index(),
             raft,
@@ -101,7 +102,10 @@ impl Replica {
             audit: audit::Audit::default(),
             checkpoints,
             packing: packing::Packing::default(),
-        }
+        };
+        replica.begin_life(cx);
+        replica.leap_term(cx);
+        replica
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -129,13 +133,19 @@ impl Replica {
     }
 
     pub fn receive(&mut self, cx: &mut Context, message: PeerMessage) {
-        let PeerMessage { heading: Heading { from, incarnation, .. }, says } = message;
+        let PeerMessage { heading: Heading { from, incarnation, history, .. }, says } = message;
+        if !self.is_of_cluster(history) || !self.heeds(cx, from, &says) {
+            return;
+        }
         match (says, &mut self.leader) {
             (Says::Raft(message), _) => self.receive_raft(cx, from, incarnation, message),
-            (Says::RecoveryRequest { round }, _) => self.respond_to_recovery(cx, from, incarnation, round),
-            (Says::RecoveryResponse(response), _) => {
+            (Says::RecoveryRequest { round, .. }, _) => {
+                self.respond_to_recovery(cx, from, incarnation, round)
+            }
+            (Says::RecoveryResponse(response, _), _) => {
                 self.on_recovery_response(cx, from, incarnation, response)
             }
+            (Says::Replaced(_), _) => {}
             (Says::Census { incarnation }, _) => self.answer_census(cx, from, incarnation),
             (Says::Sample { index, sample }, _) => self.on_sample(cx, from, index, sample),
             (Says::Delta(message), _) => self.receive_delta(from, message),

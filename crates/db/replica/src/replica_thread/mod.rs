@@ -1,5 +1,6 @@
 //! The replicas that one thread runs.
 
+mod history;
 mod tenancy;
 
 use crate::bootstrap::Census;
@@ -52,6 +53,8 @@ pub struct ReplicaThread {
     applied_last: PartitionId,
     /// Whether the last poll applied all that it might.
     was_long: bool,
+    /// It has found that its folder is of another history than the cluster, and runs no replica any more.
+    is_superseded: bool,
 }
 
 impl ReplicaThread {
@@ -76,6 +79,7 @@ impl ReplicaThread {
             ticker: Ticker::default(),
             applied_last: PartitionId::MAP,
             was_long: false,
+            is_superseded: false,
         }
     }
 
@@ -140,9 +144,12 @@ impl ReplicaThread {
 
     /// Takes a message from an authenticated store.
     pub fn receive(&mut self, now: Duration, message: PeerMessage) {
-        let Heading { from, partition, clock, map_version, .. } = message.heading;
+        let Heading { from, partition, clock, map_version, history, .. } = message.heading;
+        self.cx.now = now;
+        if self.is_superseded || self.turns_away(&message) {
+            return;
+        }
         let cx = &mut self.cx;
-        cx.now = now;
         cx.clock.on_reading(&cx.map, cx.node, from, clock, now);
         self.gossip.compare(cx, &message.heading);
         self.greeting.iter_mut().for_each(|greeting| greeting.hear(cx, from, map_version));
@@ -153,6 +160,8 @@ impl ReplicaThread {
                 self.gossip.roll_called_at = now;
                 news.iter().for_each(|map| self.gossip.offer(cx, map));
             }
+            // One of the two stores has yet to take the other's map, and only that shows that they have one history.
+            _ if history.zip(cx.history).is_some_and(|(theirs, ours)| theirs != ours) => {}
             &Says::New { to_incarnation, of, folder } if to_incarnation == cx.incarnation(partition) => {
                 self.census.hear(from, of, folder);
             }
@@ -169,11 +178,11 @@ impl ReplicaThread {
                 cx.send(*to, partition, Says::Stream { origin: Some(from), news: news.clone() });
             }
             Says::Stream { origin: Some(origin), .. } if cx.map.is_removed(*origin) => {}
-            _ => {
-                if let Some(replica) = self.replicas.get_mut(&partition) {
-                    replica.receive(cx, message);
-                }
-            }
+            says => match self.replicas.get_mut(&partition) {
+                Some(replica) if replica.is_undone_by(says) => self.set_aside(partition),
+                Some(replica) => replica.receive(cx, message),
+                None => {}
+            },
         }
     }
 

@@ -15,6 +15,10 @@ impl ReplicaThread {
     /// Assigns a partition to this replica thread, with what the disk has of it. Every partition must be assigned to
     /// some replica thread, whether or not this store has a replica of it now.
     pub fn start(&mut self, now: Duration, partition: PartitionId, start: Start) {
+        self.check_log(start.log.as_ref().and_then(|log| log.cluster));
+        if self.is_superseded {
+            return;
+        }
         let cx = &mut self.cx;
         cx.now = now;
         if !cx.map.holds(cx.node, partition) {
@@ -29,6 +33,9 @@ impl ReplicaThread {
             return;
         }
         (self.cx.now, self.cx.map, self.gossip.adopted_at) = (now, map.clone(), now);
+        self.cx.history = map.history();
+        let clusters: Vec<_> = self.replicas.values().map(Replica::cluster).collect();
+        clusters.into_iter().for_each(|cluster| self.check_log(cluster));
         self.cx.leaders.retain(|&partition, &mut leader| map.holds(leader, partition));
         let node = self.cx.node;
         let dropped = self.replicas.extract_if(.., |&id, _| !map.holds(node, id) || map.is_removed(node));
@@ -46,7 +53,7 @@ impl ReplicaThread {
 
     /// Answers [`Effect::Discard`].
     pub fn discarded(&mut self, partition: PartitionId) {
-        self.vacancies.insert(partition, Vacancy::Empty);
+        self.vacancies.entry(partition).and_modify(|vacancy| *vacancy = Vacancy::Empty);
         self.fill_vacancies();
     }
 
@@ -63,6 +70,16 @@ impl ReplicaThread {
     /// Whether it has been told to leave, and has transferred every leadership that it can.
     pub fn has_left(&self) -> bool {
         self.cx.leaving && !self.replicas.values().any(|replica| replica.could_transfer_leadership(&self.cx))
+    }
+
+    /// Replaces a replica that has committed what an unsafe recovery has undone.
+    pub(super) fn set_aside(&mut self, partition: PartitionId) {
+        let Some(mut replica) = self.replicas.remove(&partition) else { return };
+        tracing::warn!(%partition, "this replica has what an unsafe recovery has undone; setting it aside");
+        replica.step_down(&mut self.cx);
+        self.cx.end_incarnation(partition);
+        self.cx.effects.push(Effect::SetAside(partition));
+        self.vacate(partition);
     }
 
     /// Has the host delete a partition's files. A store that was removed keeps them: they may be the only copy of what

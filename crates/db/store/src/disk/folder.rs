@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use tablestack_net::private;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
@@ -181,11 +182,20 @@ impl Folder {
 
     /// As [`set_aside`](Self::set_aside), for a folder of files that stay in use.
     pub fn copy_aside(&self, part: &Path) -> Result<()> {
+        self.duplicate_aside(part, |from, to| fs::copy(from, to).map(drop))
+    }
+
+    /// As [`copy_aside`](Self::copy_aside), for files that are about to be deleted. That needs no room.
+    pub fn link_aside(&self, part: &Path) -> Result<()> {
+        self.duplicate_aside(part, |from, to| {
+            fs::hard_link(from, to).or_else(|_| fs::copy(from, to).map(drop))
+        })
+    }
+
+    fn duplicate_aside(&self, part: &Path, duplicate: fn(&Path, &Path) -> io::Result<()>) -> Result<()> {
         let (place, files) = (self.clear_place_for(part)?, list(part, |name| Some(name.to_owned()))?);
         let copied = private::create_folder(&place)
-            .and_then(|()| {
-                files.iter().try_for_each(|(name, path)| fs::copy(path, place.join(name)).map(drop))
-            })
+            .and_then(|()| files.iter().try_for_each(|(name, path)| duplicate(path, &place.join(name))))
             .and_then(|()| private::sync_tree(&place));
         // Half a copy would only keep a full disk full.
         copied.inspect_err(|_| drop(fs::remove_dir_all(&place))).at(&place)

@@ -221,6 +221,12 @@ impl Log {
         copied.note(&self.folder)
     }
 
+    /// Does `work` while nothing writes to the log's files.
+    pub fn while_still<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _still = (self.rewriting.lock(), self.writing.lock());
+        work()
+    }
+
     fn add(&self, write: &Write, blob_log_is_synced: bool, batch: &mut LogBatch) -> raft_engine::Result<()> {
         let group = group(write.partition);
         if write.clear {

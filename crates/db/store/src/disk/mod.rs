@@ -6,7 +6,7 @@
 //! logs/REPLICA_THREAD/         its partitions' logs, interleaved, their salt, and how far purges have copied
 //! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
 //! blob_logs/PARTITION/         one file for each segment
-//! damaged/                     what was found damaged, kept for whoever wants to know why
+//! damaged/                     what was found damaged or undone, kept for whoever wants to know why
 //! ```
 //!
 //! The modules, from the bottom up:

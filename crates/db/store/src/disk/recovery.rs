@@ -8,7 +8,7 @@ use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use tablestack_engine::{Application, Database};
 use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Mark, Start, Write};
 use tablestack_wire::cluster::{ClusterMap, FolderId, PartitionKind};
@@ -45,6 +45,7 @@ pub struct Verified {
 pub struct ReplicaThreadDisk {
     pub log: Log,
     pub partitions: BTreeMap<PartitionId, Partition>,
+    has_copied_log: AtomicBool,
 }
 
 impl ReplicaThreadDisk {
@@ -82,7 +83,7 @@ impl ReplicaThreadDisk {
             folder.set_aside(&folder.log(replica_thread))?;
             Log::open(folder.log(replica_thread))
         })?;
-        let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new() };
+        let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new(), has_copied_log: false.into() };
         let (mut starts, mut damaged) = (Vec::new(), Vec::new());
         for &id in partitions {
             let is_bulk =
@@ -101,6 +102,17 @@ impl ReplicaThreadDisk {
             disk.log.forget(&damaged)?;
         }
         Ok((disk, starts))
+    }
+
+    /// Answers [`Effect::SetAside`](tablestack_replica::Effect::SetAside). The files stay until they are discarded.
+    pub fn set_aside(&self, folder: &Folder, id: PartitionId) -> Result<()> {
+        // A second copy would replace the first, and lack the partitions that have been discarded in between.
+        if !self.has_copied_log.swap(true, Ordering::Relaxed) {
+            self.log.while_still(|| folder.copy_aside(self.log.folder()))?;
+        }
+        let _not_receiving = self.partitions[&id].receiving.lock();
+        folder.link_aside(&folder.checkpoints(id))?;
+        folder.link_aside(&folder.blob_log(id))
     }
 
     /// Answers [`Effect::Discard`](tablestack_replica::Effect::Discard). A crash at any point leaves

@@ -38,7 +38,9 @@ impl Maps {
         let mut heard = self.heard.lock();
         loop {
             match heard.take() {
-                Some(map) if map.version > self.kept.read().version => return map,
+                Some(map) if self.kept().version < map.version && self.kept().may_lead_to(&map) => {
+                    return map;
+                }
                 _ => self.news.wait(&mut heard),
             }
         }

@@ -13,10 +13,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_net::{Connection, Connector, Gate, Service};
+use tablestack_wire::cluster::StoreStatus;
 use tablestack_wire::content::Extent;
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
 use tablestack_wire::procedure::Answer;
-use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp};
+use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp, codec};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -76,6 +77,12 @@ impl Peers {
         let hello = Hello { from: self.here, to, application: self.application.clone(), purpose };
         connection.writer.send(&hello).await.map_err(|error| error.to_string())?;
         Ok(connection)
+    }
+
+    /// Asks another store what it believes.
+    pub async fn status(&self, of: NodeId) -> Option<StoreStatus> {
+        let request = Request { id: 0, stamp: Stamp::default(), ask: Ask::Status { known_map: 0 } };
+        codec::decode(&Peer::default().ask(self, of, &request).await?.ok()?).ok()
     }
 
     /// The encoded answer of the first other replica that has all of the extents.

@@ -51,6 +51,7 @@ pub enum DiskWork {
 pub enum Save {
     Checkpoint(Checkpoint),
     ReleaseBlobLog { partition: PartitionId, below: Address, keep: Arc<Database> },
+    SetAside(PartitionId),
     Discard(PartitionId),
 }
 
@@ -71,7 +72,7 @@ impl IoThreads {
             write(node, &node.replica_threads[number], work, saver)
         });
         node.spawn(format!("saver-{number}"), move |node| {
-            tidy::between(&saves).try_for_each(|work| save(&node.replica_threads[number], work))
+            tidy::between(&saves).try_for_each(|work| save(node, &node.replica_threads[number], work))
         });
         node.spawn(format!("reader-{number}"), move |node| read(node, &node.replica_threads[number], reads));
         node.spawn(format!("sweeper-{number}"), move |node| sweep(&node.replica_threads[number]));
@@ -150,7 +151,7 @@ fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<
     Ok(())
 }
 
-fn save(port: &Port, work: Save) -> Result<()> {
+fn save(node: &Node, port: &Port, work: Save) -> Result<()> {
     let (disk, inbox) = (port.disk.wait(), &port.inbox);
     match work {
         Save::Checkpoint(Checkpoint { mark, database }) => {
@@ -166,6 +167,7 @@ fn save(port: &Port, work: Save) -> Result<()> {
         Save::ReleaseBlobLog { partition, below, keep } => {
             disk.partitions[&partition].blob_log.release(below, keep.content.extents().map(Span::from))
         }
+        Save::SetAside(partition) => disk.set_aside(&node.folder, partition),
         Save::Discard(partition) => disk.discard(partition).map(|()| inbox.push(Input::Discarded(partition))),
     }
 }

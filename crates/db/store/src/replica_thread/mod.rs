@@ -6,7 +6,7 @@
 mod io_threads;
 
 use crate::disk::{Bulk, ReplicaThreadDisk};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::node::{Input, Node, Outbox, Report, SnapshotReply};
 use crate::sockets::{Links, send_checkpoint};
 use crate::tidy;
@@ -152,6 +152,8 @@ impl Host<'_> {
             Effect::SendDelta(job) => self.io_threads.send_delta(*job),
             Effect::KeepMap(map) => self.node.maps.offer(map),
             Effect::Discard(partition) => self.save(Save::Discard(partition)),
+            Effect::SetAside(partition) => self.save(Save::SetAside(partition)),
+            Effect::Superseded => self.node.stop(StoreError::Superseded(self.node.settings.data.clone())),
             Effect::SendCheckpoint { to, checkpoint } => send_checkpoint(self.node, to, checkpoint.mark),
             Effect::Snapshot { token, snapshot } => {
                 if let Some(reply) = self.snapshot_replies.remove(&token) {

@@ -68,7 +68,7 @@ impl Client {
         loop {
             self.outbox.room().await;
             let bytes = reader.next_len().await?;
-            let (request, _room) = match bytes {
+            let (mut request, _room) = match bytes {
                 ..=SMALL_BYTES => (receive(reader).await?, None),
                 _ if bytes > largest => return Err(FrameError::TooLarge(bytes)),
                 _ => Box::pin(receive_large(reader, bytes, arriving)).await?,
@@ -85,7 +85,10 @@ impl Client {
                     self.pass_on(partition, request, cost, bytes).await;
                 }
                 Ask::Confirm { partition } => self.pass_on(partition, request, cost, bytes).await,
-                Ask::Impose(_) => self.pass_on(PartitionId::MAP, request, cost, bytes).await,
+                Ask::Impose(ref mut map) => {
+                    map.sign(self.peer, 0);
+                    self.pass_on(PartitionId::MAP, request, cost, bytes).await;
+                }
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
                 Ask::Status { known_map } => self.outbox.send(&status(&self.node, request.id, known_map)),
             }

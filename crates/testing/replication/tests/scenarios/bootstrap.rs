@@ -19,7 +19,7 @@ impl Cluster {
     }
 
     /// Returns the copies, in the order of the stores.
-    fn start_all_bootstrap(&mut self) -> Vec<Disks> {
+    pub fn start_all_bootstrap(&mut self) -> Vec<Disks> {
         self.nodes().into_iter().map(|node| self.start_bootstrap(node)).collect()
     }
 

@@ -52,6 +52,9 @@ pub struct Cluster {
     pub answers: BTreeMap<u64, Answer>,
     pub assignments: Vec<Assignments>,
     pub snapshots: BTreeMap<u64, Result<Arc<Database>, Refusal>>,
+    pub set_aside: Vec<(NodeId, PartitionId)>,
+    /// The stores that have found themselves to be of another history.
+    pub superseded: BTreeSet<NodeId>,
     pub checkpoints_sent: usize,
     /// While this is set, no checkpoint arrives.
     pub loses_checkpoints: bool,
@@ -242,6 +245,8 @@ impl Cluster {
                 store.disks.insert(partition, Disk::default());
                 self.replica_thread(node).discarded(partition);
             }
+            Effect::SetAside(partition) => self.set_aside.push((node, partition)),
+            Effect::Superseded => drop(self.superseded.insert(node)),
             Effect::Snapshot { token, snapshot } => drop(self.snapshots.insert(token, snapshot)),
         }
     }

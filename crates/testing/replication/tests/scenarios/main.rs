@@ -14,6 +14,7 @@ mod deltas;
 mod disk;
 mod divergence;
 mod elections;
+mod histories;
 mod leases;
 mod loss;
 mod mayhem;

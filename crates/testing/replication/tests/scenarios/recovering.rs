@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, Disks, seconds};
 use crate::{A, B, C, D, E, HOME};
 use tablestack_protocol::Refusal;
-use tablestack_protocol::cluster::ReplicaRole::{Candidate, Follower, Leader, Recovering};
+use tablestack_protocol::cluster::ReplicaRole::{Candidate, Follower, Recovering};
 use tablestack_replica::Config;
 
 #[test]
@@ -156,7 +156,11 @@ fn a_forgotten_vote_is_not_given_to_another() {
     cluster.run_until(|cluster| cluster.role(B) == Follower);
     cluster.network.extend(vote_for_a_and_request_of_c);
     cluster.run(seconds(0.03));
-    assert_eq!((cluster.role(A), cluster.role(C)), (Leader, Candidate));
+    // A has heard of B's new life, and so does not count the vote of the old one either.
+    assert_eq!((cluster.role(A), cluster.role(C)), (Candidate, Candidate));
+    assert_eq!((term(&cluster, A), term(&cluster, B), term(&cluster, C)), (2, 2, 2));
+    cluster.heal();
+    cluster.converge();
 }
 
 #[test]

@@ -51,6 +51,10 @@ impl Replicas {
         self.ignored.insert(node);
     }
 
+    pub fn stop_ignoring(&mut self, node: NodeId) {
+        self.ignored.remove(&node);
+    }
+
     pub(crate) fn watch(&mut self, store: &mut Store, subject: &dyn Subject, now: Duration) {
         if self.ignored.contains(&store.node) {
             return;

@@ -68,6 +68,9 @@ struct Incarnation {
     majority: Majority,
 }
 
+/// A machine that has frozen, with its process and its disk.
+pub struct Frozen(Option<Incarnation>, Disk);
+
 pub enum Chore {
     /// A sync of all writes up to this number.
     Sync(u64),
@@ -167,6 +170,17 @@ impl Store {
             }
         }
         self.disk.lose_unsynced();
+    }
+
+    /// Takes the whole machine out, and leaves one that is down and has an empty disk.
+    pub fn freeze(&mut self) -> Frozen {
+        Frozen(self.incarnation.take(), std::mem::take(&mut self.disk))
+    }
+
+    /// Puts a machine back, in place of the present one. Of the disk work that it had begun, only its writes go on.
+    pub fn thaw(&mut self, Frozen(incarnation, disk): Frozen) {
+        self.incarnation = incarnation.map(|incarnation| Incarnation { syncing: false, ..incarnation });
+        self.disk = disk;
     }
 
     pub fn replica_thread(&self) -> Option<&ReplicaThread> {
@@ -381,6 +395,8 @@ impl Store {
             Effect::SendDelta(job) => _ = self.begin(network, 8, Chore::Delta(job)),
             Effect::KeepMap(map) => _ = self.begin(network, 2, Chore::KeepMap(map)),
             Effect::Discard(partition) => _ = self.begin(network, 2, Chore::Discard(partition)),
+            Effect::SetAside(_) => count("store: set aside what an unsafe recovery had undone"),
+            Effect::Superseded => panic!("store {} takes its cluster for another", self.node),
             Effect::ReleaseBlobLog { partition, below, keep } => {
                 self.disk.folder(partition).blob_log.release(below, keep.content.extents());
                 self.released.push((partition, keep.stamp().time));

@@ -1,0 +1,85 @@
+//! Which history a map belongs to.
+//!
+//! Versions order the maps of one history only. A history begins with a bootstrap, and forks wherever an operator
+//! [imposes](crate::frames::Ask::Impose) a map, since no majority has then agreed to it. Credentials and addresses may
+//! be the same on both sides of a fork. So every map lists how it came about, and a store takes only a map that goes on
+//! from its own.
+
+use crate::cluster::ClusterMap;
+use crate::codec;
+use crate::roles::Credential;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The record of a map that an operator has imposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imposition {
+    pub version: u64,
+    pub by: Credential,
+    /// Drawn at random, since two operators may make the same change to the same map.
+    pub nonce: u64,
+}
+
+/// A map's history in a few bytes. The map that is computed from the stores' file has none yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// A hash of the folders with which the cluster began.
+    pub bootstrap: u64,
+    impositions: usize,
+    /// A hash of those impositions.
+    digest: u64,
+}
+
+impl History {
+    /// As it was before any map was imposed.
+    pub fn at_first(bootstrap: u64) -> History {
+        History { bootstrap, impositions: 0, digest: 0 }
+    }
+}
+
+impl ClusterMap {
+    pub fn history(&self) -> Option<History> {
+        (self.version > 1).then(|| self.history_after(&self.impositions))
+    }
+
+    fn history_after(&self, impositions: &[Imposition]) -> History {
+        History {
+            bootstrap: xxh3_64(&codec::encode(&self.bootstrap_folders)),
+            impositions: impositions.len(),
+            digest: if impositions.is_empty() { 0 } else { xxh3_64(&codec::encode(&impositions)) },
+        }
+    }
+
+    /// Whether a map of that history is sure to be neither an ancestor of this one nor a descendant.
+    pub fn is_foreign_to(&self, theirs: Option<History>) -> bool {
+        let Some((ours, theirs)) = self.history().zip(theirs) else { return false };
+        match self.impositions.get(..theirs.impositions) {
+            Some(shared) => self.history_after(shared) != theirs,
+            None => ours.bootstrap != theirs.bootstrap,
+        }
+    }
+
+    /// Whether a store that has this map may take `next`, if that is newer.
+    pub fn may_lead_to(&self, next: &ClusterMap) -> bool {
+        let goes_on = next.impositions.starts_with(&self.impositions) && !next.is_foreign_to(self.history());
+        goes_on && !self.disowns(next)
+    }
+
+    /// Whether `other` was imposed by a credential that this map has revoked, and has forked from it that way.
+    pub fn disowns(&self, other: &ClusterMap) -> bool {
+        let mut unknown = other.impositions.iter().filter(|it| !self.impositions.contains(it));
+        unknown.any(|imposition| self.revoked.contains(&imposition.by))
+    }
+
+    /// Whether whoever has this map must give it up on seeing `other`, whatever their versions.
+    pub fn is_disowned_by(&self, other: &ClusterMap) -> bool {
+        other.disowns(self) && !self.disowns(other)
+    }
+
+    /// Records who imposes this version. The store that takes it does so again, whatever the map claims.
+    pub fn sign(&mut self, by: Credential, nonce: u64) {
+        let version = self.version;
+        let nonce = self.impositions.pop_if(|last| last.version == version).map_or(nonce, |last| last.nonce);
+        self.impositions.push(Imposition { version, by, nonce });
+    }
+}
