@@ -10,7 +10,8 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
-use tablestack_wire::cluster::{FolderId, Partition, TERMS_A_RECOVERY};
+use tablestack_wire::cluster::{FolderId, Partition};
+use tablestack_wire::history::TERMS_A_RECOVERY;
 
 pub(crate) type Raft = raft::Raft<Log>;
 

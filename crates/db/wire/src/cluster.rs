@@ -3,16 +3,11 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
-use crate::history::Imposition;
-use crate::limits::MAX_UNSAFE_RECOVERIES;
 use crate::roles::Credential;
 use crate::{Name, NodeId, PartitionId, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-
-/// An unsafe recovery leaps to the next multiple of this term. A blob's address has 32 bits for the term.
-pub const TERMS_A_RECOVERY: u64 = (1 << 32) / (MAX_UNSAFE_RECOVERIES as u64 + 1);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -32,6 +27,15 @@ pub struct ClusterMap {
     pub bootstrap_folders: BTreeMap<NodeId, FolderId>,
     /// The maps that operators have imposed since, the oldest first.
     pub impositions: Vec<Imposition>,
+}
+
+/// The record of a map that an operator has imposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imposition {
+    pub version: u64,
+    pub by: Credential,
+    /// Drawn at random, since two operators may make the same change to the same map.
+    pub nonce: u64,
 }
 
 /// Drawn at random whenever a data folder is prepared to bootstrap a cluster.
@@ -179,12 +183,6 @@ impl Partition {
 
     pub fn is_on(&self, node: NodeId) -> bool {
         self.replicas.contains(&node) || self.learner() == Some(node)
-    }
-
-    /// Each unsafe recovery has Raft terms of its own, which begin here. So no entry passes for one that was undone, and
-    /// no address on the blob log is used twice.
-    pub fn first_term(&self) -> u64 {
-        u64::from(self.unsafe_recoveries) * TERMS_A_RECOVERY
     }
 
     pub fn is_at_rest(&self) -> bool {

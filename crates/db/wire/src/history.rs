@@ -5,19 +5,22 @@
 //! be the same on both sides of a fork. So every map lists how it came about, and a store takes only a map that goes on
 //! from its own.
 
-use crate::cluster::ClusterMap;
+use crate::cluster::{ClusterMap, Imposition, Partition};
 use crate::codec;
+use crate::limits::MAX_UNSAFE_RECOVERIES;
 use crate::roles::Credential;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The record of a map that an operator has imposed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Imposition {
-    pub version: u64,
-    pub by: Credential,
-    /// Drawn at random, since two operators may make the same change to the same map.
-    pub nonce: u64,
+/// An unsafe recovery leaps to the next multiple of this term. A blob's address has 32 bits for the term.
+pub const TERMS_A_RECOVERY: u64 = (1 << 32) / (MAX_UNSAFE_RECOVERIES as u64 + 1);
+
+impl Partition {
+    /// Each unsafe recovery has Raft terms of its own, which begin here. So no entry passes for one that was undone, and
+    /// no address on the blob log is used twice.
+    pub fn first_term(&self) -> u64 {
+        u64::from(self.unsafe_recoveries) * TERMS_A_RECOVERY
+    }
 }
 
 /// A map's history in a few bytes. The map that is computed from the stores' file has none yet.

@@ -11,8 +11,7 @@ use crate::log::Position;
 use crate::peer::{RaftMessage, Says};
 use crate::recovery::Recovery;
 use tablestack_wire::NodeId;
-use tablestack_wire::cluster::TERMS_A_RECOVERY;
-use tablestack_wire::history::History;
+use tablestack_wire::history::{History, TERMS_A_RECOVERY};
 use tablestack_wire::planted::Bug;
 
 impl Replica {
