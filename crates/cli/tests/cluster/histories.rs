@@ -2,6 +2,7 @@
 
 use crate::driving::Background;
 use crate::harness::*;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -88,4 +89,22 @@ fn an_empty_store_never_lets_in_what_its_peers_know_as_revoked() {
     });
     drop(third);
     cluster.heal();
+}
+
+#[test]
+fn an_only_copy_without_its_manifest_is_left_as_it_is() {
+    let cluster = Cluster::start(&[&SMALL[..], &["--stores=1", "--checkpoint-after=4K"]].concat());
+    cluster.put("/file", b"saved");
+    // By a second checkpoint the log has been cut back to the first.
+    let (manifest, mut seen) = (cluster.path("store-1/checkpoints/1/manifest"), BTreeSet::new());
+    eventually("there have been three checkpoints", || {
+        seen.extend(fs::read(&manifest));
+        seen.len() >= 3
+    });
+    cluster.down().ok();
+    cluster.move_folder("store-1/checkpoints/1/manifest", "manifest");
+    Outcome::of(&mut cluster.store_on(1, "store-1"), &[]).fails(1, "has no other replica");
+    cluster.move_folder("manifest", "store-1/checkpoints/1/manifest");
+    cluster.heal();
+    assert_eq!(cluster.get("/file"), b"saved");
 }

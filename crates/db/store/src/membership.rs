@@ -57,7 +57,7 @@ pub fn join(settings: &Settings, map: &ClusterMap) -> Result<()> {
     }
     let folder = patiently(|| Folder::lock(&settings.data))?;
     claim(&folder, settings)?;
-    folder.write_map(map)
+    folder.write_map(map, settings.node)
 }
 
 /// Checks that the folder is this store's, or makes it so.
@@ -88,6 +88,9 @@ pub fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
 pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
     let bootstrap = &settings.map;
     let kept = folder.read_map(bootstrap, settings.node).or_else(|error| {
+        if folder.has_only_copy() && bootstrap.copies > 1 {
+            return Err(error);
+        }
         tolerate(error, &Vec::from_iter(bootstrap.partitions.keys().copied()), bootstrap).map(|()| None)
     })?;
     admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)
@@ -123,7 +126,7 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
     loop {
         let map = node.maps.next();
         node.gate.revoke(&map.revoked);
-        node.folder.write_map(&map)?;
+        node.folder.write_map(&map, node.settings.node)?;
         let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
         node.maps.keep(map.clone());
         node.inboxes().for_each(|inbox| inbox.push(Input::Map(map.clone())));

@@ -21,7 +21,8 @@ This can lose data that was acknowledged as saved, and nobody can tell how much.
   - Mail to named mailboxes from that time may be missing, or be delivered a second time.
   - The abandoned stores can never come back. If they still run somewhere, cut off, they go on
     as a cluster of their own, and all that is written there is lost too. Stop them first.
-If any of them can be started again, even from an old copy of its folder, do that instead.";
+If any of them can be started again from its own folder, do that instead. An old copy of a
+folder may lose as much as this does, and then nothing is cancelled and nobody is told.";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -9,7 +9,7 @@ use super::packs::{self, PackReader, PackWriter, PageAddress};
 use crate::error::{At, Result, StoreError};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, mem};
 use tablestack_net::private;
 use tablestack_replica::Mark;
@@ -48,8 +48,16 @@ impl Checkpoints {
         let loaded = latest.as_ref().map(load).transpose()?;
         let mut checkpoints = Checkpoints { folder, latest, next_pack: 0, distrusted: false };
         checkpoints.next_pack = checkpoints.live_bytes().keys().last().map_or(0, |last| last + 1);
-        checkpoints.delete_unused_packs()?;
+        // Without a manifest nothing says which packs are unused, and it may yet be put back.
+        if loaded.is_some() {
+            checkpoints.delete_unused_packs()?;
+        }
         Ok((checkpoints, loaded))
+    }
+
+    /// The last entry that the folder's checkpoint covers, or 0. This changes nothing.
+    pub fn index_in(folder: &Path) -> Result<u64> {
+        Ok(atomic_file::read::<Manifest>(&folder.join(MANIFEST))?.map_or(0, |manifest| manifest.mark.index))
     }
 
     pub fn write(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {

@@ -17,6 +17,8 @@ use tablestack_wire::{NodeId, PartitionId};
 
 const IDENTITY: &str = "identity";
 const MAP: &str = "map";
+/// It is there while the store may be the only voter of some partition. The map could not say so once it is damaged.
+const ONLY_COPY: &str = "only-copy";
 const LOGS: &str = "logs";
 const CHECKPOINTS: &str = "checkpoints";
 const BLOB_LOGS: &str = "blob_logs";
@@ -106,7 +108,7 @@ impl Folder {
             Err(error) => Some(error),
         };
         if let Some(damage) = damage {
-            if !has_peers || !damage.is_damage() {
+            if !has_peers || self.has_only_copy() || !damage.is_damage() {
                 return Err(damage);
             }
             tracing::error!("{damage}; setting everything aside, to recover as an empty disk");
@@ -148,6 +150,9 @@ impl Folder {
             !bootstrap.holds(node, id) && (has_files(self.checkpoints(id)) || has_files(self.blob_log(id)))
         };
         match atomic_file::read(&path)? {
+            None if self.has_only_copy() && bootstrap.copies > 1 => {
+                Err(StoreError::damaged(&path, "it is missing"))
+            }
             None if bootstrap.partitions.keys().any(has_moved_here) => {
                 Err(StoreError::damaged(&path, "it is missing"))
             }
@@ -155,8 +160,18 @@ impl Folder {
         }
     }
 
-    pub fn write_map(&self, map: &ClusterMap) -> Result<()> {
-        atomic_file::write(&self.path.join(MAP), map)
+    pub fn write_map(&self, map: &ClusterMap, node: NodeId) -> Result<()> {
+        let (is_alone, mark) =
+            (map.partitions.values().any(|it| it.replicas == [node]), self.path.join(ONLY_COPY));
+        if is_alone && !self.has_only_copy() {
+            private::write(&mark, &[]).at(&mark)?;
+        }
+        atomic_file::write(&self.path.join(MAP), map)?;
+        if !is_alone && self.has_only_copy() { fs::remove_file(&mark).at(&mark) } else { Ok(()) }
+    }
+
+    pub fn has_only_copy(&self) -> bool {
+        self.path.join(ONLY_COPY).exists()
     }
 
     pub fn log(&self, replica_thread: usize) -> PathBuf {

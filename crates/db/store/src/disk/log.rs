@@ -232,13 +232,15 @@ impl Log {
         if write.clear {
             batch.add_command(group, Command::Clean);
         }
-        let records: Vec<_> = write.entries.iter().map(|entry| pack(entry, blob_log_is_synced)).collect();
-        batch.add_entries::<Records>(group, &records)?;
+        // This comes before the entries. A start can bring back old copies whose deletion a purge has forgotten, and the
+        // engine panics if new entries do not follow on from those.
         let index = write.state.range().start;
         if self.engine.first_index(group).is_some_and(|first| first < index) {
             batch.add_command(group, Command::Compact { index });
             self.compactions.fetch_add(1, Ordering::Relaxed);
         }
+        let records: Vec<_> = write.entries.iter().map(|entry| pack(entry, blob_log_is_synced)).collect();
+        batch.add_entries::<Records>(group, &records)?;
         batch.put(group, STATE_KEY.into(), codec::encode_versioned(&write.state).into())
     }
 

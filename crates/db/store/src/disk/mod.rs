@@ -3,6 +3,7 @@
 //! ```text
 //! identity                     whose folder it is, and which replica thread runs each partition
 //! map                          the newest map that the store has heard of, unless that is the first
+//! only-copy                    a mark, while that map makes the store the only voter of some partition
 //! logs/REPLICA_THREAD/         its partitions' logs, interleaved, their salt, and how far purges have copied
 //! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
 //! blob_logs/PARTITION/         one file for each segment

@@ -7,6 +7,7 @@ use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Stretch, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use tablestack_engine::{Application, Database};
@@ -160,7 +161,8 @@ impl ReplicaThreadDisk {
         bulk: Option<Bulk>,
     ) -> Result<Option<Checkpoint>> {
         let open = || Checkpoints::open(folder.checkpoints(id), Database::blank(application));
-        let (checkpoints, loaded) = open().or_else(|error| {
+        let checked = self.check_continuity(id, &folder.checkpoints(id));
+        let (checkpoints, loaded) = checked.and_then(|()| open()).or_else(|error| {
             tolerate(error, &[id], map)?;
             folder.set_aside(&folder.checkpoints(id))?;
             open()
@@ -182,6 +184,18 @@ impl ReplicaThreadDisk {
         Ok(loaded.map(|(mark, database)| Checkpoint { mark, database: Arc::new(database) }))
     }
 
+    /// A log that begins after its checkpoint shows that the manifest is missing or old. This comes before the checkpoint
+    /// is opened, which deletes the packs that the manifest does not name.
+    fn check_continuity(&self, id: PartitionId, checkpoints: &Path) -> Result<()> {
+        let saved = Checkpoints::index_in(checkpoints)?;
+        match self.log.state(id) {
+            Ok(Some(state)) if state.range().start > saved + 1 => {
+                Err(StoreError::damaged(checkpoints, "its manifest is missing, or older than the log"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Reads a partition's whole log. The blob log is known to be synced only up to its checkpoint, so the small blobs
     /// of later entries are written again.
     fn check_log(&self, id: PartitionId, checkpoint: Option<&Mark>) -> Result<Option<LogState>> {
@@ -198,7 +212,10 @@ impl ReplicaThreadDisk {
             for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
                 if let Some((span, checksum)) = logged.apart {
                     let is_released = span.address < released;
-                    if !is_released && codec::checksum(&blob_log.read(span)?) != checksum {
+                    // It may have come with zeros for what its leader had released, and have been mended since.
+                    let is_mended =
+                        || blob_log.missing(&logged.entry.extents()).map(|lacking| lacking.is_empty());
+                    if !is_released && codec::checksum(&blob_log.read(span)?) != checksum && !is_mended()? {
                         return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
                     }
                 } else if let Some((address, _)) = logged.entry.placement() {

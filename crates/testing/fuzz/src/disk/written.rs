@@ -79,7 +79,7 @@ fn write(
     Started { disk, folder, .. }: Started,
     interludes: [Interlude; 2],
 ) -> BTreeMap<PartitionId, History> {
-    folder.write_map(&map()).unwrap();
+    folder.write_map(&map(), STORE).unwrap();
     let mut histories = BTreeMap::from([(WORK, History::default()), (BULK, History::default())]);
     let mut save = |effect: &Effect| save(effect, &disk, &mut histories);
     let (mut store, mut client) =

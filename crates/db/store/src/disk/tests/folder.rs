@@ -54,3 +54,21 @@ fn a_folder_refuses_another_application() {
     assert!(matches!(claim("shop"), Err(StoreError::OtherApplication { .. })));
     claim("bank").unwrap();
 }
+
+#[test]
+fn a_folder_that_an_unsafe_recovery_has_left_alone_is_not_set_aside() {
+    let path = tempfile::tempdir().unwrap();
+    let (folder, bootstrap) = (Folder::lock(path.path()).unwrap(), map(3, 1));
+    let claim = || folder.claim("bank", "ours", NodeId(1), Layout::new(&bootstrap, 1), true);
+    claim().unwrap();
+    let alone = bootstrap.abandon(&[NodeId(2), NodeId(3)], &[PartitionId(1)]).unwrap();
+    folder.write_map(&alone, NodeId(1)).unwrap();
+    fs::create_dir_all(folder.log(0)).unwrap();
+    flip_byte(&path.path().join("identity"), 10);
+    assert!(claim().unwrap_err().is_damage() && folder.log(0).exists());
+    fs::remove_file(path.path().join("map")).unwrap();
+    assert!(folder.read_map(&bootstrap, NodeId(1)).unwrap_err().is_damage());
+
+    folder.write_map(&bootstrap, NodeId(1)).unwrap();
+    claim().unwrap();
+}

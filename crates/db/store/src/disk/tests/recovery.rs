@@ -337,3 +337,60 @@ fn a_log_with_a_hole_is_set_aside() {
     middle.set_len(HEADER_BYTES as u64).unwrap();
     assert!(matches!(recover_even_if_it_takes_two_starts(&disk).1, Start { log: None, .. }));
 }
+
+/// The state of a log that holds the entries after `base`, up to `last`.
+fn holding(base: u64, last: u64) -> LogState {
+    let mut state = serde_json::to_value(LogState::default()).unwrap();
+    (state["base"]["index"], state["last"]) = (base.into(), last.into());
+    serde_json::from_value(state).unwrap()
+}
+
+fn append(log: &Log, base: u64, indexes: std::ops::Range<u64>) {
+    let state = holding(base, indexes.end - 1);
+    let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: Default::default() };
+    let write =
+        Write { number: 0, partition: BULK, clear: false, entries: indexes.map(entry).collect(), state };
+    log.append(&[write], |_| unreachable!()).unwrap();
+}
+
+#[test]
+fn old_copies_that_a_start_brings_back_leave_no_hole() {
+    let disk = Disk::bootstrapped();
+    let log = Log::open(disk.folder.log(0)).unwrap();
+    append(&log, 0, 1..4);
+    log.move_to_new_files().unwrap();
+    append(&log, 0, 4..7);
+    append(&log, 6, 7..7);
+    // Another partition fills files, until a purge has freed the one with that deletion.
+    let with_deletion = files(&disk.folder.log(0), ".raftlog").pop().unwrap();
+    for index in 1.. {
+        let body = vec![0; 4 << 20].into();
+        let (entries, state) =
+            (vec![Entry { index, term: 0, body, blobs: Default::default() }], holding(index - 1, index));
+        let write = Write { number: 0, partition: PartitionId(1), clear: false, entries, state };
+        log.append(&[write], |_| unreachable!()).and_then(|()| log.purge()).unwrap();
+        if !with_deletion.exists() {
+            break;
+        }
+        assert!(index < 50, "it is never freed");
+    }
+    drop(log);
+    append(&Log::open(disk.folder.log(0)).unwrap(), 6, 7..9);
+    assert_eq!(Log::open(disk.folder.log(0)).unwrap().read(BULK, 7..9, 1 << 20).unwrap().len(), 2);
+}
+
+#[test]
+fn an_entry_that_came_with_zeros_and_was_mended_is_no_damage() {
+    let (source, follower) = (Disk::with_blocks(&[LARGE]), Disk::bootstrapped());
+    let (disk, _) = follower.recover(3).unwrap();
+    let zeroed = |entry: &Entry| Entry { blobs: vec![0; entry.blobs.len()].into(), ..entry.clone() };
+    let (entries, state) =
+        (source.entries.iter().map(zeroed).collect(), source.recover(1).unwrap().1.log.unwrap());
+    let blob_log = &disk.partitions[&BULK].blob_log;
+    disk.log
+        .append(&[Write { number: 0, partition: BULK, clear: false, entries, state }], |_| blob_log)
+        .unwrap();
+    blob_log.write(source.spans()[0].address, &content(0, LARGE)).unwrap();
+    drop(disk);
+    assert!(follower.recover(3).unwrap().1.log.is_some());
+}
