@@ -19,6 +19,7 @@ pub mod output;
 mod queries;
 pub mod report;
 mod results;
+mod revoked;
 pub mod survey;
 pub mod usage;
 

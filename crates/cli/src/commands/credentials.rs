@@ -1,15 +1,16 @@
 //! `tablestack credentials`
 
 use crate::bootstrap::{STORE_FILE, StoreFile};
+use crate::global::ACCESS_FILE;
 use crate::issuer::Issuer;
-use crate::{Exit, Global, OrExit, block_on, output};
+use crate::{Exit, Global, OrExit, block_on, output, revoked};
 use futures::future::join_all;
 use serde_json::json;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
-use tablestack_net::{Connector, Credential, Role};
+use tablestack_net::{Access, Connector, Credential, Role};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::{ClusterMap, GetMap};
@@ -54,11 +55,26 @@ enum Verb {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let folder = args.dir.map_or_else(|| global.folder(), Ok)?;
     let global = &global.or_cluster_in(&folder);
+    require_one_cluster(&folder, global)?;
     match args.verb {
         Verb::Issue { role, name } => issue(&folder, role, &name, global),
-        Verb::List => block_on(list(Issuer::load(&folder)?, global)),
-        Verb::Revoke { credential } => block_on(revoke(find(&folder, &credential)?, global)),
+        Verb::List => block_on(list(&folder, global)),
+        Verb::Revoke { credential } => block_on(revoke(&folder, find(&folder, &credential)?, global)),
     }
+}
+
+/// Names are looked up in the folder, and the rest is done through the access file, which may come from the environment.
+fn require_one_cluster(folder: &Path, global: &Global) -> anyhow::Result<()> {
+    let Ok(access) = global.access() else { return Ok(()) };
+    let named = Issuer::load(folder).map(|issuer| issuer.authority.cluster().to_owned());
+    let named = named.or_else(|_| Access::load(&folder.join(ACCESS_FILE)).map(|access| access.cluster));
+    if named.is_ok_and(|named| named != access.cluster) {
+        let (file, folder) = (global.access_file()?, folder.display());
+        let advice = "name that one's access file with --cluster, or unset TABLESTACK_CLUSTER";
+        let why = format!("{} is of another cluster than {folder}; {advice}", file.display());
+        return Err(Exit::Usage.because(why));
+    }
+    Ok(())
 }
 
 fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Result<()> {
@@ -83,10 +99,16 @@ fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Resu
     }
 }
 
-async fn list(issuer: Issuer, global: &Global) -> anyhow::Result<()> {
+async fn list(folder: &Path, global: &Global) -> anyhow::Result<()> {
+    let issuer = Issuer::load(folder)?;
+    let listed = revoked::read(folder, issuer.authority.cluster())?;
     let map = global.client().await?.read(PartitionId::MAP, GetMap).await?;
     let rows = issuer.issued().map(|(name, credential)| {
-        let state = if map.revoked.contains(&credential) { "revoked" } else { "valid" };
+        let state = match (map.revoked.contains(&credential), listed.contains(&credential)) {
+            (true, _) => "revoked",
+            (false, true) => "revoke again",
+            (false, false) => "valid",
+        };
         [name.into(), credential.role.to_string(), credential.to_string(), state.into()]
     });
     let object = |[name, role, id, state]: [String; 4]| json!({ "name": name, "role": role, "id": id, "state": state });
@@ -107,7 +129,7 @@ fn find(folder: &Path, name: &str) -> anyhow::Result<Credential> {
     })
 }
 
-async fn revoke(credential: Credential, global: &Global) -> anyhow::Result<()> {
+async fn revoke(folder: &Path, credential: Credential, global: &Global) -> anyhow::Result<()> {
     let (access, client) = (global.access()?, global.client().await?);
     if access.credential()? == credential {
         return Err(
@@ -119,6 +141,9 @@ async fn revoke(credential: Credential, global: &Global) -> anyhow::Result<()> {
         require_unused(credential, &Connector::new(&access)?, &map).await?;
     }
     client.call(PartitionId::MAP, Revoke(credential)).await?;
+    if let Err(error) = revoked::add(folder, &access.cluster, credential) {
+        tracing::warn!("{error:#}; if you restore a backup from before now, revoke it again");
+    }
     let heard = join_all(map.members().map(|(_, store)| hears(&client, &store.address, credential))).await;
     let unaware =
         map.members().zip(heard).filter(|(_, heard)| !heard).map(|((_, store), _)| store.name.as_str());

@@ -1,7 +1,7 @@
 //! `tablestack status`
 
 use crate::survey::{Health, Survey};
-use crate::{Exit, Global, block_on, output};
+use crate::{Exit, Global, block_on, output, revoked};
 
 /// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader and
 /// all its replicas vote and have caught up; with 3 if some partition has no leader
@@ -16,6 +16,14 @@ pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
         print(&survey)?
     }
     survey.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    // Whoever may not read that list is not the one to act on it.
+    let listed = revoked::read(&global.folder()?, &global.access()?.cluster).unwrap_or_default();
+    for credential in listed.difference(&survey.map.revoked).filter(|_| !survey.partitions.is_empty()) {
+        let advice = format!("run `tablestack credentials revoke {credential}`");
+        eprintln!(
+            "warning: {credential} was revoked, and the cluster has forgotten that, as after a restore; {advice}"
+        );
+    }
     match survey.health {
         Health::Healthy => Ok(()),
         Health::Degraded => Err(Exit::Failed.because(survey.summary())),

@@ -2,7 +2,7 @@
 
 use crate::bootstrap::{self, StoreFile};
 use crate::global::seconds;
-use crate::{Exit, Global, OrExit, joining, queries};
+use crate::{Exit, Global, OrExit, joining, queries, revoked};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -97,7 +97,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (node, news) = joining::identify(&args, &file, global)?;
     let known_as = args.join.as_ref().or_else(|| file.access.stores.get((node.0 as usize).checked_sub(1)?));
     let listen = args.listen.clone().or_else(|| beyond_loopback(known_as?));
-    let settings = Settings { listen, ..args.tuning.settings(&file, node.0, &args.data) };
+    let revoked = revoked::read(args.config.parent().unwrap_or(Path::new("")), &file.access.cluster);
+    let revoked = revoked.inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
+    let settings = Settings { listen, revoked, ..args.tuning.settings(&file, node.0, &args.data) };
     if let Some(map) = news {
         tablestack_store::join(&settings, &map)?;
     }
@@ -159,6 +161,7 @@ impl Tuning {
             node: NodeId(node),
             data: data.into(),
             listen: None,
+            revoked: Default::default(),
             replica_threads: tuning.replica_threads.map_or(1, usize::from),
             memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
             disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),

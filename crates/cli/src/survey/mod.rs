@@ -301,7 +301,10 @@ async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus
         .send(&Request { id: 0, stamp: Stamp::default(), ask: Ask::Status { known_map: 0 } })
         .await?;
     match connection.reader.receive::<Response>().await?.tell {
-        Tell::Answer { answer, .. } => Ok(codec::decode(&answer?)?),
+        Tell::Answer { answer, .. } => {
+            let status: StoreStatus = codec::decode(&answer?)?;
+            status.ailment.map_or(Ok(status), |ailment| Err(ailment.into()))
+        }
         Tell::Push(_) => anyhow::bail!("it answered with something else"),
     }
 }

@@ -98,6 +98,7 @@ fn an_only_copy_without_its_manifest_is_left_as_it_is() {
     // By a second checkpoint the log has been cut back to the first.
     let (manifest, mut seen) = (cluster.path("store-1/checkpoints/1/manifest"), BTreeSet::new());
     eventually("there have been three checkpoints", || {
+        cluster.run_with_input(&["fs", "put", "--force", "-", "/filler"], &noise(3, 8000)).ok();
         seen.extend(fs::read(&manifest));
         seen.len() >= 3
     });

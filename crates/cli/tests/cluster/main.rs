@@ -20,6 +20,7 @@ mod programs;
 mod progress;
 mod recovery;
 mod retired;
+mod revocations;
 mod roles;
 mod room;
 mod sql;

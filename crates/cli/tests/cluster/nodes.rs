@@ -283,3 +283,16 @@ fn status_suspects_that_stores_with_nothing_at_all_were_never_bootstrapped() {
     cluster.up_with(&[]).ok();
     eventually("it says so", || cluster.run(&["status"]).stderr.contains("If this cluster has never served"));
 }
+
+#[test]
+fn status_does_not_count_a_store_that_is_stopping() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    for store in STORES {
+        let process = cluster.node(store).process();
+        process.signal(rustix::process::Signal::TERM);
+        eventually("it has begun to stop", || cluster.log(store).contains("stopping: "));
+        assert_ne!(cluster.run(&["status"]).code, Some(0));
+        eventually("it has gone", || !process.is_running());
+        cluster.heal();
+    }
+}

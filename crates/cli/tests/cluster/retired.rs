@@ -3,6 +3,9 @@
 use crate::driving::Background;
 use crate::harness::*;
 use std::fs;
+use std::time::Duration;
+use tablestack_client::Client;
+use tokio::runtime::Runtime;
 
 const CURRENT: [&str; 3] = ["store-4", "store-5", "store-6"];
 
@@ -92,4 +95,50 @@ fn a_listed_store_that_is_only_dead_keeps_no_client_out() {
     cluster.pause("store-1");
     assert_eq!(cluster.get("/file"), b"kept");
     cluster.run(&["sql", "select 1"]).ok();
+}
+
+/// A client of a cluster whose stores are about to be replaced. It has made one call.
+fn idle_client() -> (Cluster, Runtime, Client) {
+    let cluster =
+        Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1", "--replica-threads=1"]);
+    cluster.put("/file", b"old");
+    cluster.down().ok();
+    (1..=3).for_each(|node| cluster.copy_folder(&format!("store-{node}"), &format!("old-{node}")));
+    fs::copy(cluster.path("access.toml"), cluster.path("initial_stores.toml")).unwrap();
+    cluster.heal();
+    let (runtime, access) = (Runtime::new().unwrap(), cluster.access("initial_stores.toml"));
+    let client = runtime.block_on(tablestack::global::connect(&access, DEADLINE)).unwrap();
+    runtime.block_on(client.files().stat(&"/file".parse().unwrap())).unwrap();
+    (cluster, runtime, client)
+}
+
+fn replace_initial_stores(cluster: &Cluster) {
+    cluster.up_with(&["--add-stores=3"]).ok();
+    cluster.run(&["node", "remove", "store-1", "store-2", "store-3"]).ok();
+    eventually("they have exited", || !STORES.iter().any(|it| is_running(cluster.node(it).pid.unwrap())));
+    cluster.put("/new", b"");
+}
+
+/// Its access file names no other store, and nothing has told the retired ones.
+#[test]
+fn a_client_that_was_idle_through_the_move_does_not_use_them() {
+    let (cluster, runtime, client) = idle_client();
+    replace_initial_stores(&cluster);
+    CURRENT.iter().for_each(|store| cluster.pause(store));
+    let _retired = cluster.boot_retired();
+    eventually("they have revived", || cluster.read_as_initial_stores_know_it().stdout == b"old");
+    let (impatient, path) = (client.with_timeout(Duration::from_secs(2)), "/new".parse().unwrap());
+    assert!(runtime.block_on(impatient.files().stat(&path)).unwrap_err().is_unavailable());
+    CURRENT.iter().for_each(|store| cluster.resume(store));
+    runtime.block_on(client.files().stat(&path)).unwrap();
+}
+
+#[test]
+fn a_client_that_had_no_connection_through_the_move_reads_its_access_file_again() {
+    let (cluster, runtime, client) = idle_client();
+    cluster.kill(&STORES);
+    cluster.heal();
+    replace_initial_stores(&cluster);
+    fs::copy(cluster.path("access.toml"), cluster.path("initial_stores.toml")).unwrap();
+    runtime.block_on(client.files().stat(&"/new".parse().unwrap())).unwrap();
 }

@@ -104,3 +104,22 @@ fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
     scene.work(2);
     assert!((1..3).any(|store| scene.metric(store, "tunnel_requests_total") > 0));
 }
+
+#[test]
+fn a_query_does_not_go_to_a_store_that_is_cut_off_from_the_others() {
+    let scene = Scene::new();
+    let stores = &scene.cluster.stores;
+    stores[1..].iter().for_each(|other| scene.cluster.network.cut(stores[0].host, other.host));
+    eventually("the others lead, and it has no leader", || {
+        let status = scene.runtime.block_on(scene.cluster.status()).unwrap();
+        let is_settled = |partition: &serde_json::Value| {
+            let mut replicas = partition["replicas"].as_array().into_iter().flatten();
+            partition["leader"].is_string()
+                && replicas.any(|it| it["node"] == *stores[0].name && it["leaderless"] == true)
+        };
+        status["partitions"].as_array().is_some_and(|all| !all.is_empty() && all.iter().all(is_settled))
+    });
+    for _ in 0..12 {
+        scene.run("sql select(count(*))from/**/jobs");
+    }
+}

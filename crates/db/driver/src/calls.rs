@@ -187,6 +187,7 @@ mod tests {
                 map,
                 replicas: Vec::new(),
                 short_of: None,
+                ailment: None,
             };
             let (mut refusal, notes) = (Some(self.0.clone()), self.1.clone());
             let respond = move |Request { id, ask, .. }| {

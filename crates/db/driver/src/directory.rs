@@ -24,6 +24,8 @@ pub(crate) struct Directory {
     outsider_asked: Option<Instant>,
     /// When the client last began to [confirm its map](crate::discovery). The lock is held while it does so.
     pub confirmed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// The same for [reading its list of stores](crate::discovery) again.
+    pub listed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 #[derive(Clone, Copy)]

@@ -5,7 +5,8 @@
 //! waited for long, unless the client was told of it and the map has never heard of it: that alone shows that the
 //! map is out of date.
 //!
-//! A client that has long been running asks witnesses again when a leader says that it may be such a store.
+//! A client that has long been running asks witnesses again when a leader says that it may be such a store. And
+//! before it uses a new connection, it asks the stores that have been added to its list, if its map lacks them.
 
 use crate::backoff::Backoff;
 use crate::driver::{Driver, Options};
@@ -68,6 +69,19 @@ pub(crate) async fn confirm_map(driver: &Driver) {
         let began = Instant::now();
         Discovery::new(driver, &[]).await_witnesses().await;
         *confirmed_at = Some(began);
+    }
+}
+
+/// Hears the stores that were listed after the client began, and that its map has never heard of.
+pub(crate) async fn consult_list(driver: &Driver) {
+    let listed_at = driver.directory().listed_at.clone();
+    let mut listed_at = listed_at.lock().await;
+    if listed_at.is_none_or(|at| at.elapsed() > CONFIRMED_FOR) {
+        let listed = driver.newly_listed();
+        if strangers(&driver.map(), &listed).next().is_some() {
+            Discovery::new(driver, &listed).await_witnesses().await;
+        }
+        *listed_at = Some(Instant::now());
     }
 }
 

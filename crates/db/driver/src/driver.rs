@@ -18,7 +18,7 @@ use std::time::Duration;
 use tablestack_wire::cluster::{ClusterMap, StoreStatus};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::CallId;
-use tablestack_wire::{NodeId, PartitionId, Stamp, codec};
+use tablestack_wire::{Name, NodeId, PartitionId, Stamp, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -158,6 +158,10 @@ impl Driver {
 
     pub(crate) fn new_call_id(&self) -> CallId {
         CallId { at: self.stamp().time, nonce: lock(&self.shared.random).random() }
+    }
+
+    pub(crate) fn newly_listed(&self) -> Vec<Name> {
+        self.shared.network.newly_listed()
     }
 
     pub(crate) fn epoch_questions(&self) -> &Questions {

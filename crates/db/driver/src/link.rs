@@ -15,7 +15,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_wire::cluster::StoreStatus;
-use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Refusal, Stamp, codec};
 use tokio::sync::{mpsc, oneshot};
@@ -27,8 +27,6 @@ const SEND_QUEUE: usize = 64;
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 /// A connection that has carried nothing at all for this long, though asked, is replaced.
 pub(crate) const DEAF: Duration = Duration::from_secs(2);
-/// The id of a request for a store's status that nobody waits for: the answer goes to the directory.
-const SURVEY_ID: u64 = 0;
 
 /// Why a link has ended.
 #[derive(Clone, Debug)]
@@ -59,6 +57,8 @@ struct State {
     heard_at: Option<Instant>,
     /// When the first survey since `heard_at` was sent. A store answers those at once, however long calls queue.
     surveyed_at: Option<Instant>,
+    /// The version of the store's map, as last seen on this connection.
+    map_version: u64,
     broken: Option<Broken>,
 }
 
@@ -95,6 +95,16 @@ impl Link {
     /// When the store last sent anything.
     pub fn heard_at(&self) -> Option<Instant> {
         lock(&self.state).heard_at
+    }
+
+    pub fn map_version(&self) -> u64 {
+        lock(&self.state).map_version
+    }
+
+    /// Takes in a status that has come on this link.
+    pub fn learn(&self, status: StoreStatus) {
+        lock(&self.state).map_version = status.map_version;
+        lock(&self.ears.directory).learn(status);
     }
 
     /// Sends one request, and waits for its answer for as long as the link lasts.
@@ -231,6 +241,7 @@ impl Carrier {
             Tell::Answer { id: SURVEY_ID, answer } => {
                 if let Some(status) = answer.ok().and_then(|bytes| codec::decode::<StoreStatus>(&bytes).ok())
                 {
+                    state.map_version = status.map_version;
                     let mut directory = lock(&self.ears.directory);
                     if !state.is_tunnel {
                         directory.sightings.note_direct_answer(status.node);

@@ -10,8 +10,8 @@ use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use std::io;
 use std::pin::Pin;
-use tablestack_wire::NodeId;
 use tablestack_wire::frames::{Request, Response};
+use tablestack_wire::{Name, NodeId};
 
 pub trait Network: Send + Sync + 'static {
     /// Connects to the store at `host:port`. An error of kind
@@ -22,6 +22,11 @@ pub trait Network: Send + Sync + 'static {
     /// The epoch that a new client shares with the others of its process and its cluster.
     fn epoch(&self) -> SharedEpoch {
         SharedEpoch::default()
+    }
+
+    /// The addresses that an operator has added to the client's list of stores since the client began.
+    fn newly_listed(&self) -> Vec<Name> {
+        Vec::new()
     }
 
     /// Its way round a cut between a client and one store, if it has one.

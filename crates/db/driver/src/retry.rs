@@ -82,7 +82,7 @@ impl<'a> Errand<'a> {
     }
 
     pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
-        let (partition, is_call) = (self.partition, matches!(ask, Ask::Call { .. }));
+        let partition = self.partition;
         limits::CALL.check(size(&ask))?;
         self.stamp = self.driver.stamp();
         let mut has_broken = false;
@@ -91,9 +91,26 @@ impl<'a> Errand<'a> {
             let link = self.driver.link(&route);
             if link.heard_at().is_none() {
                 hurry(&mut ask);
+                discovery::consult_list(self.driver).await;
+                if self.driver.directory().leader(partition) != Some(node) {
+                    continue;
+                }
             }
+            // A store whose map is far behind the client's may be a retired one, so it is asked only for its status.
+            let is_doubted = || self.driver.map().is_far_ahead_of(link.map_version());
+            let check = is_doubted().then(|| Ask::Status { known_map: self.driver.map().version });
+            let sent = check.as_ref().unwrap_or(&ask);
+            let is_call = matches!(sent, Ask::Call { .. });
             let turn = |named| self.driver.directory().turn_from(partition, node, named);
-            let cause = match self.try_store(node, &route, &link, &ask).await {
+            let cause = match self.try_store(node, &route, &link, sent).await {
+                Try::Answered(Ok(status)) if check.is_some() => {
+                    codec::decode(&status).into_iter().for_each(|status| link.learn(status));
+                    if !is_doubted() {
+                        continue;
+                    }
+                    turn(None);
+                    format!("{} has an old map", route.address)
+                }
                 Try::Answered(Ok(output)) => return Ok(output),
                 Try::Answered(Err(refusal)) => {
                     match refusal {

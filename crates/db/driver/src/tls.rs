@@ -11,8 +11,8 @@ use std::pin::Pin;
 use std::sync::Mutex;
 use std::task::{Context, Poll, ready};
 use tablestack_net::{Connector, FrameError, Writer};
-use tablestack_wire::NodeId;
 use tablestack_wire::frames::Request;
+use tablestack_wire::{Name, NodeId};
 
 /// Requests are gathered into one write up to this size.
 const WRITE_BYTES: usize = 48 << 10;
@@ -26,6 +26,10 @@ impl Network for Connector {
     fn epoch(&self) -> SharedEpoch {
         static BY_CLUSTER: Mutex<BTreeMap<String, SharedEpoch>> = Mutex::new(BTreeMap::new());
         lock(&BY_CLUSTER).entry(self.cluster().into()).or_default().clone()
+    }
+
+    fn newly_listed(&self) -> Vec<Name> {
+        self.access().newly_listed().iter().map(Name::from).collect()
     }
 
     fn tunnels(&self) -> Option<&dyn Tunnels> {

@@ -5,7 +5,7 @@ use crate::{Credential, private};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::{fmt, fs, io};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Access {
     pub(crate) authority: String,
     pub(crate) certificate: String,
     pub(crate) key: String,
+    /// Where it was read from. An operator keeps the list of stores there current.
+    #[serde(skip)]
+    pub(crate) file: Option<PathBuf>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +41,14 @@ impl Access {
         if access.stores.is_empty() {
             return Err(malformed("it names no store"));
         }
-        Ok(access)
+        Ok(Access { file: path::absolute(path).ok(), ..access })
+    }
+
+    /// The stores that have been added to its file since that was read.
+    pub fn newly_listed(&self) -> Vec<String> {
+        let now = self.file.as_ref().and_then(|file| Access::load(file).ok());
+        let stores = now.filter(|now| now.cluster == self.cluster).map(|now| now.stores).unwrap_or_default();
+        stores.into_iter().filter(|store| !self.stores.contains(store)).collect()
     }
 
     /// What a program such as Prometheus needs to know a store. It is no secret.

@@ -24,6 +24,10 @@ impl Authority {
         Ok(Authority { cluster, certificate, key: key.serialize_pem() })
     }
 
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
     pub fn issue(&self, role: Role, stores: Vec<String>) -> Result<Access, rcgen::Error> {
         let issuer = Issuer::new(Self::parameters(&self.cluster), KeyPair::from_pem(&self.key)?);
         let key = generate_key()?;
@@ -35,6 +39,7 @@ impl Authority {
             authority: self.certificate.clone(),
             certificate: parameters.signed_by(&key, &issuer)?.pem(),
             key: key.serialize_pem(),
+            file: None,
         })
     }
 

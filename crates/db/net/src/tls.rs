@@ -161,7 +161,7 @@ impl From<io::Error> for ConnectError {
 #[derive(Clone)]
 pub struct Connector {
     tls: TlsConnector,
-    cluster: Arc<str>,
+    access: Arc<Access>,
 }
 
 impl Connector {
@@ -171,12 +171,16 @@ impl Connector {
             .with_safe_default_protocol_versions();
         let builder = builder.map_err(damaged)?.with_root_certificates(roots);
         let config = builder.with_client_auth_cert(chain, key).map_err(damaged)?;
-        Ok(Connector { tls: Arc::new(config).into(), cluster: access.cluster.as_str().into() })
+        Ok(Connector { tls: Arc::new(config).into(), access: access.clone().into() })
     }
 
     /// The name of the cluster that its credentials are for.
     pub fn cluster(&self) -> &str {
-        &self.cluster
+        &self.access.cluster
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     /// Connects to the store at `host:port`, to send it requests.

@@ -32,6 +32,8 @@ pub struct Config {
     pub silent_after: Duration,
     /// A store that has been silent this long has its replicas rebuilt elsewhere.
     pub dead_after: Duration,
+    /// A store whose disk has not finished a write for this long answers no roll call, and so counts as silent.
+    pub hung_after: Duration,
 
     /// Entries that a leader has logged and not yet applied. While there are this many, calls gather, until they
     /// fill an entry.
@@ -123,6 +125,7 @@ impl Default for Config {
             greeting_timeout: Duration::from_secs(2),
             silent_after: Duration::from_secs(3),
             dead_after: Duration::from_secs(300),
+            hung_after: Duration::from_secs(15),
             entries_in_flight: 2,
             gather: Duration::from_millis(12),
             gather_bytes: 384 << 10,

@@ -60,7 +60,7 @@ impl Gossip {
             true if cx.since(self.adopted_at) >= cx.config.heartbeat => {
                 (partition, Says::Map(cx.map.clone()))
             }
-            false if version > self.offered_version() => (PartitionId::MAP, Says::Alive),
+            false if version > self.offered_version() => (PartitionId::MAP, Says::Hello),
             _ => return,
         };
         self.told_at.insert(peer, cx.now);
@@ -79,13 +79,13 @@ impl Gossip {
         self.told_at.get(&peer).is_some_and(|&at| cx.since(at) < 2 * cx.config.heartbeat)
     }
 
-    /// Tells the map partition that this store is alive. Only one of the store's replica threads does this.
+    /// Shows the map partition which version this store has. Only one of the store's replica threads does this.
     pub fn send_heartbeat(&mut self, cx: &mut Context) {
         if cx.since(self.spoke_at) < cx.config.roll_call {
             return;
         }
         self.spoke_at = cx.now;
-        cx.send_to_map(Says::Alive);
+        cx.send_to_map(Says::Hello);
         if cx.since(self.roll_called_at) > cx.config.silent_after {
             let others = || cx.map.members().map(|(node, _)| node).filter(|&node| node != cx.node);
             let next = others().find(|&node| node > self.shown).or(others().next());

@@ -94,6 +94,11 @@ impl Pace {
         }
     }
 
+    /// How long the write that is being timed has taken so far.
+    pub fn awaited_disk(&self, now: Duration) -> Duration {
+        self.probe.map_or(Duration::ZERO, |(_, began)| now.saturating_sub(began))
+    }
+
     /// Whether a peer is due a ping. If so, its next ping is due after `gap`.
     pub fn take_turn_to_ping(&mut self, now: Duration, peer: NodeId, gap: Duration) -> bool {
         let next = self.next_ping.entry(peer).or_default();

@@ -15,7 +15,7 @@ use tablestack_tables::{Delta, Sample};
 use tablestack_wire::cluster::{ClusterMap, FolderId};
 use tablestack_wire::history::History;
 use tablestack_wire::membership::MoveReport;
-use tablestack_wire::{NodeId, PartitionId};
+use tablestack_wire::{Name, NodeId, PartitionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -77,8 +77,11 @@ pub(crate) enum Says {
     Map(Arc<ClusterMap>),
     /// From the map partition's leader to every store, with the map if that has changed.
     RollCall(Option<Arc<ClusterMap>>),
-    /// To the map partition: the sender is alive.
-    Alive,
+    /// The answer to a roll call, with the address that an initial store has for itself. Only this shows that a store is
+    /// up: it may be able to send, and not to receive.
+    Present(Option<Name>),
+    /// Says only what its heading does, so that a store with a newer map sends that.
+    Hello,
     /// To the map partition: how far a partition's move has got.
     Moved(MoveReport),
     /// Carries the sender's time, which comes back at once in an `Echo`.

@@ -4,7 +4,9 @@
 //! Only a store that has the [current map](tablestack_driver::discovery) is asked, so never a retired one.
 
 use crate::client::{Client, Error, failure, write};
-use futures::future::{join_all, select_ok};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use pgwire::messages::PgWireBackendMessage as Told;
 use pgwire::messages::startup::{
     Authentication, PasswordMessageFamily, SASLInitialResponse, SASLResponse, SslRequest, Startup,
@@ -34,6 +36,13 @@ pub struct Login {
     pub port: u16,
     pub http_port: u16,
     pub password: String,
+}
+
+/// One store's answer to a client that wants to log in.
+struct Offer {
+    host: String,
+    login: Login,
+    is_in_touch: bool,
 }
 
 /// How libpq gets in.
@@ -71,11 +80,13 @@ pub async fn directions(access: &Access, patience: Duration) -> Result<Direction
             logins.into_iter().collect::<Result<Vec<_>, _>>()
         }
     });
-    let logins = logins.await?;
-    let password = logins.first().map_or("", |(_, login)| &login.password);
+    let mut logins = logins.await?;
+    // libpq tries them in this order.
+    logins.sort_by_key(|offer| !offer.is_in_touch);
+    let password = logins.first().map_or("", |offer| &offer.login.password);
     let at = |port: fn(&Login) -> u16| {
-        let agreeing = logins.iter().filter(|(_, login)| login.password == password);
-        agreeing.map(|(host, login)| format!("{host}:{}", port(login))).collect::<Vec<_>>()
+        let agreeing = logins.iter().filter(|offer| offer.login.password == password);
+        agreeing.map(|Offer { host, login, .. }| format!("{host}:{}", port(login))).collect::<Vec<_>>()
     };
     Ok(Directions {
         addresses: at(|it| it.port).join(","),
@@ -85,12 +96,11 @@ pub async fn directions(access: &Access, patience: Duration) -> Result<Direction
 }
 
 impl Client {
-    /// Logs in at whichever store answers first.
+    /// Logs in at whichever store answers first, and at one that is cut off from the others only if no other answers.
     pub async fn connect(access: &Access, patience: Duration) -> Result<Client, Error> {
         let stores = Stores::find(access, patience).await?;
         patiently(patience, || async {
-            let asked = stores.addresses.iter().map(|store| Box::pin(stores.ask_for_login(store)));
-            let ((host, Login { port, password, .. }), _) = select_ok(asked).await?;
+            let Offer { host, login: Login { port, password, .. }, .. } = stores.first_offer().await?;
             promptly(Client::log_in(&stores.connector, &format!("{host}:{port}"), &password)).await
         })
         .await
@@ -159,8 +169,20 @@ impl Stores {
         Ok(Stores { connector, driver, addresses })
     }
 
-    /// Returns the store's host too.
-    async fn ask_for_login(&self, store: &str) -> Result<(String, Login), Error> {
+    async fn first_offer(&self) -> Result<Offer, Error> {
+        let mut asked: FuturesUnordered<_> =
+            self.addresses.iter().map(|store| self.ask_for_login(store)).collect();
+        let mut best = Err(Error::Unreachable("no store is listed".into()));
+        while let Some(outcome) = asked.next().await {
+            match outcome {
+                Ok(offer) if offer.is_in_touch => return Ok(offer),
+                outcome => best = best.or(outcome),
+            }
+        }
+        best
+    }
+
+    async fn ask_for_login(&self, store: &str) -> Result<Offer, Error> {
         promptly(async {
             let connection = self.connector.connect_to(store, Service::SqlLogin).await;
             let mut connection = connection.map_err(|error| match error {
@@ -173,7 +195,8 @@ impl Stores {
             if self.driver.map().is_far_ahead_of(status.map_version) {
                 return Err(io::Error::other(format!("{store} has an old map")).into());
             }
-            Ok((Store::host_of(store).into(), login))
+            let is_in_touch = status.is_in_touch() && status.ailment.is_none();
+            Ok(Offer { host: Store::host_of(store).into(), login, is_in_touch })
         })
         .await
     }

@@ -8,17 +8,19 @@ use crate::error::{Result, StoreError};
 use crate::node::{Input, Maps, Node, Peers};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_net::Gate;
 use tablestack_wire::NodeId;
-use tablestack_wire::cluster::{ClusterMap, ReplicaRole};
+use tablestack_wire::cluster::ClusterMap;
 use tokio::signal::unix::Signal;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// A store that has just been killed holds its folder and its port until its memory has been freed.
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+/// A store that has just been killed holds its folder and its port until its memory has been freed. One that was
+/// told to stop holds them for up to [`LEADERSHIP_TRANSFER_LIMIT`] and [`LINGER`] before that.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a store that is told to stop goes on trying to transfer its leaderships.
 const LEADERSHIP_TRANSFER_LIMIT: Duration = Duration::from_secs(3);
 /// How long it then stays, to tell clients who leads now.
@@ -112,7 +114,7 @@ pub async fn learn_revocations(settings: &Settings, map: &ClusterMap, gate: &Gat
             if !map.disowns(&status.map) {
                 gate.revoke(&status.map.revoked);
             }
-            if status.replicas.iter().any(|it| it.leader.is_some() && it.role != ReplicaRole::Recovering) {
+            if status.is_in_touch() {
                 break;
             }
         }
@@ -128,9 +130,21 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
         node.gate.revoke(&map.revoked);
         node.folder.write_map(&map, node.settings.node)?;
         let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
+        let is_landmark = is_landmark(&node.maps.kept(), &map, node.settings.node);
         node.maps.keep(map.clone());
+        if is_landmark {
+            node.maps.tell_clients();
+        }
         node.inboxes().for_each(|inbox| inbox.push(Input::Map(map.clone())));
     }
+}
+
+/// Whether a client that missed this change might later find no store, or only retired ones.
+fn is_landmark(old: &ClusterMap, new: &ClusterMap, here: NodeId) -> bool {
+    let is_drained = |map: &ClusterMap| map.held_by(here).next().is_none();
+    new.is_far_ahead_of(old.version)
+        || new.stores.len() != old.stores.len()
+        || is_drained(new) && !is_drained(old)
 }
 
 fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
@@ -146,6 +160,7 @@ fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
 
 pub async fn leave_on(mut signal: Signal, node: Arc<Node>) {
     signal.recv().await;
+    node.is_stopping.store(true, Ordering::Relaxed);
     tracing::info!("stopping: transferring this store's leaderships");
     node.inboxes().for_each(|inbox| inbox.push(Input::Leave));
     let handed_over = async {

@@ -52,6 +52,7 @@ pub fn serve(
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
     gate.revoke(&map.revoked);
+    gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
     let runtime = socket_threads(&settings)?;
     let terminate =

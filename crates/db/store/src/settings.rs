@@ -1,9 +1,10 @@
 //! What an operator decides about a store.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_engine::Application;
-use tablestack_net::Access;
+use tablestack_net::{Access, Credential};
 use tablestack_replica::Config;
 use tablestack_wire::NodeId;
 use tablestack_wire::cluster::ClusterMap;
@@ -14,6 +15,8 @@ pub struct Settings {
     pub application: &'static Application,
     /// A store's credentials.
     pub access: Access,
+    /// Credentials that it refuses whatever its map says.
+    pub revoked: BTreeSet<Credential>,
     /// The bootstrap map. The data folder has any later one.
     pub map: ClusterMap,
     pub node: NodeId,

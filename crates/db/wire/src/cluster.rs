@@ -321,6 +321,25 @@ pub struct StoreStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The resource of which the store has so little that its partitions refuse new work.
     pub short_of: Option<Resource>,
+    pub ailment: Option<Ailment>,
+}
+
+impl StoreStatus {
+    /// Whether it leads some partition, or votes for a leader that it hears.
+    pub fn is_in_touch(&self) -> bool {
+        self.replicas
+            .iter()
+            .any(|replica| replica.leader.is_some() && replica.role != ReplicaRole::Recovering)
+    }
+}
+
+/// Why a store that answers is not to be counted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Ailment {
+    #[error("it is stopping")]
+    Stopping,
+    #[error("its disk does not finish a write")]
+    DiskHangs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

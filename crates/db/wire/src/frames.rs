@@ -7,6 +7,10 @@ use crate::{PartitionId, Stamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// The id of a request for a store's status that nobody waits for. A store also sends such an answer unasked, when its
+/// map has changed so that an idle client might not find the cluster again.
+pub const SURVEY_ID: u64 = 0;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     /// Chosen by the client, and echoed in the answer. On one connection, the ids of calls count up.

@@ -13,6 +13,7 @@ pub struct TendMap {
     /// [imposed](crate::frames::Ask::Impose).
     pub imposed: Option<ClusterMap>,
     pub health: Vec<(NodeId, Health)>,
+    pub addresses: Vec<(NodeId, Name)>,
     pub reports: Vec<MoveReport>,
 }
 

@@ -96,6 +96,9 @@ impl Run<Builtin> for TendMap {
         for (node, health) in self.health {
             map.stores.entry(node).and_modify(|store| store.health = health);
         }
+        for (node, address) in self.addresses {
+            map.stores.entry(node).and_modify(|store| store.move_to(&address));
+        }
         self.reports.into_iter().for_each(|report| _ = map.advance(report));
         txn.commit_map(map);
         Ok(())

@@ -13,7 +13,7 @@ use tablestack_engine::Database;
 use tablestack_wire::cluster::{ClusterMap, Health};
 use tablestack_wire::membership::{MoveReport, TendMap};
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{NodeId, PartitionId};
+use tablestack_wire::{Name, NodeId, PartitionId};
 
 /// If more stores are absent, they take turns.
 const ABSENT_CALLED_AT_ONCE: usize = 8;
@@ -21,6 +21,8 @@ const ABSENT_CALLED_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub(crate) struct PlacementController {
     silence: BTreeMap<NodeId, Duration>,
+    /// What initial stores have said of their own addresses, which an operator may have edited.
+    addresses: BTreeMap<NodeId, Name>,
     reports: BTreeMap<PartitionId, MoveReport>,
     /// The last version of the map that was sent to all stores.
     announced: u64,
@@ -33,7 +35,8 @@ pub(crate) struct PlacementController {
 }
 
 impl PlacementController {
-    pub fn on_heartbeat(&mut self, node: NodeId) {
+    pub fn on_present(&mut self, node: NodeId, address: Option<Name>) {
+        self.addresses.extend(address.map(|address| (node, address)));
         self.silence.insert(node, Duration::ZERO);
         self.connected.insert(node);
     }
@@ -57,9 +60,11 @@ impl PlacementController {
         let news = TendMap {
             imposed: (cx.map.version > map.version).then(|| ClusterMap::clone(&cx.map)),
             health: self.changes_of_health(cx, map),
+            addresses: self.changes_of_address(map),
             reports: self.reports_that_advance(map),
         };
-        (news.imposed.is_some() || !news.health.is_empty() || !news.reports.is_empty()).then_some(news)
+        let has_changes = !news.health.is_empty() || !news.addresses.is_empty() || !news.reports.is_empty();
+        (news.imposed.is_some() || has_changes).then_some(news)
     }
 
     fn call_roll(&mut self, cx: &mut Context) {
@@ -113,6 +118,12 @@ impl PlacementController {
             changes.extend((health != store.health).then_some((node, health)));
         }
         changes
+    }
+
+    fn changes_of_address(&mut self, map: &ClusterMap) -> Vec<(NodeId, Name)> {
+        let is_new =
+            |(node, address): &(NodeId, Name)| map.stores.get(node).is_some_and(|it| it.address != *address);
+        mem::take(&mut self.addresses).into_iter().filter(is_new).collect()
     }
 
     fn reports_that_advance(&mut self, map: &ClusterMap) -> Vec<MoveReport> {

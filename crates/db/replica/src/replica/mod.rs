@@ -26,7 +26,7 @@ use tablestack_engine::Database;
 use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{NodeId, PartitionId, Refusal};
+use tablestack_wire::{Name, NodeId, PartitionId, Refusal};
 
 pub(crate) struct Replica {
     partition: PartitionId,
@@ -152,7 +152,7 @@ impl Replica {
             (Says::Stream { origin, news }, _) => {
                 self.on_stream(cx, Route { node: origin.unwrap_or(from), via: origin.map(|_| from) }, news);
             }
-            (Says::Alive, Some(leader)) => leader.placement_controller.on_heartbeat(from),
+            (Says::Present(address), Some(leader)) => leader.placement_controller.on_present(from, address),
             (Says::Moved(report), Some(leader)) => leader.placement_controller.on_report(report),
             (Says::Moved(report), None) if report.leader == from => {
                 // The sender may be cut off from the map's leader, and from nobody else.
@@ -161,8 +161,8 @@ impl Replica {
                 }
             }
             // These are for a leader, or for the replica thread as a whole.
-            (Says::Alive | Says::Moved(_), None)
-            | (Says::New { .. }, _)
+            (Says::Present(_) | Says::Moved(_), None)
+            | (Says::Hello | Says::New { .. }, _)
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
             }
@@ -246,10 +246,13 @@ impl Replica {
 /// What a partition is before its first entry.
 fn beginning(cx: &Context, partition: PartitionId) -> Checkpoint {
     let mark = Mark { partition, index: 0, term: 0, blob_log: Address::default() };
-    Checkpoint {
-        mark,
-        database: Arc::new(Database::new(cx.application, partition, ClusterMap::clone(&cx.bootstrap))),
+    let mut map = ClusterMap::clone(&cx.bootstrap);
+    // An operator may edit those, and replicas that begin before and after must agree. Only the map partition needs them,
+    // and its first leader logs them.
+    if partition != PartitionId::MAP {
+        map.stores.values_mut().for_each(|store| store.address = Name::default());
     }
+    Checkpoint { mark, database: Arc::new(Database::new(cx.application, partition, map)) }
 }
 
 fn open_raft(cx: &Context, saved: Option<LogState>, mark: &Mark) -> Raft {

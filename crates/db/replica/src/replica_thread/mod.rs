@@ -55,6 +55,7 @@ pub struct ReplicaThread {
     was_long: bool,
     /// It has found that its folder is of another history than the cluster, and runs no replica any more.
     is_superseded: bool,
+    any_disk_hangs: bool,
 }
 
 impl ReplicaThread {
@@ -80,6 +81,7 @@ impl ReplicaThread {
             applied_last: PartitionId::MAP,
             was_long: false,
             is_superseded: false,
+            any_disk_hangs: false,
         }
     }
 
@@ -159,6 +161,10 @@ impl ReplicaThread {
             Says::RollCall(news) => {
                 self.gossip.roll_called_at = now;
                 news.iter().for_each(|map| self.gossip.offer(cx, map));
+                if !self.any_disk_hangs {
+                    let address = cx.bootstrap.stores.get(&cx.node).map(|store| store.address.clone());
+                    cx.send(from, PartitionId::MAP, Says::Present(address));
+                }
             }
             // One of the two stores has yet to take the other's map, and only that shows that they have one history.
             _ if history.zip(cx.history).is_some_and(|(theirs, ours)| theirs != ours) => {}
@@ -252,6 +258,16 @@ impl ReplicaThread {
     /// A store that is starved gives its leaderships to stores that have enough CPU.
     pub fn set_cpu(&mut self, cpu: Cpu) {
         self.cx.pace.cpu = cpu;
+    }
+
+    /// Whether this thread has waited so long for a write that the store is of no use.
+    pub fn disk_hangs(&self) -> bool {
+        self.cx.pace.awaited_disk(self.cx.now) >= self.cx.config.hung_after
+    }
+
+    /// Tells the thread of the map partition whether that is so of any of the store's threads.
+    pub fn set_disk_hangs(&mut self, hangs: bool) {
+        self.any_disk_hangs = hangs;
     }
 
     /// The host cannot read some of this partition's entries, so a checkpoint must take their place.

@@ -24,12 +24,13 @@ use parking_lot::Mutex;
 pub use peers::{Miss, Peers};
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::SystemTime;
 use tablestack_engine::Database;
 use tablestack_net::Gate;
-use tablestack_wire::cluster::{ClusterMap, PartitionKind, ReplicaStatus, Resource};
+use tablestack_wire::cluster::{Ailment, ClusterMap, PartitionKind, ReplicaStatus, Resource};
 use tablestack_wire::content::Address;
 use tablestack_wire::histogram::Histogram;
 use tablestack_wire::{PartitionId, Stamp};
@@ -52,6 +53,7 @@ pub struct Node {
     pub tunnels: Tunnels,
     pub runtime: Handle,
     pub short_of: Mutex<Option<Resource>>,
+    pub is_stopping: AtomicBool,
     replica_thread_of: BTreeMap<PartitionId, usize>,
     stop: mpsc::SyncSender<Result<()>>,
 }
@@ -76,6 +78,7 @@ pub struct Report {
     pub stamp: Stamp,
     pub replicas: Vec<ReplicaStatus>,
     pub has_left: bool,
+    pub disk_hangs: bool,
 }
 
 impl Node {
@@ -102,6 +105,7 @@ impl Node {
             incarnation: RandomState::new().hash_one(SystemTime::now()),
             throttle: Arc::default(),
             short_of: Mutex::default(),
+            is_stopping: false.into(),
             admission: Admission::new(settings.memory_limit),
             maps,
             runtime,
@@ -159,6 +163,15 @@ impl Node {
     pub fn is_diverged(&self, partition: PartitionId) -> bool {
         let report = self.replica_threads[self.replica_thread_of(partition)].report.lock();
         report.replicas.iter().any(|replica| replica.partition == partition && replica.diverged)
+    }
+
+    pub fn disk_hangs(&self) -> bool {
+        self.replica_threads.iter().any(|replica_thread| replica_thread.report.lock().disk_hangs)
+    }
+
+    pub fn ailment(&self) -> Option<Ailment> {
+        let stopping = self.is_stopping.load(Ordering::Relaxed).then_some(Ailment::Stopping);
+        stopping.or_else(|| self.disk_hangs().then_some(Ailment::DiskHangs))
     }
 
     /// Has the scrub look at an address next.

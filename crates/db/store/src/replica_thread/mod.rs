@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tablestack_replica::{ConnectionId, Effect, ReplicaThread};
-use tablestack_wire::Time;
+use tablestack_wire::{PartitionId, Time};
 
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -88,7 +88,11 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
                 stamp: replica_thread.stamp(now),
                 replicas: replica_thread.status(),
                 has_left: replica_thread.has_left(),
+                disk_hangs: replica_thread.disk_hangs(),
             };
+            if number == node.replica_thread_of(PartitionId::MAP) {
+                host.replica_thread.set_disk_hangs(node.disk_hangs());
+            }
             tidy::if_due();
         }
         let deadline = origin + host.replica_thread.next_poll().min(now + LONGEST_SLEEP);

@@ -11,9 +11,9 @@ use tablestack_net::{Allowance, Budget, Connection, FrameError, Reader};
 use tablestack_replica::{ConnectionId, Weighed};
 use tablestack_wire::cluster::StoreStatus;
 use tablestack_wire::cost::Cost;
-use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::limits::MAX_REQUEST_VALUES;
-use tablestack_wire::roles::Credential;
+use tablestack_wire::roles::{Credential, Role};
 use tablestack_wire::{PartitionId, Refusal, Stamp, codec};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -40,7 +40,7 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
     let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread), connection.peer.role);
     let fetcher = Fetcher::new(node.clone(), outbox.clone(), role);
     let mut client = Client {
-        node,
+        node: node.clone(),
         id,
         peer: connection.peer,
         outbox: outbox.clone(),
@@ -50,7 +50,16 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
     tokio::select! {
         biased;
         () = outbox.drain_into(&mut connection.writer) => {}
+        () = tell_of_maps(&node, &outbox), if role != Role::Store => {}
         Err(error) = client.read(&mut connection.reader, &budget.arriving) => tracing::debug!(%error, "a client has gone"),
+    }
+}
+
+/// An idle client asks nothing, and may sleep through the replacement of every store that it knows.
+async fn tell_of_maps(node: &Node, outbox: &Outbox) {
+    let mut landmarks = node.maps.landmarks();
+    while landmarks.changed().await.is_ok() {
+        outbox.send(&status(node, SURVEY_ID, 0));
     }
 }
 
@@ -157,6 +166,13 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
     }
     let (kept, short_of) = (node.maps.kept(), *node.short_of.lock());
     let (map, map_version) = (kept.news_since(known_map), kept.version);
-    let status = StoreStatus { node: node.settings.node, map, map_version, replicas, short_of };
+    let status = StoreStatus {
+        node: node.settings.node,
+        map,
+        map_version,
+        replicas,
+        short_of,
+        ailment: node.ailment(),
+    };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }

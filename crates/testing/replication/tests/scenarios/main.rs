@@ -20,6 +20,7 @@ mod loss;
 mod mayhem;
 mod moving;
 mod overload;
+mod presence;
 mod recovering;
 mod retired;
 mod slowness;

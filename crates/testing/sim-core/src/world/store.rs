@@ -286,6 +286,7 @@ impl Store {
                     map_version: incarnation.replica_thread.map().version,
                     replicas: incarnation.replica_thread.status(),
                     short_of: None,
+                    ailment: None,
                 };
                 Ok(codec::encode(&status))
             }

@@ -50,6 +50,7 @@ fn settings(folder: &Path, node: NodeId) -> anyhow::Result<Settings> {
         access,
         node,
         data: folder.join(format!("store{node}")),
+        revoked: Default::default(),
         listen: None,
         replica_threads: 1,
         memory_limit: 1 << 30,
