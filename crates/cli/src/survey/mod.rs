@@ -113,6 +113,7 @@ impl Survey {
         let mut answers = ask_all(&connector, access.stores.clone(), timeout).await;
         // A store that an old map names may have a newer one, which names more.
         let map = loop {
+            set_other_histories_apart(&mut answers);
             let maps = answers.values().flatten().map(|status| &status.map);
             let Some(map) = maps.max_by_key(|map| map.version).cloned() else {
                 return Survey::of_silence(answers);
@@ -160,6 +161,20 @@ impl Survey {
             alerts: Vec::new(),
             map: ClusterMap::default(),
         })
+    }
+}
+
+/// Versions order only the maps of one history. The one that counts is that of which most stores serve.
+fn set_other_histories_apart(answers: &mut Answers) {
+    let all = || answers.values().flatten();
+    let is_apart =
+        |map: &ClusterMap, other: &StoreStatus| map.is_foreign_to(other.history) || map.disowns(&other.map);
+    let backers = |map| all().filter(|other| other.is_in_touch() && !is_apart(map, other)).count();
+    let maps = all().map(|status| &status.map).filter(|map| map.history().is_some());
+    let owned = maps.filter(|map| !all().any(|other| map.is_disowned_by(&other.map)));
+    let Some(map) = owned.max_by_key(|map| (backers(map), map.version)).cloned() else { return };
+    for answer in answers.values_mut().filter(|it| it.as_ref().is_ok_and(|other| is_apart(&map, other))) {
+        *answer = Err(anyhow::anyhow!("its folder is of another history than the other stores'"));
     }
 }
 

@@ -109,3 +109,25 @@ fn an_only_copy_without_its_manifest_is_left_as_it_is() {
     cluster.heal();
     assert_eq!(cluster.get("/file"), b"saved");
 }
+
+/// The folder is a whole cluster, so no other store can turn it away.
+#[test]
+fn a_running_client_does_not_go_over_to_another_history() {
+    let cluster = Cluster::start(&[&SMALL[..], &["--stores=1"]].concat());
+    cluster.down().ok();
+    cluster.move_folder("store-1", "old");
+    cluster.bootstrap_on_new_machine(1, "store-1");
+    cluster.heal();
+    let (runtime, access) = (tokio::runtime::Runtime::new().unwrap(), cluster.access("access.toml"));
+    let client = runtime.block_on(tablestack::global::connect(&access, DEADLINE)).unwrap();
+    cluster.put("/new", b"");
+    cluster.kill(&["store-1"]);
+    let old = cluster.start_store_on(1, "old");
+    cluster.await_health();
+
+    let (impatient, path) = (client.with_timeout(std::time::Duration::from_secs(1)), "/new".parse().unwrap());
+    assert!(runtime.block_on(impatient.files().stat(&path)).unwrap_err().is_unavailable());
+    drop(old);
+    cluster.heal();
+    runtime.block_on(client.files().stat(&path)).unwrap();
+}

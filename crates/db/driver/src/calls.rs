@@ -184,6 +184,7 @@ mod tests {
             let status = StoreStatus {
                 node: STORE,
                 map_version: map.version,
+                history: map.history(),
                 map,
                 replicas: Vec::new(),
                 short_of: None,

@@ -6,7 +6,7 @@ use crate::sightings::Sightings;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_wire::cluster::{ClusterMap, PartitionKind, StoreStatus};
+use tablestack_wire::cluster::{ClusterMap, History, PartitionKind, StoreStatus};
 use tablestack_wire::{Name, NodeId, PartitionId};
 use tokio::time::Instant;
 
@@ -46,10 +46,9 @@ pub(crate) struct Route {
 impl Directory {
     pub fn learn(&mut self, status: StoreStatus) {
         if self.map.is_disowned_by(&status.map) {
-            (self.map, self.hints) = Default::default();
+            self.forget_map();
         }
-        // A store with so old a map may be a retired one, which has leaders of its own.
-        if self.map.is_far_ahead_of(status.map_version) || self.map.disowns(&status.map) {
+        if !self.trusts(status.map_version, status.history) || self.map.disowns(&status.map) {
             return;
         }
         self.sightings.note(&status);
@@ -63,6 +62,15 @@ impl Directory {
                 self.hints.insert(replica.partition, Hint { leader, term: replica.term });
             }
         }
+    }
+
+    /// A store with a map that is far behind may be a retired one. That, or one of another history, has leaders of its own.
+    pub fn trusts(&self, version: u64, history: Option<History>) -> bool {
+        !self.map.is_far_ahead_of(version) && !self.map.is_foreign_to(history)
+    }
+
+    pub fn forget_map(&mut self) {
+        (self.map, self.hints) = Default::default();
     }
 
     pub fn replicas(&self, partition: PartitionId) -> &[NodeId] {

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::Name;
-use tablestack_wire::cluster::{ClusterMap, Health, Store};
+use tablestack_wire::cluster::{ClusterMap, Health, Store, StoreStatus};
 use tablestack_wire::planted::Bug;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -36,6 +36,8 @@ struct Discovery<'a> {
     driver: &'a Driver,
     listed: &'a [Name],
     answered: BTreeSet<Name>,
+    /// Those of them that have a leader in sight.
+    serving: Vec<(Name, StoreStatus)>,
     /// Why there is no map yet.
     cause: String,
 }
@@ -104,7 +106,13 @@ fn strangers<'a>(map: &ClusterMap, listed: &'a [Name]) -> impl Iterator<Item = &
 
 impl<'a> Discovery<'a> {
     fn new(driver: &'a Driver, listed: &'a [Name]) -> Discovery<'a> {
-        Discovery { driver, listed, answered: BTreeSet::new(), cause: "no answer".into() }
+        Discovery {
+            driver,
+            listed,
+            answered: BTreeSet::new(),
+            serving: Vec::new(),
+            cause: "no answer".into(),
+        }
     }
 
     async fn run(&mut self) -> Result<()> {
@@ -115,12 +123,37 @@ impl<'a> Discovery<'a> {
                     return Ok(());
                 }
                 self.await_witnesses().await;
-                if self.check().is_ok() {
+                if self.keeps_history()? && self.check().is_ok() {
                     return Ok(());
                 }
             }
             sleep(backoff.next(self.driver.random())).await;
         }
+    }
+
+    fn note(&mut self, address: Name, status: StoreStatus) {
+        self.answered.insert(address.clone());
+        if status.is_in_touch() {
+            self.serving.push((address, status));
+        }
+    }
+
+    /// The first store to answer may have been of another [history](tablestack_wire::history). If none of its side
+    /// serves and the other does, this goes over to that. If both serve, only an operator can say which is meant.
+    fn keeps_history(&mut self) -> Result<bool> {
+        let map = self.driver.map();
+        let find =
+            |is_foreign| self.serving.iter().find(|(_, it)| map.is_foreign_to(it.history) == is_foreign);
+        let Some((rival, status)) = find(true).filter(|(_, it)| !map.disowns(&it.map)) else {
+            return Ok(true);
+        };
+        if let Some((ours, _)) = find(false) {
+            return Err(Error::TwoHistories(ours.clone(), rival.clone()));
+        }
+        let mut directory = self.driver.directory();
+        directory.forget_map();
+        directory.learn(status.clone());
+        Ok(false)
     }
 
     fn check(&self) -> Result<()> {
@@ -131,14 +164,14 @@ impl<'a> Discovery<'a> {
     async fn hear_any_store(&mut self) -> Result<bool> {
         let (driver, listed) = (self.driver, self.listed);
         let (last, first) = listed.split_at(driver.random() as usize % listed.len().max(1));
-        let ask = async |address: Name| driver.status(&address).await.map(|_| address);
+        let ask = async |address: Name| driver.status(&address).await.map(|status| (address, status));
         let asking: Vec<_> = first.iter().chain(last).cloned().map(ask).collect();
         let mut asked = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
         let mut rejections = 0;
         while let Some(outcome) = asked.next().await {
             match outcome {
-                Ok(address) => {
-                    self.answered.insert(address);
+                Ok((address, status)) => {
+                    self.note(address, status);
                     return Ok(true);
                 }
                 Err(error) if error.is_barred() => return Err(error),
@@ -163,9 +196,15 @@ impl<'a> Discovery<'a> {
             witnesses.truncate(WITNESSES);
             witnesses.retain(|address| asked.insert(address.clone()));
             let ask = async |address: Name| {
-                timeout(WITNESS_PATIENCE, driver.status(&address)).await.ok()?.ok().map(|_| address)
+                timeout(WITNESS_PATIENCE, driver.status(&address))
+                    .await
+                    .ok()?
+                    .ok()
+                    .map(|status| (address, status))
             };
-            self.answered.extend(join_all(witnesses.into_iter().map(ask)).await.into_iter().flatten());
+            for (address, status) in join_all(witnesses.into_iter().map(ask)).await.into_iter().flatten() {
+                self.note(address, status);
+            }
         }
     }
 }

@@ -80,27 +80,17 @@ impl Driver {
 
     /// Asks one store for its status, without retrying.
     pub async fn status(&self, address: &str) -> Result<StoreStatus> {
+        let link = self.link(&Route { address: address.into(), bulk: false });
         let status: StoreStatus =
-            codec::decode(&self.ask_store(address, Ask::Status { known_map: 0 }).await?)?;
-        self.directory().learn(status.clone());
+            codec::decode(&ask_store(&link, address, Ask::Status { known_map: 0 }).await?)?;
+        link.learn(status.clone());
         Ok(status)
     }
 
     /// Asks one store, once, to [take a map](Ask::Impose) that the map partition did not make.
     pub async fn impose(&self, address: &str, map: ClusterMap) -> Result<()> {
-        self.ask_store(address, Ask::Impose(map.into())).await.map(drop)
-    }
-
-    async fn ask_store(&self, address: &str, ask: Ask) -> Result<Bytes> {
         let link = self.link(&Route { address: address.into(), bulk: false });
-        let unreachable = |cause| Error::Unreachable { waited: STATUS_LIMIT, cause };
-        match timeout(STATUS_LIMIT, link.ask(ask)).await {
-            Ok(Ok(answer)) => Ok(answer?),
-            Ok(Err(Broken { refusal: Some(refusal), .. })) => Err(refusal.into()),
-            Ok(Err(broken)) if broken.rejected => Err(Error::Rejected(broken.cause)),
-            Ok(Err(broken)) => Err(unreachable(broken.cause)),
-            Err(_) => Err(unreachable(format!("{address} is silent"))),
-        }
+        ask_store(&link, address, Ask::Impose(map.into())).await.map(drop)
     }
 
     /// A driver with connections of its own, which shares what this one learns about leaders.
@@ -221,6 +211,17 @@ impl Driver {
     /// Has later requests use a new connection. This one closes when nobody waits on it any more.
     pub(crate) fn retire(&self, link: &Arc<Link>) {
         lock(&self.shared.links).retain(|_, other| !Arc::ptr_eq(link, other));
+    }
+}
+
+async fn ask_store(link: &Link, address: &str, ask: Ask) -> Result<Bytes> {
+    let unreachable = |cause| Error::Unreachable { waited: STATUS_LIMIT, cause };
+    match timeout(STATUS_LIMIT, link.ask(ask)).await {
+        Ok(Ok(answer)) => Ok(answer?),
+        Ok(Err(Broken { refusal: Some(refusal), .. })) => Err(refusal.into()),
+        Ok(Err(broken)) if broken.rejected => Err(Error::Rejected(broken.cause)),
+        Ok(Err(broken)) => Err(unreachable(broken.cause)),
+        Err(_) => Err(unreachable(format!("{address} is silent"))),
     }
 }
 

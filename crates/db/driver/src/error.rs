@@ -21,6 +21,11 @@ pub enum Error {
          start that store, or take it out of the access file if it is not this cluster's"
     )]
     UnknownStore(Name),
+    #[error(
+        "the stores at {0} and {1} serve two different histories, as after the cluster was begun anew; \
+         stop the stores of the one that is not meant"
+    )]
+    TwoHistories(Name, Name),
     /// Nothing has changed.
     #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
     Unavailable { partition: PartitionId, cause: String },
@@ -59,7 +64,10 @@ impl Error {
     /// Whether the cluster's health is to blame, rather than the request.
     pub fn is_unavailable(&self) -> bool {
         match self {
-            Error::Unreachable { .. } | Error::Rejected(_) | Error::UnknownStore(_) => true,
+            Error::Unreachable { .. }
+            | Error::Rejected(_)
+            | Error::UnknownStore(_)
+            | Error::TwoHistories(..) => true,
             Error::Unavailable { .. } | Error::OutcomeUnknown { .. } => true,
             Error::Halfway(cause) => cause.is_unavailable(),
             _ => false,

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tablestack_wire::cluster::StoreStatus;
+use tablestack_wire::cluster::{History, StoreStatus};
 use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Refusal, Stamp, codec};
@@ -57,8 +57,8 @@ struct State {
     heard_at: Option<Instant>,
     /// When the first survey since `heard_at` was sent. A store answers those at once, however long calls queue.
     surveyed_at: Option<Instant>,
-    /// The version of the store's map, as last seen on this connection.
-    map_version: u64,
+    /// The version and history of the store's map, as last seen on this connection.
+    map: Option<(u64, Option<History>)>,
     broken: Option<Broken>,
 }
 
@@ -97,13 +97,15 @@ impl Link {
         lock(&self.state).heard_at
     }
 
-    pub fn map_version(&self) -> u64 {
-        lock(&self.state).map_version
+    /// Whether the store has shown on this connection that it is of the client's cluster as that is now.
+    pub fn is_trusted(&self) -> bool {
+        let map = lock(&self.state).map;
+        map.is_some_and(|(version, history)| lock(&self.ears.directory).trusts(version, history))
     }
 
     /// Takes in a status that has come on this link.
     pub fn learn(&self, status: StoreStatus) {
-        lock(&self.state).map_version = status.map_version;
+        lock(&self.state).map = Some((status.map_version, status.history));
         lock(&self.ears.directory).learn(status);
     }
 
@@ -241,7 +243,7 @@ impl Carrier {
             Tell::Answer { id: SURVEY_ID, answer } => {
                 if let Some(status) = answer.ok().and_then(|bytes| codec::decode::<StoreStatus>(&bytes).ok())
                 {
-                    state.map_version = status.map_version;
+                    state.map = Some((status.map_version, status.history));
                     let mut directory = lock(&self.ears.directory);
                     if !state.is_tunnel {
                         directory.sightings.note_direct_answer(status.node);

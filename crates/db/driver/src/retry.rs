@@ -96,20 +96,19 @@ impl<'a> Errand<'a> {
                     continue;
                 }
             }
-            // A store whose map is far behind the client's may be a retired one, so it is asked only for its status.
-            let is_doubted = || self.driver.map().is_far_ahead_of(link.map_version());
-            let check = is_doubted().then(|| Ask::Status { known_map: self.driver.map().version });
+            // Until a store is trusted, it is asked only for its status.
+            let check = (!link.is_trusted()).then(|| Ask::Status { known_map: self.driver.map().version });
             let sent = check.as_ref().unwrap_or(&ask);
             let is_call = matches!(sent, Ask::Call { .. });
             let turn = |named| self.driver.directory().turn_from(partition, node, named);
             let cause = match self.try_store(node, &route, &link, sent).await {
                 Try::Answered(Ok(status)) if check.is_some() => {
                     codec::decode(&status).into_iter().for_each(|status| link.learn(status));
-                    if !is_doubted() {
+                    if link.is_trusted() {
                         continue;
                     }
                     turn(None);
-                    format!("{} has an old map", route.address)
+                    format!("{} has an old map, or is of another history than this client", route.address)
                 }
                 Try::Answered(Ok(output)) => return Ok(output),
                 Try::Answered(Err(refusal)) => {

@@ -42,7 +42,7 @@ pub struct LogState {
     pub(crate) bootstrap: Option<FolderId>,
     /// The tables that go with this log differ from the leader's.
     pub(crate) diverged: bool,
-    /// The [bootstrap](tablestack_wire::history::History::bootstrap) of the cluster that it was written in.
+    /// The [bootstrap](tablestack_wire::cluster::History::bootstrap) of the cluster that it was written in.
     pub(crate) cluster: Option<u64>,
     pub(crate) lives: Lives,
     /// The entry before the first that is held.

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::Room;
 use tablestack_tables::{Delta, Sample};
-use tablestack_wire::cluster::{ClusterMap, FolderId};
-use tablestack_wire::history::History;
+use tablestack_wire::cluster::{ClusterMap, FolderId, History};
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::{Name, NodeId, PartitionId};
 
@@ -175,6 +174,8 @@ pub(crate) struct Evidence {
     pub recovering: bool,
     pub incomplete: bool,
     pub bootstrap: Option<FolderId>,
+    /// All that it has heard of other replicas' [lives](crate::lives) is on its disk.
+    pub has_saved_lives: bool,
 }
 
 /// A stretch of the stream from partition `source`.

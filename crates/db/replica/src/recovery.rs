@@ -111,6 +111,10 @@ impl Recovery {
             self.incarnations = incarnations;
             return Progress::NextRound;
         }
+        // Otherwise a power cut could make all forget this life, and the next be given no higher a number.
+        if answers.values().filter(|(_, log)| log.has_saved_lives).count() < members.replicas.len() / 2 {
+            return Progress::Idle;
+        }
         let others = answers.iter().map(|(&node, &(_, log))| (node, log));
         let logs: Vec<_> = others.clone().chain([(cx.node, own)]).collect();
         if members.could_have_saved_on(count_lost(&cx.map, &logs)) && !members.accepts_loss {

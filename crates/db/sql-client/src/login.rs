@@ -192,7 +192,11 @@ impl Stores {
             })?;
             let login = connection.reader.receive().await.map_err(io::Error::other)?;
             let status = self.driver.status(store).await.map_err(io::Error::other)?;
-            if self.driver.map().is_far_ahead_of(status.map_version) {
+            let map = self.driver.map();
+            if map.is_far_ahead_of(status.map_version)
+                || map.is_foreign_to(status.history)
+                || map.disowns(&status.map)
+            {
                 return Err(io::Error::other(format!("{store} has an old map")).into());
             }
             let is_in_touch = status.is_in_touch() && status.ailment.is_none();

@@ -29,6 +29,16 @@ pub struct ClusterMap {
     pub impositions: Vec<Imposition>,
 }
 
+/// A map's [history](crate::history) in a few bytes. The map that is computed from the stores' file has none yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// A hash of the folders with which the cluster began.
+    pub bootstrap: u64,
+    pub(crate) impositions: usize,
+    /// A hash of those impositions.
+    pub(crate) digest: u64,
+}
+
 /// The record of a map that an operator has imposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Imposition {
@@ -318,6 +328,8 @@ pub struct StoreStatus {
     pub map: ClusterMap,
     /// The version of the store's map, even if `map` is left empty.
     pub map_version: u64,
+    /// Likewise.
+    pub history: Option<History>,
     pub replicas: Vec<ReplicaStatus>,
     /// The resource of which the store has so little that its partitions refuse new work.
     pub short_of: Option<Resource>,

@@ -5,11 +5,10 @@
 //! be the same on both sides of a fork. So every map lists how it came about, and a store takes only a map that goes on
 //! from its own.
 
-use crate::cluster::{ClusterMap, Imposition, Partition};
+use crate::cluster::{ClusterMap, History, Imposition, Partition};
 use crate::codec;
 use crate::limits::MAX_UNSAFE_RECOVERIES;
 use crate::roles::Credential;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An unsafe recovery leaps to the next multiple of this term. A blob's address has 32 bits for the term.
@@ -21,16 +20,6 @@ impl Partition {
     pub fn first_term(&self) -> u64 {
         u64::from(self.unsafe_recoveries) * TERMS_A_RECOVERY
     }
-}
-
-/// A map's history in a few bytes. The map that is computed from the stores' file has none yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct History {
-    /// A hash of the folders with which the cluster began.
-    pub bootstrap: u64,
-    impositions: usize,
-    /// A hash of those impositions.
-    digest: u64,
 }
 
 impl History {

@@ -390,6 +390,7 @@ impl<W: Workers> Faults<'_, W> {
         self.cut(&behind.collect::<Vec<_>>(), time / 3).await;
         self.sim.world().crash(twin, false);
         self.sim.world().store(twin).thaw(frozen);
+        lock(&self.harmed).insert(twin);
         self.cut(&self.around(Endpoint::Store(other), true), time / 3 * 2).await;
         self.crash(twin, true, Duration::ZERO).await;
     }

@@ -24,12 +24,18 @@ pub(super) struct Writes {
     under_way: VecDeque<Unfinished>,
     /// The size of the entries in the writes that are under way.
     bytes: usize,
+    /// Whether the next write has news of lives.
+    pub has_lives: bool,
 }
 
 impl Writes {
     /// Whether a vote, or a request for votes, has yet to leave.
     pub fn hold_ballot(&self) -> bool {
         self.under_way.iter().flat_map(|write| &write.promises).any(|(_, promise)| promise.is_ballot())
+    }
+
+    pub fn have_saved_lives(&self) -> bool {
+        !self.has_lives && !self.under_way.iter().any(|write| write.has_lives)
     }
 
     pub fn forget_promises(&mut self) {
@@ -45,6 +51,7 @@ struct Unfinished {
     bytes: usize,
     incomplete: bool,
     attaches: bool,
+    has_lives: bool,
     promises: Vec<(NodeId, RaftMessage)>,
 }
 
@@ -240,6 +247,7 @@ impl Replica {
                 bytes,
                 incomplete,
                 attaches,
+                has_lives: mem::take(&mut self.writes.has_lives),
                 promises: Vec::new(),
             });
             self.writes.bytes += bytes;

@@ -195,7 +195,8 @@ impl Replica {
 
     fn evidence(&self) -> Evidence {
         let (last, recovering) = (self.last_position(), self.recovery.is_recovering());
-        Evidence { last, recovering, incomplete: self.incomplete, bootstrap: self.bootstrap }
+        let has_saved_lives = self.writes.have_saved_lives();
+        Evidence { last, recovering, incomplete: self.incomplete, bootstrap: self.bootstrap, has_saved_lives }
     }
 
     pub(super) fn answer_census(&self, cx: &mut Context, to: NodeId, to_incarnation: u64) {

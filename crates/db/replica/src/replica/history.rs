@@ -11,7 +11,8 @@ use crate::log::Position;
 use crate::peer::{RaftMessage, Says};
 use crate::recovery::Recovery;
 use tablestack_wire::NodeId;
-use tablestack_wire::history::{History, TERMS_A_RECOVERY};
+use tablestack_wire::cluster::History;
+use tablestack_wire::history::TERMS_A_RECOVERY;
 use tablestack_wire::planted::Bug;
 
 impl Replica {
@@ -33,7 +34,8 @@ impl Replica {
         };
         let is_replaced = theirs.has_later(cx.node, self.lives());
         let log = self.raft.mut_store();
-        log.must_write |= log.state.lives.learn(theirs);
+        self.writes.has_lives |= log.state.lives.learn(theirs);
+        log.must_write |= self.writes.has_lives;
         if is_replaced {
             self.recover_again(cx);
         }

@@ -6,7 +6,7 @@
 use super::ReplicaThread;
 use crate::peer::Says;
 use crate::{Effect, PeerMessage};
-use tablestack_wire::history::History;
+use tablestack_wire::cluster::History;
 
 impl ReplicaThread {
     /// Deals with a message from another history, and returns whether it was one.

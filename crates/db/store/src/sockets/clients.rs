@@ -170,6 +170,7 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         node: node.settings.node,
         map,
         map_version,
+        history: kept.history(),
         replicas,
         short_of,
         ailment: node.ailment(),

@@ -188,3 +188,17 @@ fn a_map_that_a_revoked_admin_imposes_on_an_empty_store_goes_no_further() {
     cluster.restart_from(C, Disks::new());
     assert_eq!(cluster.agreed_words(), ["kept"]);
 }
+
+/// If no disk knew its number, a power cut and a replacement could give that number to another run.
+#[test]
+fn a_life_recovers_only_once_another_disk_knows_of_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(A, "kept");
+    [A, C].into_iter().for_each(|node| cluster.store(node).stalled = true);
+    cluster.restart(B);
+    cluster.run(seconds(3.0));
+    assert_eq!(cluster.role(B), ReplicaRole::Recovering);
+    cluster.store(A).stalled = false;
+    cluster.await_votes();
+    assert_eq!(cluster.words(), ["kept"]);
+}

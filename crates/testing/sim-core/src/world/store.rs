@@ -284,6 +284,7 @@ impl Store {
                     node: self.node,
                     map: incarnation.replica_thread.map().news_since(*known_map),
                     map_version: incarnation.replica_thread.map().version,
+                    history: incarnation.replica_thread.map().history(),
                     replicas: incarnation.replica_thread.status(),
                     short_of: None,
                     ailment: None,
