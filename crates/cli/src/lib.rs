@@ -6,6 +6,7 @@
 pub mod bootstrap;
 mod catalog;
 pub mod commands;
+mod ctrl_c;
 pub mod exit;
 pub mod global;
 mod issuer;
@@ -13,6 +14,7 @@ pub mod job_file;
 mod joining;
 mod leftovers;
 pub mod local;
+mod local_file;
 mod logs;
 pub mod operator;
 pub mod output;
@@ -28,6 +30,7 @@ pub use global::Global;
 
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 use tablestack_protocol::FORMAT_VERSION;
@@ -55,7 +58,7 @@ pub fn main() -> ExitCode {
     let CommandLine { global, command } = CommandLine::parse();
     logs::start();
     raise_open_files_limit();
-    exit::report(command.run(&global))
+    exit::report(command.run(&global).and_then(|()| Ok(output::Stdout.flush()?)))
 }
 
 /// Runs a command's asynchronous part, on as many threads as there are cores.

@@ -34,6 +34,12 @@ impl Survey {
             let advice = "remove jobs or files, or add stores";
             Some(format!("{} is short of {}, so new work is refused; {advice}", store.node, store.short_of?))
         });
+        let declining = self.map.members().filter_map(|(node, store)| {
+            let (name, count) = (&store.name, self.map.declined_by(node).len());
+            (count > 0).then(|| {
+                format!("{name} has no room for a replica of {count} partitions, so those do not move there")
+            })
+        });
         let lacking = self.map.partitions.values().filter(|it| self.map.lacks_copies(it)).count();
         let (all, copies) = (self.partitions.len(), self.map.copies);
         let few = format!(
@@ -42,7 +48,13 @@ impl Survey {
         let set_aside =
             self.set_aside.iter().map(|it| format!("worker {} is set aside: {}", it.worker, it.why));
         let alerts = self.alerts.iter().map(|it| format!("{} ({}): {}", it.subject, it.kind, it.detail));
-        full.chain(set_aside).chain(alerts).chain((lacking > 0).then_some(few)).collect()
+        let lost = self.partitions.iter().filter_map(PartitionView::warning_of_loss);
+        lost.chain(full)
+            .chain(declining)
+            .chain(set_aside)
+            .chain(alerts)
+            .chain((lacking > 0).then_some(few))
+            .collect()
     }
 
     /// A line for each reason why partitions are stuck.
@@ -66,7 +78,7 @@ impl Survey {
         let line = |(partition, replica): (&PartitionView, &ReplicaView)| {
             let (id, store, lag) = (partition.partition_id, &replica.node, replica.lag?);
             let doing = match lag {
-                0 => "is verifying the bytes of its files".into(),
+                0 => "is verifying or fetching the bytes of its files".into(),
                 _ => format!("is catching up, and is {lag} entries behind"),
             };
             replica.behind.then(|| format!("\n  partition {id}: {store} {doing}"))
@@ -114,6 +126,14 @@ impl fmt::Display for Stuck {
                  its folder back, or see `tablestack node abandon`",
                 stores.join(" and ")
             ),
+            Stuck::OutOfStep { stores } => {
+                write!(out, "the partitions come from different times, so nothing is served. ")?;
+                write!(out, "Restore the backup again, with all its folders")?;
+                if !stores.is_empty() {
+                    write!(out, ", and keep {} stopped unless the backup has it", stores.join(" and "))?;
+                }
+                write!(out, ". Or see `tablestack node abandon`")
+            }
             Stuck::AwaitsStores { stores, recovering } => {
                 write!(out, "it waits for {}", stores.join(" and "))?;
                 if !recovering.is_empty() {

@@ -43,7 +43,7 @@ fn damage(folder: &Path, extension: &str) -> usize {
     files.len()
 }
 
-fn blob_log_bytes(cluster: &Cluster, store: &str) -> u64 {
+pub fn blob_log_bytes(cluster: &Cluster, store: &str) -> u64 {
     let segments = files_under(&cluster.node(store).data.join("blob_logs"));
     segments.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
 }
@@ -195,7 +195,8 @@ fn the_only_copy_is_not_set_aside() {
     eventually("there is a checkpoint", || files_under(&data).iter().any(|file| file.ends_with("manifest")));
     cluster.kill_all();
     damage(&data, "pack");
-    cluster.up_with(&[]).ok();
+    // Whether `up` sees it stop depends on how soon after listening it does.
+    cluster.up_with(&[]);
     eventually("the store has refused", || cluster.log("store-1").contains("has no other replica"));
 }
 

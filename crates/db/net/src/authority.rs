@@ -24,6 +24,7 @@ impl Authority {
         Ok(Authority { cluster, certificate, key: key.serialize_pem() })
     }
 
+    /// Tells this cluster from all others.
     pub fn cluster(&self) -> &str {
         &self.cluster
     }

@@ -36,8 +36,8 @@ pub enum Effect {
     /// [`ReplicaThread::checkpoint_received`](crate::ReplicaThread::checkpoint_received). The sending host calls
     /// [`ReplicaThread::checkpoint_sent`](crate::ReplicaThread::checkpoint_sent), also if it fails or stalls.
     ///
-    /// The checkpoint is the one that was written last. Until it has been sent, no other is written and no blob log is
-    /// released, unless the log outgrows [`Config::kept_log_bytes`](crate::Config).
+    /// The checkpoint is the one that was written last. Another may be written before it has been sent, and extents
+    /// that were freed in between may be released. Those are left out.
     SendCheckpoint { to: NodeId, checkpoint: Checkpoint },
     /// On another thread, [make](DeltaJob::make) a delta and send it, over a connection on which it holds up no other
     /// message. Then call [`ReplicaThread::delta_sent`](crate::ReplicaThread::delta_sent).
@@ -45,8 +45,9 @@ pub enum Effect {
     /// Unless the store has a newer map, make this one durable, and then give it to
     /// [`ReplicaThread::adopt`](crate::ReplicaThread::adopt) of every replica thread. Start from it after a restart.
     KeepMap(Arc<ClusterMap>),
-    /// When the partition's earlier writes and checkpoints are done, delete its log, its checkpoint and
-    /// its blob log, in that order, and call [`ReplicaThread::discarded`](crate::ReplicaThread::discarded).
+    /// When the partition's earlier writes and checkpoints are done, delete its log and then its checkpoint, and call
+    /// [`ReplicaThread::discarded`](crate::ReplicaThread::discarded). Delete its blob log once no voter lacks bytes, or
+    /// leave it to the next replica here.
     Discard(PartitionId),
     /// An unsafe recovery has undone some of what this replica holds, and no other may have that. Keep its files for the
     /// operator. An [`Effect::Discard`] follows.

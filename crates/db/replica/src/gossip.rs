@@ -13,7 +13,7 @@
 use crate::context::Context;
 use crate::peer::Says;
 use crate::{Effect, Heading};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::cluster::ClusterMap;
@@ -30,6 +30,8 @@ pub(crate) struct Gossip {
     spoke_at: Duration,
     /// The last store to which the map was sent for want of a roll call.
     shown: NodeId,
+    /// The partitions of which this store has no room for a new replica.
+    pub declined: BTreeSet<PartitionId>,
 }
 
 impl Gossip {
@@ -86,6 +88,9 @@ impl Gossip {
         }
         self.spoke_at = cx.now;
         cx.send_to_map(Says::Hello);
+        if self.declined != cx.map.declined_by(cx.node) {
+            cx.send_to_map(Says::Declined(self.declined.clone()));
+        }
         if cx.since(self.roll_called_at) > cx.config.silent_after {
             let others = || cx.map.members().map(|(node, _)| node).filter(|&node| node != cx.node);
             let next = others().find(|&node| node > self.shown).or(others().next());

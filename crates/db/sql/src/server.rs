@@ -65,7 +65,8 @@ impl Sessions {
         let ((ours, theirs), relay) = (tokio::io::duplex(64 << 10), self.relay.clone());
         self.threads.spawn(async move {
             let (reader, writer) = tokio::io::split(theirs);
-            relay.serve(reader, writer, &Greeting { role, version: (3, 0) }, &Default::default()).await
+            let greeting = Greeting { role, version: (3, 0), settings: Vec::new() };
+            relay.serve(reader, writer, &greeting, &Default::default()).await
         });
         Client::over(ours)
     }
@@ -81,8 +82,12 @@ impl Server {
         listener.set_nonblocking(true)?;
         let number = listener.local_addr()?.port();
         let engine = Engine::new(catalog, limits.memory_bytes).map_err(io::Error::other)?;
-        let holder =
-            Holder::new(&engine, threads.handle().clone(), Cluster::new(&access, node, &map, limits)?);
+        let holder = Holder::new(
+            &engine,
+            threads.handle().clone(),
+            gate.clone(),
+            Cluster::new(&access, node, &map, limits)?,
+        );
         let pool = Pool::new(Setup { access: access.clone(), node, map, limits })?;
         let relay = Arc::new(Relay::new(pool, limits.timeout));
         let port = Port::new(&access, gate.clone(), relay.clone())?;

@@ -35,6 +35,11 @@ pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
     Ok(owner.filter(|node| map.is_some_and(|map| map.stores.contains_key(node))))
 }
 
+/// Whether a store has ever started on this folder, which may then hold data.
+pub fn has_run_in(data: &Path) -> bool {
+    Folder::has_run(data)
+}
+
 /// Refuses to join at an address with the folder of a store that has another, as on a cloned machine.
 pub fn check_joining(data: &Path, address: &str, bootstrap: &ClusterMap) -> Result<()> {
     let (owner, map) = Folder::peek(data)?;
@@ -106,7 +111,7 @@ pub async fn learn_revocations(settings: &Settings, map: &ClusterMap, gate: &Gat
     let mut asking = JoinSet::new();
     for node in others.into_iter().rev().take(MOST_ASKED) {
         let peers = peers.clone();
-        asking.spawn(async move { peers.status(node).await });
+        asking.spawn(async move { peers.status_with_map(node).await });
     }
     let hearing = async {
         while let Some(asked) = asking.join_next().await {

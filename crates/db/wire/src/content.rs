@@ -60,6 +60,13 @@ pub struct Striped {
     pub stripes: Vec<PartitionId>,
 }
 
+impl Extent {
+    /// The address after its last byte.
+    pub fn end(self) -> Address {
+        Address { offset: self.address.offset.saturating_add(self.len), ..self.address }
+    }
+}
+
 impl Content {
     pub fn size(&self) -> u64 {
         match self {
@@ -105,7 +112,8 @@ pub struct TouchUploads {
     pub uploads: Vec<UploadId>,
 }
 
-/// Saves the call's blob as one block of an upload, on a bulk partition.
+/// Saves the call's blob as one block of an upload, on a bulk partition. The answer is how many unsafe recoveries that
+/// has had: if the number changes during an upload, the earlier blocks may be gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PutBlock {
     pub upload: UploadId,

@@ -14,6 +14,8 @@ pub struct TendMap {
     pub imposed: Option<ClusterMap>,
     pub health: Vec<(NodeId, Health)>,
     pub addresses: Vec<(NodeId, Name)>,
+    /// Stores, each with all the partitions of which it has no room for a new replica.
+    pub declined: Vec<(NodeId, BTreeSet<PartitionId>)>,
     pub reports: Vec<MoveReport>,
 }
 

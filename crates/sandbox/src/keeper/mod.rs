@@ -5,6 +5,7 @@ mod capture;
 mod confine;
 mod folder;
 mod program;
+mod writers;
 
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings};
@@ -131,7 +132,7 @@ impl Keeper {
     }
 
     fn open(&mut self) -> Result<bool, SandboxError> {
-        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.home.exists() {
+        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.is_usable() {
             return Ok(false);
         }
         self.folder.open().map(|()| true).map_err(no_folder(self.folder.scratch()))
@@ -154,11 +155,14 @@ impl Keeper {
             .custom_flags(OFlag::O_NONBLOCK.bits())
             .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
+            Ok((found, _)) if self.watch.unfinished.contains(&found) => Err(SandboxError::Failed(format!(
+                "the program exited with code 0, but a process that it left was still writing the output {name:?}; have it wait for that"
+            ))),
             Ok((found, file)) if found.is_file() => Ok((file, found.len())),
             Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(SandboxError::Failed(format!(
-                "the program exited with code 0, but left no output {name:?}"
-            ))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.folder.path().exists() => Err(
+                SandboxError::Failed(format!("the program exited with code 0, but left no output {name:?}")),
+            ),
             Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
         }
     }

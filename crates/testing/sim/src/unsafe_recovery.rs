@@ -21,7 +21,7 @@ use tablestack_sim_core::world::{Disk, Endpoint, Store};
 use tokio::time::{sleep, timeout};
 
 /// Longer than a lease, as any operator is.
-const DELIBERATION: Duration = Duration::from_secs(7);
+pub const DELIBERATION: Duration = Duration::from_secs(7);
 /// Longer than an idle loan lasts.
 const LOANS_END: Duration = Duration::from_secs(45);
 
@@ -77,7 +77,7 @@ pub async fn story(sim: &Arc<Sim>) {
 }
 
 /// The survivors are cut off first, so that they lack the last entries.
-async fn lose_majority(sim: &Sim) -> (Vec<NodeId>, Vec<(Endpoint, Endpoint)>) {
+pub async fn lose_majority(sim: &Sim) -> (Vec<NodeId>, Vec<(Endpoint, Endpoint)>) {
     let random = &mut sim.random();
     sleep(Duration::from_secs(1) + a_while(random, Duration::from_secs(25))).await;
     let map = sim.world().learn_map();
@@ -120,7 +120,7 @@ async fn await_votes(sim: &Sim) {
     }
 }
 
-async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>, cut: &[(Endpoint, Endpoint)]) {
+pub async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>, cut: &[(Endpoint, Endpoint)]) {
     let client = sim.connect(sim.new_process(), RECOVERY).await;
     let living = {
         let world = sim.world();

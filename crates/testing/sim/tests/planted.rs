@@ -101,6 +101,16 @@ fn what_an_unsafe_recovery_has_undone_must_be_set_aside() {
     assert!((0..SEEDS).any(|seed| run(&Scenario::draw(seed).with_undone(), false).violation.is_some()));
 }
 
+#[test]
+fn after_an_unsafe_recovery_old_blobs_must_be_kept_and_old_uploads_ended() {
+    for bug in [DbBug::FreeAfterLoss, DbBug::LinkAfterLoss] {
+        bug.plant();
+        let draw = |seed| Scenario { bystanders: true, ..Scenario::draw(seed).with_unsafe_recovery() };
+        let mut violations = (0..SEEDS).filter_map(|seed| run(&draw(seed), false).violation);
+        assert!(violations.any(|violation| violation.promise == FILES), "{bug:?} was not caught");
+    }
+}
+
 /// Among three stores every commit tells all of them the epoch, so this takes more.
 #[test]
 fn a_save_needs_the_current_epoch() {

@@ -55,6 +55,11 @@ fn a_store_that_wakes_after_its_replacement_breaks_no_promise() {
 }
 
 #[test]
+fn an_unsafe_recovery_harms_no_bystanders() {
+    sweep(8, |scenario| Scenario { bystanders: true, ..scenario.with_unsafe_recovery() });
+}
+
+#[test]
 fn overload_alone_runs_no_task_twice() {
     sweep(8, Scenario::with_overload);
 }

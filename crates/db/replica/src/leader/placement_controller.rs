@@ -24,6 +24,7 @@ pub(crate) struct PlacementController {
     /// What initial stores have said of their own addresses, which an operator may have edited.
     addresses: BTreeMap<NodeId, Name>,
     reports: BTreeMap<PartitionId, MoveReport>,
+    declined: BTreeMap<NodeId, BTreeSet<PartitionId>>,
     /// The last version of the map that was sent to all stores.
     announced: u64,
     called_at: Duration,
@@ -45,6 +46,10 @@ impl PlacementController {
         self.connected.remove(&node);
     }
 
+    pub fn on_declined(&mut self, node: NodeId, partitions: BTreeSet<PartitionId>) {
+        self.declined.insert(node, partitions);
+    }
+
     pub fn on_report(&mut self, report: MoveReport) {
         self.reports.insert(report.partition, report);
     }
@@ -57,14 +62,16 @@ impl PlacementController {
         }
         self.call_absent(cx);
         let map = database.map();
+        self.declined.retain(|&node, declined| *declined != map.declined_by(node));
         let news = TendMap {
+            declined: mem::take(&mut self.declined).into_iter().collect(),
             imposed: (cx.map.version > map.version).then(|| ClusterMap::clone(&cx.map)),
             health: self.changes_of_health(cx, map),
             addresses: self.changes_of_address(map),
             reports: self.reports_that_advance(map),
         };
-        let has_changes = !news.health.is_empty() || !news.addresses.is_empty() || !news.reports.is_empty();
-        (news.imposed.is_some() || has_changes).then_some(news)
+        let of_stores = !news.health.is_empty() || !news.addresses.is_empty() || !news.declined.is_empty();
+        (news.imposed.is_some() || of_stores || !news.reports.is_empty()).then_some(news)
     }
 
     fn call_roll(&mut self, cx: &mut Context) {

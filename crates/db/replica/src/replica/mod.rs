@@ -23,7 +23,7 @@ use crate::{Checkpoint, Entry, Heading, LogRead, LogState, Mark, PeerMessage, St
 use raft::StateRole;
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaRole, ReplicaStatus};
+use tablestack_wire::cluster::{ClusterMap, FolderId, Gaps, ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{Name, NodeId, PartitionId, Refusal};
@@ -153,6 +153,7 @@ impl Replica {
                 self.on_stream(cx, Route { node: origin.unwrap_or(from), via: origin.map(|_| from) }, news);
             }
             (Says::Present(address), Some(leader)) => leader.placement_controller.on_present(from, address),
+            (Says::Declined(ids), Some(leader)) => leader.placement_controller.on_declined(from, ids),
             (Says::Moved(report), Some(leader)) => leader.placement_controller.on_report(report),
             (Says::Moved(report), None) if report.leader == from => {
                 // The sender may be cut off from the map's leader, and from nobody else.
@@ -161,7 +162,7 @@ impl Replica {
                 }
             }
             // These are for a leader, or for the replica thread as a whole.
-            (Says::Present(_) | Says::Moved(_), None)
+            (Says::Present(_) | Says::Declined(_) | Says::Moved(_), None)
             | (Says::Hello | Says::New { .. }, _)
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
@@ -231,6 +232,7 @@ impl Replica {
             applied: self.applied(),
             alerts: self.leader.as_ref().map_or_else(Vec::new, |_| self.database.alerts()),
             behind: self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.behind()),
+            gaps: Gaps::default(),
         }
     }
 

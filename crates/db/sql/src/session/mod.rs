@@ -9,6 +9,7 @@ mod settings;
 mod size;
 mod statement;
 
+pub use settings::of_login;
 pub use statement::{Statement, parse, quote};
 
 use crate::error::{Error, Result};
@@ -35,6 +36,9 @@ pub struct Session {
     cluster: Arc<Cluster>,
     role: Role,
     settings: Settings,
+    /// What those become when the transaction ends.
+    after_commit: Settings,
+    after_rollback: Settings,
     transaction: Transaction,
     /// When that began, which is `now()` until it ends.
     begun_at: SystemTime,
@@ -65,14 +69,24 @@ pub enum Outcome {
 }
 
 impl Session {
-    pub fn new(engine: Arc<Engine>, cluster: Arc<Cluster>, role: Role) -> Session {
+    pub fn new(
+        engine: Arc<Engine>,
+        cluster: Arc<Cluster>,
+        role: Role,
+        given: &[(String, String)],
+    ) -> Session {
+        let mut settings = Settings::new(cluster.limits.timeout);
+        // The port has let no login in whose settings fail.
+        given.iter().for_each(|(name, value)| drop(settings.set(name, value)));
         Session {
-            settings: Settings::new(cluster.limits),
+            after_commit: settings.clone(),
+            after_rollback: settings.clone(),
+            settings,
             engine,
             cluster,
             role,
             transaction: Transaction::None,
-            begun_at: SystemTime::now(),
+            begun_at: SystemTime::UNIX_EPOCH,
         }
     }
 
@@ -122,7 +136,8 @@ impl Session {
             Statement::Show(name) => statement::constant(&name, &self.settings.show(&name)?)?,
             command => return Ok(Planned::Command(Box::new(command))),
         };
-        let now = if let Transaction::None = self.transaction { SystemTime::now() } else { self.begun_at };
+        let now =
+            if let Transaction::None = self.transaction { self.cluster.now().await? } else { self.begun_at };
         let plan = self.engine.plan(query, now).await?;
         let only_queries =
             SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
@@ -139,22 +154,28 @@ impl Session {
 
     async fn command(&mut self, command: &Statement) -> Result<&'static str> {
         match command {
-            Statement::Begin => {
+            Statement::Begin { read_only } => {
                 if let Transaction::None = self.transaction {
+                    self.begun_at = self.cluster.now().await?;
                     self.transaction = Transaction::Begun;
-                    self.begun_at = SystemTime::now();
+                    (self.after_commit, self.after_rollback) = (self.settings.clone(), self.settings.clone());
                 }
+                self.settings.read_only = read_only.or(self.settings.read_only);
                 Ok("BEGIN")
             }
             Statement::Commit | Statement::Rollback => {
-                let failed = matches!(
-                    std::mem::replace(&mut self.transaction, Transaction::None),
-                    Transaction::Failed
-                );
-                Ok(if failed || matches!(command, Statement::Rollback) { "ROLLBACK" } else { "COMMIT" })
+                let ended = std::mem::replace(&mut self.transaction, Transaction::None);
+                let is_undone =
+                    matches!(ended, Transaction::Failed) || matches!(command, Statement::Rollback);
+                if !matches!(ended, Transaction::None) {
+                    self.settings = if is_undone { &self.after_rollback } else { &self.after_commit }.clone();
+                }
+                self.settings.read_only = None;
+                Ok(if is_undone { "ROLLBACK" } else { "COMMIT" })
             }
             _ if matches!(self.transaction, Transaction::Failed) => Err(Error::TransactionFailed),
-            Statement::Set { name, value } => self.settings.set(name, value).map(|()| "SET"),
+            Statement::Set { name, value, is_local } => self.set(name, value, *is_local).map(|()| "SET"),
+            Statement::Call(_) if self.settings.is_read_only() => Err(Error::ReadOnlyTransaction),
             Statement::Call(call) => {
                 procedures::call(self.engine.catalog, &self.cluster, self.role, call).await.map(|()| "CALL")
             }
@@ -162,21 +183,39 @@ impl Session {
             Statement::Declare { .. } if matches!(self.transaction, Transaction::None) => {
                 Err(Error::Unsupported)
             }
-            Statement::Declare { .. } => Ok("DECLARE CURSOR"),
+            Statement::Declare { .. } => {
+                self.begin_reading().await;
+                Ok("DECLARE CURSOR")
+            }
             Statement::Fetch { .. } => Ok("FETCH"),
             Statement::Close(_) => Ok("CLOSE CURSOR"),
             Statement::Query(_) | Statement::Show(_) => unreachable!("these are planned as queries"),
         }
     }
 
-    async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
-        let (cluster, isolation) = (&self.cluster, self.settings.isolation);
-        if let Transaction::Begun = self.transaction {
-            let snapshot = GlobalSnapshot::new(cluster.clone(), isolation);
-            snapshot.hold_everything();
-            self.transaction =
-                Transaction::Reading { snapshot, until: Instant::now() + cluster.limits.timeout };
+    fn set(&mut self, name: &str, value: &str, is_local: bool) -> Result<()> {
+        if matches!(self.transaction, Transaction::None) && (is_local || name == "transaction_read_only") {
+            return Err(Error::Invalid(format!(
+                "this would set {name} only for a transaction; BEGIN one first"
+            )));
         }
+        self.settings.set(name, value)?;
+        if is_local { Ok(()) } else { self.after_commit.set(name, value) }
+    }
+
+    /// Takes the transaction's snapshot, unless it has one. Nothing that the client does after this may be in it.
+    async fn begin_reading(&mut self) {
+        if let Transaction::Begun = self.transaction {
+            let snapshot = GlobalSnapshot::new(self.cluster.clone(), self.settings.isolation);
+            let until = Instant::now() + self.cluster.limits.timeout;
+            self.transaction = Transaction::Reading { snapshot: snapshot.clone(), until };
+            snapshot.await_everything().await;
+        }
+    }
+
+    async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
+        self.begin_reading().await;
+        let (cluster, isolation) = (&self.cluster, self.settings.isolation);
         match &self.transaction {
             Transaction::Reading { snapshot, .. } => return self.first_rows(plan, snapshot.clone()).await,
             Transaction::Expired => return Err(Error::SnapshotTooOld(cluster.limits.timeout)),

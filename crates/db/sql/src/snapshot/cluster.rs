@@ -8,18 +8,19 @@ use crate::limits::Limits;
 use crate::sync::lock;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tablestack_driver::{Driver, Options};
 use tablestack_net::{Access, AccessError, Connector};
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, codec};
+use tablestack_wire::roles::Role;
+use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, Time, codec};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long a partition may be without a leader before a query gives up on it. An election takes less.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long one store is given to yield a snapshot, before the next is asked.
-const HOLD_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const HOLD_WITHIN: Duration = Duration::from_secs(1);
 /// The pause after a round in which no replica of a partition was its leader.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 
@@ -72,8 +73,20 @@ impl Cluster {
         Ok(self.driver.get_or_try_init(connect).await?)
     }
 
+    pub(crate) fn work_for(&self, role: Role) {
+        self.peers.work_for(role);
+    }
+
     pub(crate) fn dialer(&self) -> &Dialer {
         &self.peers.dialer
+    }
+
+    /// The cluster's time, by which all rows are dated. This machine's own clock may be wrong.
+    pub(crate) async fn now(&self) -> Result<SystemTime> {
+        let answer = self.peers.exchange(self.home, &Request::Now).await;
+        let answer = answer.map_err(|broken| broken.losing(PartitionId::MAP))?;
+        let Time(micros) = codec::decode(&answer).map_err(Error::execution)?;
+        Ok(SystemTime::UNIX_EPOCH + Duration::from_micros(micros))
     }
 
     /// An epoch that is opened after this is called.
@@ -106,6 +119,7 @@ impl Cut {
                         lock(&self.cluster.leaders).insert(partition, store);
                         return Err(lost.losing(partition));
                     }
+                    Err(Broken::Failed(error)) => return Err(error),
                     Err(Broken::Refused(Refusal::NotLeader { leader })) => named = leader.or(named),
                     Err(broken) => drop(failures.insert(store, broken)),
                 }

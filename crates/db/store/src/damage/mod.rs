@@ -5,15 +5,18 @@
 //!
 //! - The blob log has the same bytes at the same addresses on every replica, so an extent is fetched from
 //!   another and written in place.
-//! - A checkpoint is written again from the tables in memory.
+//! - A checkpoint is written again from the tables in memory, and so are the small files.
 //! - A log is replaced by a checkpoint. A follower that needed its entries is sent that.
 //!
 //! Damage is met by a fetch, by a follower's catching up, by the `refill` after a start, or else by the `scrub`.
+//! A replica that is dropped keeps its `leftovers` until nobody needs them for that.
 
 mod extents;
+mod leftovers;
 mod refill;
 mod scrub;
 
 pub use extents::{mend, mend_entry};
+pub use leftovers::delete_leftovers;
 pub use refill::refill;
 pub use scrub::scrub;

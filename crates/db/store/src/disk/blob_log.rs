@@ -7,10 +7,11 @@
 //! WiscKey, live blobs never move: space comes back by punching holes and deleting dead segments.
 
 use super::IoThrottle;
+use super::bad_pages;
 use super::direct::DirectWriter;
 use super::listing::list;
-use crate::error::{At, Result};
-use parking_lot::Mutex;
+use crate::error::{At, Result, is_unreadable};
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +20,7 @@ use std::io::{self, IoSliceMut};
 use std::mem;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tablestack_net::private;
@@ -29,8 +30,6 @@ use tablestack_wire::content::{Address, Extent, Segment};
 const OPEN_SEGMENTS: usize = 64;
 const GENTLE_BYTES: u64 = 4 << 20;
 const DISK_BLOCK_BYTES: u64 = 4 << 10;
-/// A smaller hole would cost the file system more than it gives back.
-const SMALLEST_HOLE_BYTES: u64 = 32 << 10;
 /// The page cache drops only whole pages, and its largest are this big.
 const CACHE_PAGE_BYTES: u64 = 2 << 20;
 /// A write of this size to a bulk blob log goes around the cache.
@@ -69,6 +68,9 @@ pub struct BlobLog {
     /// Set for a bulk partition. The caching of any other blob log is left to the operating system.
     bulk: Option<Bulk>,
     state: Mutex<State>,
+    /// Shared while a segment is opened, and held alone while one is deleted. Or the handle of a deleted file could be
+    /// kept, and later be written to.
+    naming: RwLock<()>,
     /// Held through a sync, so that a second one cannot return before the first has finished.
     syncing: Mutex<()>,
     direct: Mutex<DirectWriter>,
@@ -95,6 +97,7 @@ impl BlobLog {
             folder,
             bulk,
             state: Mutex::default(),
+            naming: RwLock::default(),
             syncing: Mutex::default(),
             direct: Mutex::default(),
         })
@@ -117,7 +120,7 @@ impl BlobLog {
                 let path = self.path(address.segment);
                 self.direct.lock().write(&path, &file, address.offset.into(), bytes, throttle)
             }
-            None => file.write_all_at(bytes, address.offset.into()),
+            None => bad_pages::write_over(&*file, address.offset.into(), bytes),
         };
         written.at(&self.folder)?;
         let mut state = self.state.lock();
@@ -176,7 +179,7 @@ impl BlobLog {
         Ok(true)
     }
 
-    /// Whatever was released or never written reads as zeros.
+    /// Whatever was released, was never written, or is on a bad sector reads as zeros.
     pub fn read(&self, span: Span) -> Result<Vec<u8>> {
         let mut bytes = vec![0; span.len as usize];
         let file = match self.file(span.address.segment, false) {
@@ -185,6 +188,13 @@ impl BlobLog {
         };
         match self.read_in_turns(&file, span.range().start, &mut bytes) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            Err(error) if is_unreadable(&error) => {
+                tracing::warn!(
+                    "a part of {} cannot be read: {error}",
+                    self.path(span.address.segment).display()
+                );
+                bad_pages::read_around(&*file, span.range().start, &mut bytes).at(&self.folder)?;
+            }
             read => read.at(&self.folder)?,
         }
         self.note_cached(span);
@@ -217,12 +227,13 @@ impl BlobLog {
         for (segment, path) in segments {
             while live.next_if(|span| span.address.segment < segment).is_some() {}
             if segment < below.segment && live.peek().is_none_or(|span| span.address.segment > segment) {
-                fs::remove_file(&path).at(&path)?;
-                self.state.lock().settled.remove(&segment);
-                let _closed_outside_the_lock = self.state.lock().open.remove(&segment);
+                self.delete(segment).at(&path)?;
                 continue;
             }
-            let file = self.file(segment, false).at(&path)?;
+            let file = match self.file(segment, false) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                file => file.at(&path)?,
+            };
             let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
             let end = if segment == below.segment { below.offset.into() } else { size };
             let mut dead_from = 0;
@@ -235,11 +246,43 @@ impl BlobLog {
         Ok(())
     }
 
-    /// Deletes every segment.
-    pub fn clear(&self) -> Result<()> {
-        self.segments()?.iter().try_for_each(|(_, path)| fs::remove_file(path).at(path))?;
-        let _closed_outside_the_lock = mem::take(&mut *self.state.lock());
+    pub fn disk_bytes(&self) -> Result<u64> {
+        let sizes = self.segments()?.into_iter().filter_map(|(_, path)| path.metadata().ok());
+        Ok(sizes.map(|size| size.blocks() * 512).sum())
+    }
+
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.segments()?.is_empty())
+    }
+
+    /// Deletes segments for as long as `permit` gives a guard, which is held while one is deleted.
+    pub fn clear<Guard>(&self, permit: impl Fn() -> Option<Guard>) -> Result<()> {
+        for (segment, path) in self.segments()? {
+            let Some(guard) = permit() else { break };
+            let _closed_outside_the_guard = self.delete(segment).at(&path)?;
+            drop(guard);
+        }
         Ok(())
+    }
+
+    /// Has later reads and writes go by name, so that they notice a segment that somebody else has deleted or replaced.
+    pub fn close_segments(&self) {
+        let _closed_outside_the_lock = mem::take(&mut self.state.lock().open);
+    }
+
+    /// Returns the file's handle. Its space is freed when that is closed, which takes long and holds no lock.
+    fn delete(&self, segment: Segment) -> io::Result<Option<File>> {
+        let (path, _naming) = (self.path(segment), self.naming.write());
+        let file = File::open(&path).ok();
+        match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            removed => removed?,
+        }
+        let mut state = self.state.lock();
+        state.settled.remove(&segment);
+        state.unsynced.remove(&segment);
+        state.open.remove(&segment);
+        Ok(file)
     }
 
     /// The segments' files, in order.
@@ -257,7 +300,7 @@ impl BlobLog {
         if let Some(file) = self.state.lock().open.get(&segment) {
             return Ok(file.clone());
         }
-        let path = self.path(segment);
+        let (path, _naming) = (self.path(segment), self.naming.read());
         let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
         if self.is_bulk() {
             // Reading ahead would fill the cache with bytes that nobody counts.
@@ -300,13 +343,11 @@ fn parse_name(name: &str) -> Option<Segment> {
     Some(Segment { term: term.parse().ok()?, number: number.parse().ok()? })
 }
 
-/// Frees the whole disk blocks within a range, if it is worth it and has not been done.
+/// Frees the whole disk blocks within a range, if that has not been done.
 fn punch(file: &File, range: Range<u64>) -> io::Result<()> {
     let start = range.start.next_multiple_of(DISK_BLOCK_BYTES);
     let end = range.end / DISK_BLOCK_BYTES * DISK_BLOCK_BYTES;
-    if end < start + SMALLEST_HOLE_BYTES
-        || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end)
-    {
+    if end <= start || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end) {
         return Ok(());
     }
     match rustix::fs::fallocate(

@@ -86,6 +86,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
             let replica_thread = &host.replica_thread;
             *port.report.lock() = Report {
                 stamp: replica_thread.stamp(now),
+                made_at: Some(origin + now),
                 replicas: replica_thread.status(),
                 has_left: replica_thread.has_left(),
                 disk_hangs: replica_thread.disk_hangs(),
@@ -122,6 +123,7 @@ impl Host<'_> {
             Input::LogDamaged(partition) => replica_thread.log_damaged(partition),
             Input::Shortage(shortage) => replica_thread.set_shortage(shortage),
             Input::Room(room) => replica_thread.set_room(room),
+            Input::Declined(partitions) => replica_thread.set_declined(partitions),
             Input::Cpu(cpu) => replica_thread.set_cpu(cpu),
             Input::Inspect(look) => look(replica_thread),
             Input::Discarded(partition) => replica_thread.discarded(partition),

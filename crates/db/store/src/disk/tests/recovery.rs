@@ -380,17 +380,18 @@ fn old_copies_that_a_start_brings_back_leave_no_hole() {
 }
 
 #[test]
-fn an_entry_that_came_with_zeros_and_was_mended_is_no_damage() {
-    let (source, follower) = (Disk::with_blocks(&[LARGE]), Disk::bootstrapped());
-    let (disk, _) = follower.recover(3).unwrap();
-    let zeroed = |entry: &Entry| Entry { blobs: vec![0; entry.blobs.len()].into(), ..entry.clone() };
-    let (entries, state) =
-        (source.entries.iter().map(zeroed).collect(), source.recover(1).unwrap().1.log.unwrap());
-    let blob_log = &disk.partitions[&BULK].blob_log;
-    disk.log
-        .append(&[Write { number: 0, partition: BULK, clear: false, entries, state }], |_| blob_log)
-        .unwrap();
-    blob_log.write(source.spans()[0].address, &content(0, LARGE)).unwrap();
-    drop(disk);
-    assert!(follower.recover(3).unwrap().1.log.is_some());
+fn an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harming_the_log() {
+    let disk = Disk::with_blocks(&[LARGE]);
+    let (opened, Start { log, .. }) = disk.recover(3).unwrap();
+    let blob_log = &opened.partitions[&BULK].blob_log;
+    let with_zeros = |entry: &Entry| Entry { blobs: vec![0; entry.blobs.len()].into(), ..entry.clone() };
+    let entries = disk.entries.iter().map(with_zeros).collect();
+    let write = Write { number: 0, partition: BULK, clear: false, entries, state: log.clone().unwrap() };
+    opened.log.append(&[write], |_| blob_log).unwrap();
+    blob_log.write(disk.spans()[0].address, &content(0, LARGE)).unwrap();
+    drop(opened);
+
+    let (opened, start) = disk.recover(3).unwrap();
+    assert_eq!(start.log, log);
+    assert!(!opened.partitions[&BULK].unverified.is_empty());
 }
