@@ -53,4 +53,6 @@ planted_bugs! {
     LinkAfterLoss,
     ReuseStreamNumbers,
     DeltaOlderTables,
+    HeedReplacedLives,
+    KeepUndoneLog,
 }

@@ -182,23 +182,21 @@ impl Replica {
         let me = cx.node;
         for &peer in self.members().replicas.iter().filter(|&&voter| voter != me) {
             if let Some(round) = self.recovery.question_for(peer) {
-                cx.send(peer, self.partition, Says::RecoveryRequest { round });
+                cx.send(peer, self.partition, Says::RecoveryRequest { round, lives: self.lives().clone() });
             }
         }
     }
 
     pub(super) fn respond_to_recovery(&self, cx: &mut Context, to: NodeId, to_incarnation: u64, round: u64) {
         let (configuration, term, log) = (self.members().configuration, self.raft.term, self.evidence());
-        cx.send(
-            to,
-            self.partition,
-            Says::RecoveryResponse(RecoveryResponse { to_incarnation, round, configuration, term, log }),
-        );
+        let response = RecoveryResponse { to_incarnation, round, configuration, term, log };
+        cx.send(to, self.partition, Says::RecoveryResponse(response, self.lives().clone()));
     }
 
     fn evidence(&self) -> Evidence {
         let (last, recovering) = (self.last_position(), self.recovery.is_recovering());
-        Evidence { last, recovering, incomplete: self.incomplete, bootstrap: self.bootstrap }
+        let has_saved_lives = self.writes.have_saved_lives();
+        Evidence { last, recovering, incomplete: self.incomplete, bootstrap: self.bootstrap, has_saved_lives }
     }
 
     pub(super) fn answer_census(&self, cx: &mut Context, to: NodeId, to_incarnation: u64) {

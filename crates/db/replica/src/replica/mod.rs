@@ -10,6 +10,7 @@ mod consensus;
 mod deltas;
 mod divergence;
 mod elections;
+mod history;
 mod members;
 mod packing;
 
@@ -25,7 +26,7 @@ use tablestack_engine::Database;
 use tablestack_wire::cluster::{ClusterMap, FolderId, Gaps, ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{NodeId, PartitionId, Refusal};
+use tablestack_wire::{Name, NodeId, PartitionId, Refusal};
 
 pub(crate) struct Replica {
     partition: PartitionId,
@@ -81,7 +82,7 @@ impl Replica {
         }
         cx.hear(database.stamp());
         cx.clock.recall(database.stamp().time);
-        Replica {
+        let mut replica = Replica {
             partition,
             found_on_disk: raft.raft_log.last_index(),
             raft,
@@ -101,7 +102,10 @@ impl Replica {
             audit: audit::Audit::default(),
             checkpoints,
             packing: packing::Packing::default(),
-        }
+        };
+        replica.begin_life(cx);
+        replica.leap_term(cx);
+        replica
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -129,20 +133,26 @@ impl Replica {
     }
 
     pub fn receive(&mut self, cx: &mut Context, message: PeerMessage) {
-        let PeerMessage { heading: Heading { from, incarnation, .. }, says } = message;
+        let PeerMessage { heading: Heading { from, incarnation, history, .. }, says } = message;
+        if !self.is_of_cluster(history) || !self.heeds(cx, from, &says) {
+            return;
+        }
         match (says, &mut self.leader) {
             (Says::Raft(message), _) => self.receive_raft(cx, from, incarnation, message),
-            (Says::RecoveryRequest { round }, _) => self.respond_to_recovery(cx, from, incarnation, round),
-            (Says::RecoveryResponse(response), _) => {
+            (Says::RecoveryRequest { round, .. }, _) => {
+                self.respond_to_recovery(cx, from, incarnation, round)
+            }
+            (Says::RecoveryResponse(response, _), _) => {
                 self.on_recovery_response(cx, from, incarnation, response)
             }
+            (Says::Replaced(_), _) => {}
             (Says::Census { incarnation }, _) => self.answer_census(cx, from, incarnation),
             (Says::Sample { index, sample }, _) => self.on_sample(cx, from, index, sample),
             (Says::Delta(message), _) => self.receive_delta(from, message),
             (Says::Stream { origin, news }, _) => {
                 self.on_stream(cx, Route { node: origin.unwrap_or(from), via: origin.map(|_| from) }, news);
             }
-            (Says::Alive, Some(leader)) => leader.placement_controller.on_heartbeat(from),
+            (Says::Present(address), Some(leader)) => leader.placement_controller.on_present(from, address),
             (Says::Declined(ids), Some(leader)) => leader.placement_controller.on_declined(from, ids),
             (Says::Moved(report), Some(leader)) => leader.placement_controller.on_report(report),
             (Says::Moved(report), None) if report.leader == from => {
@@ -152,8 +162,8 @@ impl Replica {
                 }
             }
             // These are for a leader, or for the replica thread as a whole.
-            (Says::Alive | Says::Declined(_) | Says::Moved(_), None)
-            | (Says::New { .. }, _)
+            (Says::Present(_) | Says::Declined(_) | Says::Moved(_), None)
+            | (Says::Hello | Says::New { .. }, _)
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
             }
@@ -238,10 +248,13 @@ impl Replica {
 /// What a partition is before its first entry.
 fn beginning(cx: &Context, partition: PartitionId) -> Checkpoint {
     let mark = Mark { partition, index: 0, term: 0, blob_log: Address::default() };
-    Checkpoint {
-        mark,
-        database: Arc::new(Database::new(cx.application, partition, ClusterMap::clone(&cx.bootstrap))),
+    let mut map = ClusterMap::clone(&cx.bootstrap);
+    // An operator may edit those, and replicas that begin before and after must agree. Only the map partition needs them,
+    // and its first leader logs them.
+    if partition != PartitionId::MAP {
+        map.stores.values_mut().for_each(|store| store.address = Name::default());
     }
+    Checkpoint { mark, database: Arc::new(Database::new(cx.application, partition, map)) }
 }
 
 fn open_raft(cx: &Context, saved: Option<LogState>, mark: &Mark) -> Raft {

@@ -3,6 +3,7 @@
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use std::sync::Arc;
 use tablestack_wire::cluster::ClusterMap;
+use tokio::sync::watch;
 
 pub struct Maps {
     kept: RwLock<Arc<ClusterMap>>,
@@ -11,6 +12,8 @@ pub struct Maps {
     /// The newest map that waits to be written.
     heard: Mutex<Option<Arc<ClusterMap>>>,
     news: Condvar,
+    /// Changes whenever clients are to be told of the map.
+    landmarks: watch::Sender<()>,
 }
 
 impl Maps {
@@ -20,6 +23,7 @@ impl Maps {
             replacing: Mutex::default(),
             heard: Mutex::default(),
             news: Condvar::new(),
+            landmarks: watch::Sender::new(()),
         }
     }
 
@@ -41,6 +45,14 @@ impl Maps {
         *self.kept.write() = map;
     }
 
+    pub fn tell_clients(&self) {
+        self.landmarks.send_replace(());
+    }
+
+    pub fn landmarks(&self) -> watch::Receiver<()> {
+        self.landmarks.subscribe()
+    }
+
     /// If the kept map meets a condition, no other takes its place until the guard is dropped.
     pub fn hold_if(&self, condition: impl FnOnce(&ClusterMap) -> bool) -> Option<MutexGuard<'_, ()>> {
         Some(self.replacing.lock()).filter(|_| condition(&self.kept()))
@@ -51,7 +63,9 @@ impl Maps {
         let mut heard = self.heard.lock();
         loop {
             match heard.take() {
-                Some(map) if map.version > self.kept.read().version => return map,
+                Some(map) if self.kept().version < map.version && self.kept().may_lead_to(&map) => {
+                    return map;
+                }
                 _ => self.news.wait(&mut heard),
             }
         }

@@ -121,6 +121,12 @@ impl Peers {
         codec::decode(&self.ask(of, Ask::Status { known_map: u64::MAX }).await?.ok()?).ok()
     }
 
+    /// The same with its map, for as long as the caller cares to wait.
+    pub async fn status_with_map(&self, of: NodeId) -> Option<StoreStatus> {
+        let request = Request { id: 0, stamp: Stamp::default(), ask: Ask::Status { known_map: 0 } };
+        codec::decode(&Peer::default().ask(self, of, &request).await?.ok()?).ok()
+    }
+
     async fn ask(&self, id: NodeId, ask: Ask) -> Option<Answer> {
         let peer = self.fetched_from.lock().entry(id).or_default().clone();
         peer.ask_unless_silent(self, id, &Request { id: 0, stamp: Stamp::default(), ask }).await
