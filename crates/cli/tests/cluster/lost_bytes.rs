@@ -94,6 +94,8 @@ fn a_store_that_was_replaced_keeps_the_last_good_copy_until_the_others_have_it()
         replicas.len() == 3 && !replicas.contains(good)
     });
     eventually("status says so", || cluster.run(&["status"]).stderr.contains("fetching the bytes"));
+    // It is not lost, so nobody may be told that it is.
+    cluster.run(&["fs", "get", "/file", "-", "--timeout=2"]).fails(3, "");
     cluster.heal();
     assert!(cluster.get("/file") == bytes);
     eventually("three stores have it intact, and the fourth has nothing", || {

@@ -32,6 +32,8 @@ const DOUBTFUL_ROUNDS: u32 = 2;
 /// Why a replica gave no bytes.
 enum Miss {
     NotThere,
+    /// Its rows have the bytes, so they have not been freed.
+    Mending,
     Trouble(String),
 }
 
@@ -39,6 +41,7 @@ enum Miss {
 #[derive(Default)]
 struct Misses {
     not_there: usize,
+    is_mending: bool,
     trouble: Option<String>,
 }
 
@@ -66,7 +69,7 @@ impl Driver {
                 self.read(partition, GetMap).await?;
                 continue;
             };
-            doubtful += u32::from(misses.not_there > replicas.len() / 2);
+            doubtful += u32::from(misses.not_there > replicas.len() / 2 && !misses.is_mending);
             // A silent replica is waited out only once.
             let rounds = if started.elapsed() < HEAD_START * LOST_AFTER { DOUBTFUL_ROUNDS } else { 1 };
             if doubtful >= rounds {
@@ -128,6 +131,10 @@ impl Driver {
                     misses.not_there += 1;
                     continue;
                 }
+                Ok(Some(Err(Miss::Mending))) => {
+                    (misses.is_mending, misses.trouble) = (true, Some(Refusal::Mending.to_string()));
+                    continue;
+                }
                 Ok(Some(Err(Miss::Trouble(cause)))) => misses.trouble = Some(cause),
                 Ok(None) => return Err(misses),
                 Err(_) => {}
@@ -152,6 +159,7 @@ impl Driver {
             match timeout(patience, link.ask(Ask::Fetch { partition, extents: extents.to_vec() })).await {
                 Ok(Ok(Ok(answer))) => answer,
                 Ok(Ok(Err(Refusal::NoBytes))) => return Err(Miss::NotThere),
+                Ok(Ok(Err(Refusal::Mending))) => return Err(Miss::Mending),
                 Ok(Ok(Err(refusal))) => return Err(Miss::Trouble(refusal.to_string())),
                 Ok(Err(broken)) => return Err(Miss::Trouble(broken.cause)),
                 Err(_) => {

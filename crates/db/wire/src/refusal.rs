@@ -61,6 +61,9 @@ pub enum Refusal {
     /// A service has turned down a well-formed request.
     #[error("{0}")]
     Declined(Box<Named>),
+    /// Unlike after `NoBytes`, asking again may help.
+    #[error("its copy of those bytes is damaged, and it is looking for a store that has a good one")]
+    Mending,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.

@@ -64,6 +64,10 @@ impl Unverified {
         state.wanted.contains_key(&address) || state.lost.contains_key(&address)
     }
 
+    pub fn is_lost(&self, address: Address) -> bool {
+        self.0.lock().lost.contains_key(&address)
+    }
+
     pub fn wanted(&self) -> Vec<Gap> {
         self.0.lock().wanted.values().copied().collect()
     }

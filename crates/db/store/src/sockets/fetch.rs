@@ -1,4 +1,5 @@
-//! Reads of the blob log. Extents are immutable and carry their checksums, so no replica thread is involved.
+//! Reads of the blob log. Extents are immutable and carry their checksums, so no replica thread is involved
+//! unless one fails.
 //!
 //! A few small extents that the page cache has are answered on the spot. Anything else goes to a
 //! thread that may wait for the disk.
@@ -6,12 +7,13 @@
 //! A small fetch from a partition that is elsewhere is passed on, so that a client needs no connection
 //! to every store whose files it reads.
 
-use crate::disk::Span;
+use crate::damage::is_live;
+use crate::disk::{Partition, Span};
 use crate::node::{Node, Outbox};
 use bytes::Bytes;
 use std::sync::Arc;
 use tablestack_net::Role;
-use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::content::Extent;
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Misuse, PartitionId, Refusal, Stamp, codec};
@@ -77,24 +79,33 @@ impl Fetcher {
                 let read = node.files(partition)?.blob_log.read(span);
                 read.inspect_err(|error| tracing::warn!("{error}")).ok()
             };
-            let answer = gather(&extents, read);
-            let is_known = |address| node.files(partition).is_some_and(|it| it.unverified.lacks(address));
-            if let Err(address) = answer
-                && !(for_store && is_known(address))
-            {
-                node.doubt(partition, address);
-            }
-            respond(&outbox, id, answer.map_err(|_| Refusal::NoBytes));
+            let answer = gather(&extents, read).map_err(|extent| refuse(&node, partition, extent, for_store));
+            respond(&outbox, id, answer);
             drop(permit);
         });
     }
 }
 
+/// Has the scrub look at an extent that could not be read. A client is told that there are no such bytes only if they
+/// have been freed, or every store has denied them.
+fn refuse(node: &Node, partition: PartitionId, extent: Extent, for_store: bool) -> Refusal {
+    let Some(Partition { unverified, .. }) = node.files(partition) else { return Refusal::NoBytes };
+    if !(for_store && unverified.lacks(extent.address)) {
+        node.doubt(partition, extent.address);
+    }
+    let is_live = || node.inspect(partition, move |_, database| is_live(database, extent)) == Some(true);
+    if for_store || unverified.is_lost(extent.address) || !is_live() {
+        Refusal::NoBytes
+    } else {
+        Refusal::Mending
+    }
+}
+
 /// The encoded answer, or else the first extent that cannot be read or does not match its checksum.
-fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Result<Bytes, Address> {
-    let checked = |&Extent { address, len, checksum }| {
-        let bytes = read(Span { address, len }).filter(|bytes| codec::checksum(bytes) == checksum);
-        bytes.map(Bytes::from).ok_or(address)
+fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Result<Bytes, Extent> {
+    let checked = |&extent: &Extent| {
+        let bytes = read(extent.into()).filter(|bytes| codec::checksum(bytes) == extent.checksum);
+        bytes.map(Bytes::from).ok_or(extent)
     };
     Ok(codec::encode(&extents.iter().map(checked).collect::<Result<Vec<Bytes>, _>>()?))
 }
