@@ -21,7 +21,7 @@ use tablestack_wire::content::{
 };
 use tablestack_wire::limits::{BLOCK_BYTES, CALL_BYTES, MAX_STRIPES, PAGE_ROWS, TICK, UPLOAD_TICKS};
 use tablestack_wire::procedure::Call;
-use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, codec};
+use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, codec, ensure};
 
 /// Each stripe costs every reader a lookup, so an upload gets one more only for this many more blocks.
 const BLOCKS_A_STRIPE: u64 = 4;
@@ -113,13 +113,16 @@ impl Uploads {
         let begin = BeginUpload { stripes: stripes.clone() };
         let upload = self.call(self.partition, begin, Bytes::new()).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
+        let unsafe_recoveries = &Mutex::new(BTreeMap::new());
         let put = |(block, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
             let (size, checksum) = (bytes.len() as u64, codec::checksum(&bytes));
             let call = PutBlock { upload, block: block as u64, checksum };
             let (stripe, throttle) = (stripes[block % stripes.len()], self.driver.throttle());
             let _counted = throttle.unsaved.count(stripe, bytes.len());
-            self.call(stripe, call, bytes).await?;
+            let now = self.call(stripe, call, bytes).await?;
+            // The partition that will link the upload hears of a loss too, but perhaps only after the link.
+            ensure(*lock(unsafe_recoveries).entry(stripe).or_insert(now) == now, Refusal::UploadExpired)?;
             throttle.saved(size as usize);
             self.saved_bytes.fetch_add(size, Relaxed);
             Ok::<_, Error>(size)

@@ -6,6 +6,7 @@ pub use relay::Relay;
 
 use crate::dialect::SERVER_VERSION;
 use crate::runner::Greeting;
+use crate::session;
 use crate::wire::framing::{self, Stage};
 use async_trait::async_trait;
 use futures::SinkExt;
@@ -20,7 +21,7 @@ use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tablestack_net::{Access, AccessError, Gate, Lobby, Pass, Seat};
+use tablestack_net::{Access, AccessError, Gate, Lobby, Pass, QueryFiles, Seat};
 use tablestack_wire::roles::{Credential, Right};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -30,13 +31,17 @@ use tokio_util::codec::{Decoder, Framed};
 
 /// Connections that have logged in. More are refused.
 const SESSIONS: usize = 100;
+const TOO_MANY: &str = "this store has too many SQL sessions";
 const KEPT_FOR_ADMINISTRATORS: usize = 5;
+/// The sockets between a store and the runner of a session.
+const RUNNER_FILES: usize = 2;
 /// Connections that have not logged in.
 const LOGINS: usize = 512;
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 
 type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
-type Admission<'a> = (Pass, SemaphorePermit<'a>);
+type Place<'a> = (Pass, SemaphorePermit<'a>, QueryFiles);
+type Admission<'a> = (Place<'a>, Vec<(String, String)>);
 
 pub struct Port {
     tls: TlsAcceptor,
@@ -71,10 +76,11 @@ impl Port {
     }
 
     async fn serve_one(self: Arc<Self>, socket: TcpStream, seat: Seat) -> Option<()> {
-        let (socket, (pass, _place)) =
+        let (socket, ((pass, _place, _files), settings)) =
             seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
         let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
-        let greeting = Greeting { role: pass.role(), version: socket.protocol_version().version_number() };
+        let greeting =
+            Greeting { role: pass.role(), version: socket.protocol_version().version_number(), settings };
         // The connection can be found for cancelling as long as its codec lives.
         let parts = socket.into_parts();
         let (reader, writer) = tokio::io::split(parts.io);
@@ -99,7 +105,7 @@ impl Port {
     /// Returns nothing if the client wants no session.
     async fn log_in(&self, socket: &mut Socket) -> PgWireResult<Option<Admission<'_>>> {
         let challenge = Arc::new(Challenge { gate: self.gate.clone(), asked_of: OnceLock::new() });
-        let (login, mut admission) = (self.login(challenge.clone())?, None);
+        let (login, mut settings) = (self.login(challenge.clone())?, Vec::new());
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let stage = match (socket.state(), challenge.asked_of.get()) {
                 (PgWireConnectionState::AwaitingStartup, _) => Stage::Startup,
@@ -107,7 +113,7 @@ impl Port {
                 (_, Some(_)) => Stage::Proof,
             };
             match next_message(socket, stage).await? {
-                None => return Ok(None),
+                None | Some(PgWireFrontendMessage::Terminate(_)) => return Ok(None),
                 // libpq sends this without TLS. It carries its own secret.
                 Some(PgWireFrontendMessage::CancelRequest(cancel)) => {
                     self.connections.cancel(cancel.pid, &cancel.secret_key).await;
@@ -117,26 +123,43 @@ impl Port {
                     return Err(refuse("28000", "this port needs TLS; use sslmode=require"));
                 }
                 Some(message) => {
-                    // The answer to the proof ends the login, so whatever else could refuse comes before it.
-                    if let (Some(&credential), None) = (challenge.asked_of.get(), &admission) {
-                        admission = Some(self.find_place(credential)?);
+                    if let PgWireFrontendMessage::Startup(startup) = &message {
+                        settings =
+                            session::of_login(&startup.parameters).map_err(|why| refuse("22023", why))?;
+                    }
+                    // The answer to the proof ends the login, so a client hears before it whether there is a place.
+                    // It keeps none yet.
+                    if let Some(&credential) = challenge.asked_of.get() {
+                        self.check_place(credential)?;
                     }
                     login.on_startup(socket, message).await?
                 }
             }
         }
-        Ok(admission)
+        let Some(&proved) = challenge.asked_of.get() else { return Ok(None) };
+        Ok(Some((self.find_place(proved)?, settings)))
     }
 
-    fn find_place(&self, credential: Credential) -> PgWireResult<Admission<'_>> {
-        let pass = credential
-            .role
-            .require(Right::Watch, "look at tables")
-            .and_then(|()| self.gate.admit(credential));
-        let pass = pass.map_err(|refusal| refuse("28000", refusal))?;
-        let kept = if pass.role().may(Right::Administer) { 0 } else { KEPT_FOR_ADMINISTRATORS };
-        let place = self.sessions.try_acquire().ok().filter(|_| self.sessions.available_permits() >= kept);
-        Ok((pass, place.ok_or_else(|| refuse("53300", "this store has too many SQL sessions"))?))
+    fn check_place(&self, credential: Credential) -> PgWireResult<()> {
+        let right = credential.role.require(Right::Watch, "look at tables");
+        right.and_then(|()| self.gate.would_admit(credential)).map_err(|refusal| refuse("28000", refusal))?;
+        let kept = if credential.role.may(Right::Administer) { 0 } else { KEPT_FOR_ADMINISTRATORS };
+        if self.sessions.available_permits() <= kept {
+            return Err(refuse("53300", TOO_MANY));
+        }
+        self.files_for(credential).map(drop)
+    }
+
+    /// Only for a credential that has been proved.
+    fn find_place(&self, credential: Credential) -> PgWireResult<Place<'_>> {
+        self.check_place(credential)?;
+        let pass = self.gate.admit(credential).map_err(|refusal| refuse("28000", refusal))?;
+        let place = self.sessions.try_acquire().map_err(|_| refuse("53300", TOO_MANY))?;
+        Ok((pass, place, self.files_for(credential)?))
+    }
+
+    fn files_for(&self, credential: Credential) -> PgWireResult<QueryFiles> {
+        self.gate.open_for_query(credential.role, RUNNER_FILES).map_err(|refusal| refuse("53300", refusal))
     }
 
     fn login(&self, challenge: Arc<Challenge>) -> PgWireResult<impl StartupHandler + use<>> {
