@@ -2,8 +2,8 @@
 
 use crate::{Exit, Global, OrExit, block_on, output};
 use anyhow::Context;
-use std::env;
 use std::path::{self, PathBuf};
+use std::{env, io};
 use tablestack_mount::{Mount, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -47,7 +47,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         };
         let stopped = async {
             told_to_stop().await;
-            unmounter.unmount().with_context(|| format!("cannot unmount {folder}"))?;
+            match unmounter.unmount() {
+                // Somebody else has unmounted it, and what is open is still being served.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                unmounted => unmounted.with_context(|| format!("cannot unmount {folder}"))?,
+            }
             eprintln!("unmounted; this ends when nothing in it is open, or at a second signal");
             told_to_stop().await;
             anyhow::Ok(())

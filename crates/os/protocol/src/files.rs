@@ -98,6 +98,9 @@ pub enum FileOp<C = NewContent> {
     DeleteWatched { path: Path, watch: u64 },
     /// Leaves a number on this version of a file, by which a writer that gets no answer can recognize it.
     Sign { path: Path, signature: u64 },
+    /// Fails unless the path names a version of the file whose [first](Node::first_version) this is. It also fails from
+    /// `until` on, so that a call which its sender has given up cannot undo what was saved since.
+    ExpectFile { path: Path, first: Inode, until: Time },
 }
 
 impl<C> FileOp<C> {
@@ -134,6 +137,7 @@ impl<C> FileOp<C> {
             | FileOp::Expect { path, .. }
             | FileOp::SetTime { path, .. }
             | FileOp::Sign { path, .. }
+            | FileOp::ExpectFile { path, .. }
             | FileOp::Watch { path }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
@@ -154,6 +158,7 @@ impl<C> FileOp<C> {
             FileOp::Peek { directory, name } => FileOp::Peek { directory, name },
             FileOp::Expect { path, inode } => FileOp::Expect { path, inode },
             FileOp::SetTime { path, at } => FileOp::SetTime { path, at },
+            FileOp::ExpectFile { path, first, until } => FileOp::ExpectFile { path, first, until },
             FileOp::Sign { path, signature } => FileOp::Sign { path, signature },
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },

@@ -18,11 +18,11 @@ from scenarios import HERE, THERE, fails, outcome
 APPEND, EMPTY = os.O_WRONLY | os.O_CREAT | os.O_APPEND, os.O_WRONLY | os.O_CREAT | os.O_TRUNC
 
 
-def until(holds):
+def until(holds, pause=0.01):
     deadline = time.monotonic() + 120
     while not holds():
         assert time.monotonic() < deadline
-        time.sleep(0.01)
+        time.sleep(pause)
 
 
 def patiently(action, *arguments):
@@ -236,6 +236,24 @@ def in_child(action):
         finally:
             os._exit(2)
     return lambda: os.waitpid(child, 0)[1] == 0
+
+
+def busy_rival():
+    done = HERE.parent / "done"
+
+    def keep_appending():
+        until(lambda: append(THERE / "file", b"t") or done.exists(), pause=0)
+        return True
+
+    rivals, saved = [in_child(keep_appending) for _ in range(2)], 0
+    try:
+        for size in 10, 500_000, 3 << 20:
+            until(lambda: outcome(os.path.getsize, THERE / "file") not in ["ENOENT", saved])
+            saved = (HERE / "file").write_bytes(b"m" * size)
+    finally:
+        done.touch()
+        assert all([has_lasted() for has_lasted in rivals])
+    assert (THERE / "file").read_bytes().rstrip(b"t") == b"m" * size
 
 
 def locks():

@@ -73,6 +73,11 @@ fn a_mapped_page_that_cannot_be_kept_fails_every_close() {
 }
 
 #[test]
+fn a_rewrite_does_not_lose_to_a_busy_writer_for_ever() {
+    play("busy_rival", &[]);
+}
+
+#[test]
 fn locks_hold_across_another_machines_save() {
     play("locks", &[]);
 }

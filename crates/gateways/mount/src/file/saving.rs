@@ -3,8 +3,8 @@
 //! Another machine may have saved a version since the draft began. What then happens depends on the [`Change`], so
 //! that nobody's saved bytes are undone by a writer who did not mean to.
 //!
-//! Every save names the one version that it is to replace. So it touches no other file that has taken the path, and
-//! one that has timed out cannot land on top of a later one.
+//! Every save names the one version that it is to replace, or else its file and a deadline. So it touches no other
+//! file that has taken the path, and one that has timed out cannot land on top of a later one.
 
 use super::status::{Change, Status};
 use super::{Changes, Locked};
@@ -80,7 +80,7 @@ impl Locked<'_> {
         let (volume, base) = (self.volume, self.state.draft.base.clone());
         let may_be_behind =
             has_lost_race || self.state.draft.saved != base.size() || !self.state.in_doubt.is_empty();
-        let mut newest = if may_be_behind { self.newest().await? } else { base };
+        let newest = if may_be_behind { self.newest().await? } else { base };
         let (draft, in_doubt) = (&self.state.draft, &self.state.in_doubt);
         let rebased = match change {
             Change::Appended if end <= draft.saved => return Ok(()),
@@ -96,20 +96,27 @@ impl Locked<'_> {
         let (sent, size) = rebased.as_ref().map_or((draft, end), |rebased| (rebased, rebased.size));
         let staged =
             volume.client.files().stage(&self.entry.path()?, size, sent.blocks(volume, size)).await?;
-        if change == Change::Rewritten && size > BLOCK {
-            // To lose a race would cost the whole upload.
-            newest = self.newest().await?;
-        }
         let (signature, is_rebased) = (volume.client.random(), rebased.is_some());
-        self.link(staged, Attempt { signature, replaces: newest.inode, end, is_rebased }).await
+        // To name one version would have a rewrite lose to a busy writer for ever, and send all its bytes each time.
+        let over_any = change == Change::Rewritten && (has_lost_race || size > BLOCK);
+        self.link(staged, Attempt { signature, replaces: newest.inode, end, is_rebased }, over_any).await
     }
 
-    async fn link(&mut self, staged: Staged, attempt: Attempt) -> Result<()> {
+    async fn link(&mut self, staged: Staged, attempt: Attempt, over_any: bool) -> Result<()> {
         let _paths = self.volume.paths.read().await;
         let (path, time) = (self.entry.path()?, self.state.time);
+        let (client, first) = (&self.volume.client, self.entry.identity);
+        let guard = match over_any {
+            true => FileOp::ExpectFile {
+                path: path.clone(),
+                first,
+                until: client.stamp().time.after(client.timeout()),
+            },
+            false => FileOp::Expect { path: path.clone(), inode: attempt.replaces },
+        };
         let ops = |content| {
             let mut ops = vec![
-                FileOp::Expect { path: path.clone(), inode: attempt.replaces },
+                guard,
                 FileOp::Write { path: path.clone(), content, replace: true },
                 FileOp::Sign { path: path.clone(), signature: attempt.signature },
             ];

@@ -30,4 +30,5 @@ mod stored_tables;
 mod strangers;
 mod submissions;
 mod uploads;
+mod versions;
 mod watches;

@@ -148,6 +148,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Rename { from, to, replace } => plan.rename(from, to, *replace),
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
             FileOp::Expect { path, inode } => plan.expect(path, *inode),
+            FileOp::ExpectFile { path, first, until } => plan.expect_file(path, *first, *until),
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
             FileOp::Sign { path, signature } => plan.sign(path, *signature),
             FileOp::Watch { path } => plan.watch(path),
@@ -232,6 +233,12 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn expect(&mut self, path: &'p Path, inode: Inode) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
+    }
+
+    fn expect_file(&mut self, path: &'p Path, first: Inode, until: Time) -> Result<(), Halt> {
+        let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        let holds = node.first_version() == first && self.system.now() < until;
+        if holds { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
     }
 
     fn set_time(&mut self, path: &'p Path, at: Option<Time>) -> Result<(), Halt> {
