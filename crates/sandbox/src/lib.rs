@@ -13,12 +13,14 @@
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
+//! - `secrets` finds the files that programs must not read.
 
 mod keeper;
 mod litter;
 mod pool;
 mod reaper;
 mod remains;
+mod secrets;
 mod talk;
 mod timer;
 

@@ -4,6 +4,7 @@
 //! replicas stand behind it; what is said of any other partition is marked as stale.
 
 mod advice;
+mod lost;
 
 use crate::{Exit, OrExit};
 use futures::future::join_all;
@@ -75,6 +76,12 @@ pub struct PartitionView {
     /// Why it cannot elect a leader, if that will not pass by itself.
     pub stuck: Option<Stuck>,
     pub replicas: Vec<ReplicaView>,
+    /// How many small files, blocks and messages are known to be damaged on every store.
+    pub lost_values: u64,
+    /// Some of the files that those belong to, once they have been [looked up](Survey::name_lost_files).
+    pub lost_files: Vec<String>,
+    #[serde(skip)]
+    some_lost: Vec<(u32, u32)>,
 }
 
 #[derive(Serialize)]
@@ -89,6 +96,8 @@ pub struct ReplicaView {
     pub committed: Option<u64>,
     /// It is up, and it or its leader says that it has yet to catch up.
     pub behind: bool,
+    /// While it verifies or fetches its bytes: how many values it has found missing so far, which some store may have.
+    pub wanted_values: Option<u64>,
 }
 
 /// Each names stores.
@@ -99,6 +108,8 @@ pub enum Stuck {
     LogsLost { stores: Vec<String> },
     /// Their tables differed from a leader's, and no other replica has any.
     Diverged { stores: Vec<String> },
+    /// It has a leader, which serves nothing. These are the stores that have joined since the bootstrap.
+    OutOfStep { stores: Vec<String> },
     /// Too few vote, and those that have restarted need an answer from all.
     AwaitsStores { stores: Vec<String>, recovering: Vec<String> },
 }
@@ -169,7 +180,7 @@ fn sort_alerts<'a>(all: impl Iterator<Item = &'a Alert>) -> (Vec<SetAside>, Vec<
     for alert in all {
         if alert.kind == SetAside::ALERT {
             set_aside.push(SetAside { worker: alert.subject.clone(), why: alert.detail.clone() });
-        } else if !others.contains(alert) {
+        } else if alert.kind != Alert::OUT_OF_STEP && !others.contains(alert) {
             others.push(alert.clone());
         }
     }
@@ -213,7 +224,10 @@ impl PartitionView {
             let witnesses = [claimant.map(|(_, leader)| leader), replica(node)];
             witnesses.into_iter().flatten().any(|witness| witness.behind.contains(&node))
         };
+        let alerts = claimant.map_or(&[][..], |(_, leader)| &leader.alerts);
+        let is_out_of_step = alerts.iter().any(|alert| alert.kind == Alert::OUT_OF_STEP);
         let health = match partition.replicas.len() {
+            _ if is_out_of_step => Health::Unavailable,
             all if backers == all && !partition.replicas.iter().copied().any(is_behind) => Health::Healthy,
             all if backers > all / 2 => Health::Degraded,
             _ => Health::Unavailable,
@@ -222,6 +236,7 @@ impl PartitionView {
             partition.replicas.iter().map(|&node| (name(node), store(node).is_some(), replica(node)));
         let stuck =
             Stuck::of(partition, &voters.collect::<Vec<_>>()).filter(|_| health == Health::Unavailable);
+        let stuck = is_out_of_step.then(|| Stuck::out_of_step(map)).or(stuck);
         let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
         let view = |node| ReplicaView {
             node: name(node),
@@ -233,10 +248,16 @@ impl PartitionView {
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
             committed: replica(node).map(|it| it.committed),
             behind: is_behind(node) && replica(node).is_some(),
+            wanted_values: replica(node).filter(|it| it.behind.contains(&node)).map(|it| it.gaps.wanted),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
         };
+        // A follower may not know yet that what it lacks has been deleted.
+        let gaps = claimant.map(|(_, leader)| leader.gaps.clone()).unwrap_or_default();
         PartitionView {
             partition_id: id,
+            lost_values: gaps.lost,
+            lost_files: Vec::new(),
+            some_lost: gaps.some_lost,
             kind: match partition.kind {
                 PartitionKind::Map => "map",
                 PartitionKind::Work => "work",
@@ -254,6 +275,11 @@ impl PartitionView {
 }
 
 impl Stuck {
+    fn out_of_step(map: &ClusterMap) -> Stuck {
+        let joined = map.members().filter(|(node, _)| !map.bootstrap_folders.contains_key(node));
+        Stuck::OutOfStep { stores: joined.map(|(_, store)| store.name.to_string()).collect() }
+    }
+
     /// Takes each voter's name, whether its store answers, and what that says of it.
     fn of(partition: &Partition, voters: &[(String, bool, Option<&ReplicaStatus>)]) -> Option<Stuck> {
         let those = |holds: fn(bool, Option<&ReplicaStatus>) -> bool| -> Vec<String> {
@@ -340,6 +366,7 @@ mod tests {
             committed,
             applied,
             behind: Vec::new(),
+            gaps: Default::default(),
             alerts: Vec::new(),
         };
         for has_lost_its_log in [false, true] {

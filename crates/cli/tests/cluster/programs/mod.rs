@@ -6,6 +6,7 @@ mod leases;
 mod litter;
 pub mod pipeline;
 mod trees;
+mod writers;
 
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};

@@ -1,5 +1,6 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
+mod step;
 mod uploads;
 
 use crate::dedup::MARK_EVERY_TICKS;
@@ -10,9 +11,10 @@ use tablestack_wire::cluster::{ClusterMap, GetEpoch, GetMap, OpenEpoch, Partitio
 use tablestack_wire::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
+use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Epoch, Refusal};
+use tablestack_wire::{Epoch, Refusal, Time, ensure};
 
 pub(crate) struct Builtin;
 
@@ -35,16 +37,40 @@ impl Service for Builtin {
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
-        if occasion != Occasion::Tick {
-            return;
+        match occasion {
+            Occasion::Tick => {
+                uploads::review(txn);
+                review_answers(txn);
+            }
+            // Before the first election there is no history that could have been undone.
+            Occasion::Elected { last_term: 1.. } => step::on_election(txn),
+            Occasion::Loss => {
+                txn.system.streams.out_of_step = false;
+                uploads::on_loss(txn);
+                if txn.is_kind(txn.here(), PartitionKind::Work) {
+                    // It is news, even if a partition whose clock is ahead has been recovered too.
+                    txn.distrust_counts(txn.now().max(Time(txn.content.miscounted_at.0 + 1)));
+                }
+            }
+            Occasion::PeerLoss(_) if Bug::LinkAfterLoss.is_planted() => {}
+            Occasion::PeerLoss(peer) => {
+                uploads::drop_those(txn, |upload| upload.stripes.contains(&peer));
+                // It may have lost the news of an earlier unsafe recovery.
+                if txn.content.miscounted_at > Time::default() {
+                    txn.send(peer, &SystemMessage::Miscounted(txn.content.miscounted_at));
+                }
+            }
+            _ => {}
         }
-        uploads::review(txn);
-        let (now, allowed) = (txn.now(), txn.allowed(KEPT_ANSWER_BYTES));
-        if txn.is_time_for(MARK_EVERY_TICKS) {
-            txn.system.dedup.mark(now);
-        }
-        txn.system.dedup.forget_old(allowed);
     }
+}
+
+fn review_answers(txn: &mut Txn) {
+    let (now, allowed) = (txn.now(), txn.allowed(KEPT_ANSWER_BYTES));
+    if txn.is_time_for(MARK_EVERY_TICKS) {
+        txn.system.dedup.mark(now);
+    }
+    txn.system.dedup.forget_old(allowed);
 }
 
 impl Handle<Builtin> for SystemMessage {
@@ -63,6 +89,8 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::UploadAbandoned(upload) => content.free_blocks(upload),
             SystemMessage::Map(map) => txn.system.map = map,
             SystemMessage::Full => txn.on_full(from.partition),
+            SystemMessage::Miscounted(at) => txn.distrust_counts(at),
+            SystemMessage::Greeting => {}
         }
     }
 }
@@ -71,7 +99,11 @@ impl Run<Builtin> for Deliver {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
         let from = self.from;
         let has_lost_entries = txn.has_lost_entries();
-        let (batches, next) = txn.system.streams.accept(self, has_lost_entries);
+        ensure(!txn.streams.out_of_step, Refusal::OutOfStep)?;
+        let Some((batches, next)) = txn.system.streams.accept(self, has_lost_entries) else {
+            step::on_gap(txn, from);
+            return Err(Refusal::OutOfStep);
+        };
         txn.arrived = Some((from, batches));
         Ok(next)
     }
@@ -96,6 +128,7 @@ impl Run<Builtin> for TendMap {
         for (node, health) in self.health {
             map.stores.entry(node).and_modify(|store| store.health = health);
         }
+        self.declined.iter().for_each(|(node, declined)| map.set_declined(*node, declined));
         self.reports.into_iter().for_each(|report| _ = map.advance(report));
         txn.commit_map(map);
         Ok(())

@@ -14,7 +14,7 @@ use crate::ticker::Ticker;
 use crate::{
     Checkpoint, Config, ConnectionId, Cpu, Effect, Entry, Heading, LogRead, PeerMessage, Shortage, Weighed,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -217,8 +217,8 @@ impl ReplicaThread {
 
     /// Answers [`Effect::SendDelta`], with whether a delta was made.
     pub fn delta_sent(&mut self, partition: PartitionId, made: bool) {
-        if let Ok((cx, leader)) = self.leader(partition) {
-            leader.deltas.sent(cx, made);
+        if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+            leader.deltas.sent(&self.cx, made);
         }
     }
 
@@ -233,6 +233,12 @@ impl ReplicaThread {
     /// While this store is short of memory or disk, its partitions refuse `Growth` calls, whoever leads.
     pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
         self.cx.shortage = shortage;
+    }
+
+    /// No replica of these partitions will be moved here, and such a move that is under way is given up. Only the replica
+    /// thread of the map partition need be told.
+    pub fn set_declined(&mut self, partitions: BTreeSet<PartitionId>) {
+        self.gossip.declined = partitions;
     }
 
     /// Says how much one large transaction may stage on this store.
@@ -394,6 +400,9 @@ impl ReplicaThread {
                 leader => Refusal::NotLeader { leader },
             });
         };
+        if replica.leader.is_some() && replica.database.streams.out_of_step {
+            return Err(Refusal::OutOfStep);
+        }
         let refusal = replica.not_leader();
         Ok((&mut self.cx, replica.leader.as_mut().ok_or(refusal)?))
     }
