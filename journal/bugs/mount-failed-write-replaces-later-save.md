@@ -10,7 +10,7 @@ draft no longer stands for its name, and nobody saves it on its own account. Nor
 names the version that it replaces. With only that, a rewrite of 500 kB lost to a busy appender for two minutes. So one that has
 lost a race, or is over 1 MiB, names its file instead, with a deadline by the cluster's clock (`FileOp::ExpectFile`).
 
-**Test.** `mount::sharing::a_write_whose_close_has_failed_does_not_come_back` and
-`a_rewrite_does_not_lose_to_a_busy_writer_for_ever`, and the kernel's `versions`.
+**Test.** `mount::sharing::a_write_whose_close_has_failed_does_not_come_back`, and the kernel's `versions`.
+`a_rewrite_does_not_lose_to_a_busy_writer_for_ever` took 96 s without the new step and takes 3 s with it, but asserts no time.
 
 **Cost.** The format: a new step of a transaction. A small rewrite that loses a race sends its bytes twice.

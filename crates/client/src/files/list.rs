@@ -25,7 +25,12 @@ impl<'a> Files<'a> {
         if !node.is_directory() {
             return Err(Error::refused(FileError::NotADirectory(path.to_string())));
         }
-        Ok(self.merge(node.inode, Some(path.clone())))
+        Ok(self.list_found(path, node.inode))
+    }
+
+    /// Like [`list`](Files::list), for the directory that a [`stat`](Files::stat) has found at `path`.
+    pub fn list_found(self, path: &Path, directory: Inode) -> impl Stream<Item = Result<Entry>> + use<'a> {
+        self.merge(directory, Some(path.clone()))
     }
 
     /// Lists a directory that a [`stat`](Files::stat) or another listing has found. If it is deleted meanwhile,

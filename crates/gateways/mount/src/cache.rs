@@ -11,10 +11,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use tablestack_client::files::File;
 use tablestack_client::{Client, Result};
-use tablestack_protocol::content::Content;
+use tablestack_protocol::content::{Content, Extent};
 use tablestack_protocol::files::Node;
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_protocol::{Inode, Path};
+use tablestack_protocol::{Inode, Path, Time};
 use tokio::sync::OnceCell;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -22,14 +22,39 @@ const BLOCKS_AHEAD: u64 = 8;
 
 /// One version of a file. Its bytes never change, so what is cached of them is never stale.
 pub struct Version {
-    pub inode: Inode,
+    pub id: VersionId,
     file: File,
+}
+
+/// A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct VersionId {
+    pub inode: Inode,
+    bytes: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Origin {
+    None,
+    Extent(Extent),
+    LinkedAt(Time),
+}
+
+impl VersionId {
+    pub fn of(node: &Node) -> VersionId {
+        let bytes = match &node.content {
+            None | Some(Content::Empty) => Origin::None,
+            Some(Content::Small { extent, .. }) => Origin::Extent(*extent),
+            Some(Content::Large(striped)) => Origin::LinkedAt(striped.linked_at),
+        };
+        VersionId { inode: node.inode, bytes }
+    }
 }
 
 impl Version {
     pub fn new(client: &Client, path: &Path, node: &Node) -> Arc<Version> {
         let content = node.content.clone().unwrap_or(Content::Empty);
-        Arc::new(Version { inode: node.inode, file: client.files().open_content(path, content) })
+        Arc::new(Version { id: VersionId::of(node), file: client.files().open_content(path, content) })
     }
 
     pub fn size(&self) -> u64 {
@@ -46,7 +71,7 @@ impl Version {
 }
 
 /// A block has its cell from the moment that it is wanted, so it is fetched once however many want it.
-type Cells = LruCache<(Inode, u64), Arc<OnceCell<Bytes>>>;
+type Cells = LruCache<(VersionId, u64), Arc<OnceCell<Bytes>>>;
 
 pub struct Cache(Mutex<Cells>);
 
@@ -69,7 +94,7 @@ impl Cache {
     }
 
     fn cell(&self, version: &Arc<Version>, block: u64) -> Arc<OnceCell<Bytes>> {
-        let (mut cells, key) = (self.0.lock(), |block| (version.inode, block));
+        let (mut cells, key) = (self.0.lock(), |block| (version.id, block));
         // With more readers than the cache can serve, the block before has gone, and so none reads ahead.
         let goes_on = block > 0 && cells.contains(&key(block - 1));
         let ahead = if goes_on { BLOCKS_AHEAD.min(cells.cap().get() as u64 / 4) } else { 0 };

@@ -77,14 +77,15 @@ impl Volume {
     }
 
     pub async fn list(&self, directory: &Entry) -> Result<Vec<(Name, FileType)>> {
-        let (_, node) = {
+        let (path, node) = {
             let _paths = self.paths.read().await;
             self.newest(directory).await?
         };
         let kind =
             |node: &Node| if node.is_directory() { FileType::Directory } else { FileType::RegularFile };
-        let entries = self.client.files().list_directory(node.inode);
-        Ok(entries.map_ok(|entry| (entry.name, kind(&entry.node))).try_collect().await?)
+        let entries = self.client.files().list_found(&path, node.inode);
+        let listed = entries.map_ok(|entry| (entry.name, kind(&entry.node))).try_collect().await;
+        listed.map_err(|error| Failure::from(error).or_stale())
     }
 
     pub async fn make_directory(&self, place: &ChildName) -> Result<Arc<Entry>> {

@@ -1,7 +1,7 @@
 //! What becomes of an open file when another machine changes it, or when a save fails. See `sharing.py`.
 
 use super::Mount;
-use crate::harness::{Cluster, Outcome, STORES};
+use crate::harness::{Cluster, Outcome, STORES, noise};
 use std::fs;
 use std::process::Command;
 
@@ -87,6 +87,24 @@ fn a_time_is_refused_unless_every_tool_can_show_it() {
     let Some((_mount, cluster)) = &play("far_times", &[]) else { return };
     assert!(cluster.run(&["fs", "stat", "/file"]).ok().text().contains("9998-12-31"));
     assert!(cluster.run(&["sql", "select created_at from files"]).ok().text().contains("9998-12-31"));
+}
+
+#[test]
+fn a_mount_that_runs_through_a_restore_shows_no_undone_bytes() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=1"]);
+    let Some(mount) = Mount::new(&cluster, "here", &["--timeout=120"]) else { return };
+    cluster.down().ok();
+    cluster.copy_folder("store-1", "backup");
+    for seed in [1, 2] {
+        cluster.heal();
+        for (name, size) in [("small", 10), ("large", 2 << 20)] {
+            cluster.put(&format!("/{name}"), &noise(seed, size));
+            assert!(mount.shell(&format!("cat {name}")).ok().stdout == noise(seed, size), "{name}");
+        }
+        cluster.down().ok();
+        fs::remove_dir_all(cluster.path("store-1")).unwrap();
+        cluster.copy_folder("backup", "store-1");
+    }
 }
 
 #[test]

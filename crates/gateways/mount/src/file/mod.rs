@@ -83,7 +83,7 @@ pub enum Where {
 impl File {
     pub fn new(version: Arc<Version>, time: Time, saved_at: Option<Instant>) -> File {
         let status = Status {
-            version: version.inode,
+            version: version.id,
             signature: None,
             size: version.size(),
             time,

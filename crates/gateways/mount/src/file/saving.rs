@@ -8,7 +8,7 @@
 
 use super::status::{Change, Status};
 use super::{Changes, Locked};
-use crate::cache::{BLOCK, Version};
+use crate::cache::{BLOCK, Version, VersionId};
 use crate::draft::Draft;
 use crate::errors::{Failure, Result};
 use fuser::Errno;
@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_client::Error;
 use tablestack_client::files::Staged;
-use tablestack_protocol::Inode;
 use tablestack_protocol::files::FileOp;
 
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
@@ -27,7 +26,7 @@ const MOST_BACK_OFFS: u32 = 64;
 #[derive(Clone, Copy)]
 pub struct Attempt {
     signature: u64,
-    replaces: Inode,
+    replaces: VersionId,
     /// How far into the draft it goes.
     end: u64,
     /// Whether it has another machine's bytes before the draft's appends.
@@ -69,11 +68,11 @@ impl Locked<'_> {
 
     /// Whether this failure came of the draft's own save having replaced its version unnoticed, which is now put right.
     pub(super) async fn recovers_from(&mut self, failure: &Failure) -> bool {
-        let before = self.state.draft.base.inode;
+        let before = self.state.draft.base.id;
         failure.was_replaced()
             && !self.state.in_doubt.is_empty()
             && self.newest().await.is_ok()
-            && self.state.draft.base.inode != before
+            && self.state.draft.base.id != before
     }
 
     async fn try_to_save(&mut self, change: Change, end: u64, has_lost_race: bool) -> Result<()> {
@@ -85,10 +84,10 @@ impl Locked<'_> {
         let rebased = match change {
             Change::Appended if end <= draft.saved => return Ok(()),
             // Those bytes may lie under another machine's, and nothing must be appended twice.
-            Change::Appended if in_doubt.iter().any(|attempt| attempt.replaces != newest.inode) => {
+            Change::Appended if in_doubt.iter().any(|attempt| attempt.replaces != newest.id) => {
                 return Err(Errno::ESTALE.into());
             }
-            _ if newest.inode == draft.base.inode => None,
+            _ if newest.id == draft.base.id => None,
             Change::Appended => Some(draft.rebased(volume, newest.clone(), end).await?),
             Change::Edited => return Err(Errno::ESTALE.into()),
             Change::Rewritten => None,
@@ -99,7 +98,7 @@ impl Locked<'_> {
         let (signature, is_rebased) = (volume.client.random(), rebased.is_some());
         // To name one version would have a rewrite lose to a busy writer for ever, and send all its bytes each time.
         let over_any = change == Change::Rewritten && (has_lost_race || size > BLOCK);
-        self.link(staged, Attempt { signature, replaces: newest.inode, end, is_rebased }, over_any).await
+        self.link(staged, Attempt { signature, replaces: newest.id, end, is_rebased }, over_any).await
     }
 
     async fn link(&mut self, staged: Staged, attempt: Attempt, over_any: bool) -> Result<()> {
@@ -112,7 +111,7 @@ impl Locked<'_> {
                 first,
                 until: client.stamp().time.after(client.timeout()),
             },
-            false => FileOp::Expect { path: path.clone(), inode: attempt.replaces },
+            false => FileOp::Expect { path: path.clone(), inode: attempt.replaces.inode },
         };
         let ops = |content| {
             let mut ops = vec![
@@ -144,7 +143,7 @@ impl Locked<'_> {
         let version = Version::new(&self.volume.client, &path, &node);
         if let Some(&attempt) = self.state.in_doubt.iter().find(|it| Some(it.signature) == node.signature()) {
             self.took_effect(attempt, version.clone());
-        } else if version.inode == self.state.draft.base.inode {
+        } else if version.id == self.state.draft.base.id {
             // Only with its present path can a version tell damage from having been replaced.
             self.state.draft.base = version.clone();
         }
@@ -157,7 +156,7 @@ impl Locked<'_> {
         self.state.draft.saved = attempt.end;
         if !attempt.is_rebased {
             let mut status = self.status.lock();
-            (status.version, status.saved_at) = (version.inode, Some(Instant::now()));
+            (status.version, status.saved_at) = (version.id, Some(Instant::now()));
             self.state.draft.base = version;
         }
     }

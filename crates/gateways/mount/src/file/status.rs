@@ -1,5 +1,6 @@
 //! What is known of a file without its lock, which a save may hold for long.
 
+use crate::cache::VersionId;
 use crate::entries::{Entry, Kind};
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,7 +10,7 @@ use tablestack_protocol::{Inode, Time};
 #[derive(Clone, Copy)]
 pub struct Status {
     /// The version that the draft began from.
-    pub version: Inode,
+    pub version: VersionId,
     /// That of the draft's latest save, which may have taken effect though no answer has come.
     pub signature: Option<u64>,
     pub size: u64,
@@ -36,14 +37,14 @@ pub enum Change {
 impl Entry {
     /// The inode that this entry last had in the cluster.
     pub fn version(&self) -> Inode {
-        self.status().map_or(self.identity, |status| status.version)
+        self.status().map_or(self.identity, |status| status.version.inode)
     }
 
     /// Whether whoever opens this entry gets that node, with this machine's changes to it.
     pub fn shows(&self, node: &Node) -> bool {
         let Some(status) = self.status() else { return self.identity == node.inode };
         let is_own = status.signature.is_some() && status.signature == node.signature();
-        !status.has_failed && (status.version == node.inode || is_own)
+        !status.has_failed && (status.version == VersionId::of(node) || is_own)
     }
 
     pub fn with_time_of(self: Arc<Entry>, node: &Node) -> Arc<Entry> {
@@ -51,7 +52,7 @@ impl Entry {
             Kind::Directory { time } => *time.lock() = node.created_at,
             Kind::File(file) => {
                 let mut status = file.status.lock();
-                if status.change.is_none() && status.version == node.inode {
+                if status.change.is_none() && status.version == VersionId::of(node) {
                     status.time = node.created_at;
                 }
             }
