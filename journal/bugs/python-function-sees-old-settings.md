@@ -8,4 +8,4 @@
 
 **Test.** `python/tests/test_isolation.py`: `a_function_is_sent_as_it_is_now`.
 
-**Cost.** Each `submit` pickles its function, which takes tens of microseconds for a small one. `map` pickles it once, as before.
+**Cost.** Each `submit` pickles its function, which takes about 20 µs for a small one. `map` pickles it once, as before.

@@ -2,11 +2,11 @@
 //! No other job gets them, since a function can leave anything behind in its interpreter.
 //!
 //! A task has an interpreter to itself, so to stop the task is to end the interpreter. There may be fewer
-//! interpreters than slots, and then tasks take [`Turns`].
+//! interpreters than slots, and then tasks take turns, in a [`Relay`].
 
 use crate::attempt::{Attempt, AttemptError};
+use crate::relay::Relay;
 use crate::sandbox::{Duplex, Ended, Resident, SandboxError, Sandboxes, Secrets, Watchdog};
-use crate::turns::Turns;
 use bytes::Bytes;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -41,7 +41,7 @@ pub struct Python {
 
 pub(crate) struct Interpreters {
     python: Python,
-    pub turns: Turns,
+    pub turns: Relay,
     /// The one that was used last is on top.
     idle: Mutex<Vec<Interpreter>>,
 }
@@ -60,7 +60,7 @@ pub(crate) struct Interpreter {
 
 impl Interpreters {
     pub fn new(python: Python) -> Interpreters {
-        Interpreters { turns: Turns::new(python.interpreters), idle: Mutex::default(), python }
+        Interpreters { turns: Relay::new(python.interpreters), idle: Mutex::default(), python }
     }
 
     /// Gives a task to an interpreter. One that has died while it was idle is no fault of the task's.

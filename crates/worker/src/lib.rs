@@ -21,6 +21,7 @@ mod kinds;
 mod ledger;
 mod memory;
 mod piece;
+mod relay;
 mod running;
 pub mod sandbox;
 mod sleepers;

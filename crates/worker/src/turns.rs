@@ -3,20 +3,21 @@
 //! partition.
 
 use std::num::NonZeroU32;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub struct Turns {
     at_a_time: NonZeroU32,
-    free: Semaphore,
+    free: Arc<Semaphore>,
 }
 
 impl Turns {
     pub fn new(at_a_time: NonZeroU32) -> Turns {
-        Turns { at_a_time, free: Semaphore::new(at_a_time.get() as usize) }
+        Turns { at_a_time, free: Arc::new(Semaphore::new(at_a_time.get() as usize)) }
     }
 
     /// Waits for a turn, first come, first served. A task takes one place for each of its slots, up to all the places.
-    pub async fn take(&self, slots: u32) -> Option<SemaphorePermit<'_>> {
-        self.free.acquire_many(slots.min(self.at_a_time.get())).await.ok()
+    pub async fn take(&self, slots: u32) -> Option<OwnedSemaphorePermit> {
+        self.free.clone().acquire_many_owned(slots.min(self.at_a_time.get())).await.ok()
     }
 }

@@ -25,8 +25,8 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &host.settings.sandboxes) else {
         return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run Python".into()));
     };
-    let Assignment { id, attempt: number, slots, inputs, .. } = &attempt.assignment;
-    let _turn = interpreters.turns.take(*slots).await;
+    let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
+    let turn = Box::pin(interpreters.turns.take(*job, *slots)).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
@@ -38,6 +38,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     } else {
         attempt.release_program();
         interpreters.give_back(interpreter);
+        interpreters.turns.pass_on(turn);
     }
     Ok(outcome)
 }
