@@ -4,7 +4,8 @@
 
 **Cause.** When the program exits, the keeper kills what it has left, and then read the outputs as they were.
 
-**Fix.** If anything is left, the keeper first stops it, and notes the files that it has open for writing. An output among those fails the attempt.
+**Fix.** While something that is left has an output open for writing, or an output is missing, the keeper waits, for up to 10 s. To fail at once made
+`exec > >(tee out)` a matter of luck. It then stops what is left, and notes the files that it has open for writing. An output among those fails the attempt.
 
 **Test.** `crates/cli/tests/cluster/programs/writers.rs`.
 

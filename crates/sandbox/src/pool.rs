@@ -286,9 +286,9 @@ impl Sandbox for Hired {
         self.ask(Request::Append { name: name.into(), bytes }).await
     }
 
-    async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {
+    async fn run(&mut self, command: Command, outputs: Vec<String>) -> Result<Ended, SandboxError> {
         let limit = command.timeout.map_or(Duration::MAX, |limit| limit.saturating_add(OVERDUE));
-        if let Ok(ended) = timeout(limit, self.run_program(Request::Run(command))).await {
+        if let Ok(ended) = timeout(limit, self.run_program(Request::Run { command, outputs })).await {
             return ended;
         }
         self.dismiss().await;

@@ -54,8 +54,9 @@ pub trait Sandbox: Send {
     fn watchdog(&self) -> Arc<dyn Watchdog>;
     /// Adds at most a block to a file, which is made with its parents if it is not there.
     async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), SandboxError>;
-    /// Returns once the program and all that it started have gone.
-    async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
+    /// Returns once the program and all that it started have gone. Whatever is writing one of the `outputs` gets a
+    /// while to finish.
+    async fn run(&mut self, command: Command, outputs: Vec<String>) -> Result<Ended, SandboxError>;
     /// The size of a file that the program has left.
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError>;
     /// Exactly `len` bytes of such a file, and at most a block.

@@ -115,12 +115,12 @@ impl Keeper {
             match line.hear()? {
                 Request::Open => line.answer(self.open())?,
                 Request::Append { name, bytes } => line.answer(self.append(&name, &bytes))?,
-                Request::Run(command) => {
-                    let ended = self.watch.run(command, Stdio::null(), &self.folder.path(), line);
+                Request::Run { command, outputs } => {
+                    let ended = self.watch.run(command, Stdio::null(), &outputs, &self.folder.path(), line);
                     line.answer(ended)?
                 }
                 Request::RunResident(command) => {
-                    let ended = self.watch.run(command, take_output()?, &self.folder.path(), line);
+                    let ended = self.watch.run(command, take_output()?, &[], &self.folder.path(), line);
                     line.answer(ended)?
                 }
                 Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,

@@ -6,7 +6,7 @@
 use super::alarms::{Alarms, SNOOZE};
 use super::capture::Capture;
 use super::folder::is_full;
-use super::writers::Unfinished;
+use super::writers::{Unfinished, may_be_written};
 use super::{Line, cannot};
 use crate::remains::kill_all;
 use nix::errno::Errno;
@@ -20,7 +20,7 @@ use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{self, Stdio};
 use std::time::{Duration, Instant};
 use tablestack_protocol::programs::Command;
@@ -30,6 +30,8 @@ use tablestack_worker::sandbox::{Ended, Exit, SandboxError};
 const PIPE_BYTES: usize = 64 << 10;
 /// How many reads of [`PIPE_BYTES`] empty a pipe of the largest size.
 const LAST_READS: usize = 16;
+/// How long the outputs may still be written after their program has exited.
+const LAST_WRITES: Duration = Duration::from_secs(10);
 
 pub struct Watch {
     /// Becomes readable when a child has ended.
@@ -65,6 +67,7 @@ impl Watch {
         &mut self,
         command: Command,
         input: Stdio,
+        outputs: &[String],
         folder: &Path,
         line: &Line,
     ) -> Result<Ended, SandboxError> {
@@ -77,9 +80,13 @@ impl Watch {
         let mut streams = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)]
             .map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() });
         let deadline = command.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        let exit = self.follow(program, deadline, &mut streams, line);
-        let has_left_some = matches!(exit, Ok(Exit::Code(0))) && wait(WaitOptions::NOHANG).is_ok();
-        self.unfinished = if has_left_some { Unfinished::left_by(program) } else { Unfinished::default() };
+        let mut exit = self.follow(program, deadline, &mut streams, line);
+        self.unfinished = Unfinished::default();
+        if matches!(exit, Ok(Exit::Code(0))) && !outputs.is_empty() && has_children() {
+            let outputs: Vec<_> = outputs.iter().map(|name| folder.join(name)).collect();
+            exit = self.await_writers(program, &outputs, deadline, &mut streams, line).and(exit);
+            self.unfinished = Unfinished::left_by(program);
+        }
         end_tree(program);
         self.alarms.switch_off();
         let exit = exit?;
@@ -90,6 +97,24 @@ impl Watch {
             stderr,
             lacked_room: exit != Exit::Code(0) && (is_full(folder) || !folder.exists()),
         })
+    }
+
+    /// A shell does not wait for the `tee` or `gzip` in a `>(…)`, which mostly needs only a moment more.
+    fn await_writers(
+        &mut self,
+        program: Pid,
+        outputs: &[PathBuf],
+        deadline: Option<Instant>,
+        streams: &mut [Stream; 2],
+        line: &Line,
+    ) -> Result<(), SandboxError> {
+        let began = Instant::now();
+        let end = deadline.map_or(began + LAST_WRITES, |deadline| deadline.min(began + LAST_WRITES));
+        while Instant::now() < end && has_children() && may_be_written(outputs) {
+            let pause = began.elapsed().min(LAST_WRITES / 20);
+            self.follow(program, Some(Instant::now() + pause), streams, line)?;
+        }
+        Ok(())
     }
 
     /// Reads what it prints until it exits, or must be killed.
@@ -184,6 +209,10 @@ fn reap(program: Pid) -> Option<Exit> {
     let (_, status) = ended.filter(|(child, _)| child.as_raw_pid() == program.as_raw()).last()?;
     let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
     signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
+}
+
+fn has_children() -> bool {
+    wait(WaitOptions::NOHANG).is_ok()
 }
 
 fn end_tree(program: Pid) {

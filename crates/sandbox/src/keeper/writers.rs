@@ -7,6 +7,7 @@ use nix::unistd::Pid;
 use std::collections::BTreeSet;
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 /// A process may fork before it has stopped. One that does so for ever is not chased further than this.
 const ROUNDS: usize = 8;
@@ -21,8 +22,19 @@ impl Unfinished {
     /// Stops all the keeper's descendants, so that none hands a file on while it looks.
     pub fn left_by(program: Pid) -> Unfinished {
         let _ = killpg(program, Signal::SIGSTOP);
-        let files = stop_descendants().into_iter().flat_map(written_by);
-        Unfinished(files.map(|file| (file.dev(), file.ino())).collect())
+        let mut stopped = BTreeSet::new();
+        for _ in 0..ROUNDS {
+            let new: Vec<_> = descendants().into_iter().filter(|&process| stopped.insert(process)).collect();
+            if new.is_empty() {
+                break;
+            }
+            new.into_iter().for_each(|process| _ = kill(process, Signal::SIGSTOP));
+        }
+        Unfinished::of(stopped)
+    }
+
+    fn of(processes: BTreeSet<Pid>) -> Unfinished {
+        Unfinished(processes.into_iter().flat_map(written_by).map(|file| (file.dev(), file.ino())).collect())
     }
 
     pub fn contains(&self, file: &Metadata) -> bool {
@@ -30,25 +42,23 @@ impl Unfinished {
     }
 }
 
-fn stop_descendants() -> BTreeSet<Pid> {
-    let (keeper, mut stopped) = (Pid::this(), BTreeSet::new());
-    for _ in 0..ROUNDS {
-        let (before, mut others) = (stopped.len(), living().collect::<Vec<_>>());
-        loop {
-            let is_ours =
-                |process: &mut Process| process.parent == keeper || stopped.contains(&process.parent);
-            let children: Vec<_> = others.extract_if(.., is_ours).map(|process| process.id).collect();
-            if children.is_empty() {
-                break;
-            }
-            children.iter().for_each(|&child| _ = kill(child, Signal::SIGSTOP));
-            stopped.extend(children);
+/// Whether one of these files is being written, or is missing and so may be yet to be opened. It stops nobody.
+pub fn may_be_written(files: &[PathBuf]) -> bool {
+    let Ok(found) = files.iter().map(fs::metadata).collect::<Result<Vec<_>, _>>() else { return true };
+    let unfinished = Unfinished::of(descendants());
+    found.iter().any(|file| unfinished.contains(file))
+}
+
+fn descendants() -> BTreeSet<Pid> {
+    let (keeper, mut found, mut others) = (Pid::this(), BTreeSet::new(), living().collect::<Vec<_>>());
+    loop {
+        let is_ours = |process: &mut Process| process.parent == keeper || found.contains(&process.parent);
+        let children: Vec<_> = others.extract_if(.., is_ours).map(|process| process.id).collect();
+        if children.is_empty() {
+            return found;
         }
-        if stopped.len() == before {
-            break;
-        }
+        found.extend(children);
     }
-    stopped
 }
 
 fn written_by(process: Pid) -> impl Iterator<Item = Metadata> {

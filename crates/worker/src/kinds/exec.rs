@@ -27,7 +27,7 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Att
     let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;
     copy_in(attempt, &mut *sandbox, &inputs).await?;
-    execute(attempt, &mut *sandbox, command).await?;
+    execute(attempt, &mut *sandbox, command, outputs.iter().map(|(name, _)| name.clone()).collect()).await?;
     Ok(Outcome::Done { result: copy_out(attempt, &mut *sandbox, outputs).await? })
 }
 
@@ -50,6 +50,7 @@ async fn execute(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     mut command: Command,
+    outputs: Vec<String>,
 ) -> Result<(), AttemptError> {
     let task = &attempt.assignment;
     command.env.extend([
@@ -61,7 +62,7 @@ async fn execute(
         (command.argv.first().cloned().unwrap_or_default(), command.timeout.unwrap_or_default());
     attempt.watch_program(sandbox.watchdog())?;
     attempt.begin_work();
-    let ended = sandbox.run(command).await;
+    let ended = sandbox.run(command, outputs).await;
     attempt.release_program();
     let ended = ended?;
     let (exit_code, when) = match ended.exit {
