@@ -260,3 +260,13 @@ def test_a_submitter_cannot_make_up_the_results_of_an_admins_open_job(lone, exec
     with contextlib.suppress(tablestack.Error), tablestack.Client(lone.folder / "alice.toml") as alice:
         alice.attach(executor.name).submit(tamper).result()
     assert executor.submit(pow, 2, 10).result() == 1024
+
+
+def test_a_task_that_redirects_its_output_silences_no_other(executor):
+    def redirect():
+        sys.stdout = sys.stderr = io.StringIO()
+
+    executor.submit(redirect).result()
+    later = executor.submit(lambda: [print("heard", file=stream) for stream in (sys.stdout, sys.stderr)])
+    later.result()
+    assert executor.log(later) == (0, b"heard\n", b"heard\n")

@@ -79,6 +79,15 @@ def _is_still_active() -> bool:
     return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
 
 
+def _take_back_streams(stdout: _Stream, stderr: _Stream) -> tuple[Any, Any]:
+    """A task has put its own in their place. What those have buffered belongs in its log, and nothing later does."""
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(Exception):
+            stream.flush()
+    sys.stdout, sys.stderr = stdout.text(), stderr.text()
+    return sys.stdout, sys.stderr
+
+
 def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
     pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
 
@@ -93,7 +102,7 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         task.require_no_forked_use()
         return value
 
-    process = os.getpid()
+    process, texts = os.getpid(), (sys.stdout, sys.stderr)
     while (next_task := worker.next()) is not None:
         try:
             error, value = None, run(*next_task)
@@ -102,10 +111,8 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         if os.getpid() != process:
             # The function has forked, and only its parent may speak for it.
             os._exit(1 if error else 0)
-        for stream in (sys.stdout, sys.stderr):
-            # The task may have put its own in their place, which buffer.
-            with contextlib.suppress(Exception):
-                stream.flush()
+        if (sys.stdout, sys.stderr) != texts:
+            texts = _take_back_streams(stdout, stderr)
         with task.lock:
             task.running = None
             if stdout.size or stderr.size:
