@@ -17,6 +17,12 @@ healthy() {
     done
     return 1
 }
+# For a bug that shows only now and then: runs the script up to so many times, until it does.
+tries() {
+    [ -z "$TRY" ] || return 0
+    for try in $(seq $1); do TRY=$try "$0" || exit; done
+    exit 0
+}
 # The last line of a query's answer.
 one() { $T sql --format csv "$1" | tail -1; }
 
