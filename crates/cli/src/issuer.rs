@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
 use tablestack_net::{Access, Authority, Credential, Role, private};
 
-const AUTHORITY_FILE: &str = "authority.toml";
+pub const AUTHORITY_FILE: &str = "authority.toml";
 /// The list has a file of its own, since to replace the authority's file would uncover it for programs that are running.
 const ISSUED_FILE: &str = "authority.issued";
 

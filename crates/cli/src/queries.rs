@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_net::{Access, Connection, Gate};
 use tablestack_protocol::cluster::{ClusterMap, Store};
-use tablestack_protocol::{Epoch, PartitionId, Refusal};
+use tablestack_protocol::{Epoch, PartitionId, Refusal, Time};
 use tablestack_sql::{Limits, Server};
 use tablestack_store::{Instruments, QUERY_THREADS, Queries, Settings, Snapshots};
 
@@ -80,5 +80,9 @@ impl tablestack_sql::Snapshots for StoreSnapshots {
 
     fn memory(&self) -> (u64, u64) {
         self.0.memory()
+    }
+
+    fn now(&self) -> Time {
+        self.0.now()
     }
 }

@@ -42,7 +42,7 @@ pub enum Refusal {
     NoBytes,
     #[error("the snapshot has expired")]
     NoSnapshot,
-    #[error("the upload was abandoned for being idle too long; write it again")]
+    #[error("the upload was abandoned, for being idle too long or by an unsafe recovery; write it again")]
     UploadExpired,
     /// The request was not acted on, and would be refused again.
     #[error("{0}")]
@@ -61,6 +61,9 @@ pub enum Refusal {
     /// A service has turned down a well-formed request.
     #[error("{0}")]
     Declined(Box<Named>),
+    /// The request was not acted on.
+    #[error("the partitions come from different times, as after a restore of only some folders")]
+    OutOfStep,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.
@@ -166,6 +169,10 @@ refusals! {
         BlockChecksum,
         #[error("a block cannot be changed")]
         BlockChanged,
+        #[error("two contents share only a part of their bytes, or differ in their checksums")]
+        ContentsOverlap,
+        #[error("content that is larger than a block must be uploaded")]
+        ContentBeyondBlock,
     }
 }
 

@@ -6,6 +6,8 @@ use crate::Volume;
 use crate::attributes::Changes;
 use crate::entries::{ChildName, Entry};
 use crate::errors::Result;
+use crate::file::{Caller, Where, only_reads};
+use crate::locks::{Family, Lock, Mode};
 use fuser::*;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -19,11 +21,6 @@ use tablestack_protocol::Name;
 use tablestack_protocol::limits::MAX_PART_BYTES;
 use tokio::runtime::Handle;
 
-/// How long Linux may remember a directory. What is in it is asked for by its whole path anyway.
-const DIRECTORY_MEMORY: Duration = Duration::from_secs(1);
-/// A file's handle says no more than whether closing it saves the file.
-const READER: FileHandle = FileHandle(0);
-const WRITER: FileHandle = FileHandle(1);
 /// In a listing, this stands for an inode number that only `stat` can tell.
 const UNKNOWN: INodeNo = INodeNo(u32::MAX as u64);
 
@@ -41,7 +38,9 @@ pub struct Requests {
 macro_rules! answer {
     ($self:ident, $reply:ident, |$volume:ident| $work:expr, |$value:pat_param| $answer:expr) => {{
         let $volume = $self.volume.clone();
+        let answering = $volume.answering.clone().try_read_owned();
         $self.runtime.spawn(async move {
+            let _answering = answering;
             let outcome: Result<_> = async { $work }.await;
             match outcome {
                 Ok($value) => $answer,
@@ -66,9 +65,9 @@ impl Requests {
     }
 }
 
+/// Linux may remember no name, since another machine can give it to something else at any time.
 fn introduce(entry: &Entry, reply: ReplyEntry) {
-    let memory = if entry.file().is_ok() { Duration::ZERO } else { DIRECTORY_MEMORY };
-    reply.entry(&memory, &entry.attributes(), Generation(0));
+    reply.entry(&Duration::ZERO, &entry.attributes(), Generation(0));
 }
 
 fn has(flags: i32, flag: OFlags) -> bool {
@@ -76,8 +75,16 @@ fn has(flags: i32, flag: OFlags) -> bool {
 }
 
 async fn open(volume: &Volume, entry: &Entry, flags: i32) -> Result<FileHandle> {
-    volume.lock(entry).await?.open(has(flags, OFlags::TRUNC))?;
-    Ok(if has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC) { WRITER } else { READER })
+    let writes = has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC);
+    volume.lock(entry).await?.open(writes, has(flags, OFlags::TRUNC))
+}
+
+/// Whoever gets a lock next is to find the file saved.
+async fn close(volume: &Volume, entry: &Entry, caller: Caller, owner: LockOwner) -> Result<()> {
+    let saved =
+        if only_reads(caller.handle) { Ok(()) } else { volume.lock(entry).await?.close(caller).await };
+    volume.locks.lock().close(entry.identity, owner);
+    saved
 }
 
 impl Filesystem for Requests {
@@ -86,7 +93,8 @@ impl Filesystem for Requests {
             // An older Linux does the same in more steps.
             let _ = config.add_capabilities(capability);
         }
-        Ok(())
+        let locks = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        locks.map(drop).map_err(|_| io::ErrorKind::Unsupported.into())
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -112,7 +120,7 @@ impl Filesystem for Requests {
         handle: Option<FileHandle>, _: Option<SystemTime>, _: Option<SystemTime>, _: Option<SystemTime>,
         _: Option<BsdFileFlags>, _: bool, reply: ReplyAttr,
     ) {
-        let changes = Changes { mode, user, group, size, time, is_open: handle.is_some() };
+        let changes = Changes { mode, user, group, size, time, handle };
         let entry = self.entry(number);
         answer!(
             self,
@@ -198,30 +206,85 @@ impl Filesystem for Requests {
 
     #[rustfmt::skip]
     fn write(
-        &self, _: &Request, number: INodeNo, _: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags,
+        &self, request: &Request, number: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], how: WriteFlags,
         OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (entry, len, bytes) = (self.entry(number), bytes.len() as u32, bytes.to_vec());
-        let offset = Some(offset).filter(|_| !has(flags, OFlags::APPEND));
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.write(offset, &bytes).await, |()| reply.written(len))
+        let caller = Caller { handle, thread: request.pid() };
+        let at = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            true => Where::Mapped(offset),
+            false if has(flags, OFlags::APPEND) => Where::End,
+            false => Where::At(offset),
+        };
+        answer!(self, reply, |volume| volume.lock(&*entry?).await?.write(caller, at, &bytes).await, |()| reply.written(len))
     }
 
-    fn flush(&self, request: &Request, number: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        if handle == READER { reply.ok() } else { self.fsync(request, number, handle, false, reply) }
+    fn flush(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let (entry, caller) = (self.entry(number), Caller { handle, thread: request.pid() });
+        answer!(self, reply, |volume| close(&volume, &*entry?, caller, owner).await, |()| reply.ok())
     }
 
-    fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, _: &Request, number: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let entry = self.entry(number);
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.save().await, |()| reply.ok())
+        answer!(self, reply, |volume| volume.lock(&*entry?).await?.sync(Some(handle)).await, |()| reply.ok())
     }
 
     #[rustfmt::skip]
     fn release(
-        &self, _: &Request, number: INodeNo, _: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, _: &Request, number: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
         let entry = self.entry(number);
-        answer!(self, reply, |volume| volume.lock(&*entry?).await?.release().await, |()| reply.ok())
+        if let Ok(entry) = &entry {
+            // At once, since `close` has returned already, and the next request may be for this lock.
+            self.volume.locks.lock().release(entry.identity, handle);
+        }
+        answer!(self, reply, |volume| { volume.lock(&*entry?).await?.release(handle).await; Ok(()) }, |()| reply.ok())
+    }
+
+    #[rustfmt::skip]
+    fn getlk(
+        &self, _: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64, mode: i32,
+        pid: u32, reply: ReplyLock,
+    ) {
+        let (Ok(entry), Some(mode)) = (self.entry(number), Mode::of(mode)) else { return reply.error(Errno::EINVAL) };
+        let wanted = Lock { file: entry.identity, family: Family::Fcntl, mode, bytes: (first, last), owner, handle, pid };
+        let found = self.volume.locks.lock().obstacle(&wanted).copied();
+        let Lock { bytes: (first, last), mode, pid, .. } = found.unwrap_or(Lock { mode: Mode::Unlocked, ..wanted });
+        reply.locked(first, last, mode as i32, pid)
+    }
+
+    #[rustfmt::skip]
+    fn setlk(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
+        mode: i32, pid: u32, may_wait: bool, reply: ReplyEmpty,
+    ) {
+        let (Ok(entry), Some(mode)) = (self.entry(number), Mode::of(mode)) else { return reply.error(Errno::EINVAL) };
+        let wanted = Lock { file: entry.identity, family: Family::Fcntl, mode, bytes: (first, last), owner, handle, pid };
+        self.volume.locks.lock().set(wanted, may_wait.then(|| request.request_id()), reply)
+    }
+
+    #[rustfmt::skip]
+    fn flock(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, mode: i32, pid: u32,
+        may_wait: bool, reply: ReplyEmpty,
+    ) {
+        let (Ok(entry), Some(mode)) = (self.entry(number), Mode::of(mode)) else { return reply.error(Errno::EINVAL) };
+        let wanted = Lock { file: entry.identity, family: Family::Flock, mode, bytes: (0, 0), owner, handle, pid };
+        self.volume.locks.lock().set(wanted, may_wait.then(|| request.request_id()), reply)
+    }
+
+    /// Only a wait for a lock can be interrupted.
+    fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {
+        self.volume.locks.lock().interrupt(request);
+        Ok(())
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {

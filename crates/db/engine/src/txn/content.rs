@@ -5,8 +5,9 @@ use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_wire::content::{Address, Content, Extent, NewContent, Striped};
+use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
+use tablestack_wire::{Misuse, PartitionId, Refusal, Time, UploadId, ensure};
 
 impl Txn {
     /// Takes one reference for each content that `convert` passes to the [`Adoption`], or none at all.
@@ -14,12 +15,10 @@ impl Txn {
         &mut self,
         convert: impl FnOnce(&mut Adoption) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let mut adoption = Adoption { txn: self, blob_references: 0, uploads: BTreeSet::new() };
+        let mut adoption = Adoption { txn: self, extents: Vec::new(), uploads: BTreeSet::new() };
         let converted = convert(&mut adoption)?;
-        let Adoption { blob_references, uploads, .. } = adoption;
-        if let Some(blob) = self.blob.filter(|_| blob_references > 0) {
-            self.system.content.refer(blob, blob_references);
-        }
+        let Adoption { extents, uploads, .. } = adoption;
+        self.system.content.refer_to_all(extents)?;
         for upload in uploads {
             for stripe in self.system.content.uploads.remove(&upload).into_iter().flat_map(|row| row.stripes)
             {
@@ -44,6 +43,19 @@ impl Txn {
         }
     }
 
+    /// Keeps the blobs that are here, since a work partition had an unsafe recovery `at` that time. A reference that has
+    /// come back can travel, and be dropped anywhere. So each partition passes the news on, ahead of all that it sends
+    /// afterwards.
+    pub(crate) fn distrust_counts(&mut self, at: Time) {
+        self.system.content.keep_for_good();
+        if at > self.content.miscounted_at {
+            self.system.content.miscounted_at = at;
+            for to in self.other_partitions().collect::<Vec<_>>() {
+                self.send(to, &SystemMessage::Miscounted(at));
+            }
+        }
+    }
+
     /// News from any partition but the upload's maker can overtake the link, which would then keep a block that had
     /// come late. So the maker repeats the news, behind the link.
     pub(crate) fn free_upload(&mut self, upload: UploadId, stripes: &[PartitionId]) {
@@ -61,9 +73,11 @@ impl Adoption<'_> {
             NewContent::InBlob { offset, len, checksum } => {
                 let whole = self.txn.blob.unwrap_or_default();
                 ensure(u64::from(offset) + u64::from(len) <= whole.len.into(), Misuse::OutsideBlob)?;
-                self.blob_references += 1;
+                ensure(len as usize <= BLOCK_BYTES, Misuse::ContentBeyondBlock)?;
                 let address = Address { offset: whole.address.offset + offset, ..whole.address };
-                Ok(Content::Small { partition: self.txn.here(), extent: Extent { address, len, checksum } })
+                let extent = Extent { address, len, checksum };
+                self.extents.push(extent);
+                Ok(Content::Small { partition: self.txn.here(), extent })
             }
             NewContent::Uploaded { upload, size } => {
                 let row = self.txn.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?;

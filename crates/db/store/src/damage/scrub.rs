@@ -78,6 +78,8 @@ impl Scrub<'_> {
     }
 
     fn pass(&mut self) -> Result<()> {
+        self.node.folder.mend_small_files()?;
+        self.disk.log.mend_small_files()?;
         let mut log_is_whole = true;
         for (&partition, files) in &self.disk.partitions {
             self.check_checkpoint(partition, files)?;
@@ -93,6 +95,7 @@ impl Scrub<'_> {
     }
 
     fn check_blob_log(&mut self, partition: PartitionId, files: &Partition) -> Result<()> {
+        files.blob_log.close_segments();
         for step in live_extents(self.node, partition, Address::default()..END) {
             for run in runs(step.into_iter()) {
                 self.check_run(partition, files, &run)?;

@@ -3,7 +3,7 @@
 //! Every byte that a replica will start from is checked first. What is damaged is set aside, and the
 //! replica starts as if from an old or empty disk, which it must assume at every start anyway.
 
-use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Stretch, Unverified};
+use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -104,7 +104,7 @@ impl ReplicaThreadDisk {
     }
 
     /// Answers [`Effect::Discard`](tablestack_replica::Effect::Discard). A crash at any point leaves
-    /// what an old disk might have.
+    /// what an old disk might have. The blob log stays, as [leftovers](crate::damage).
     pub fn discard(&self, id: PartitionId) -> Result<()> {
         let files = &self.partitions[&id];
         let mut verified = files.receiving.lock();
@@ -114,7 +114,7 @@ impl ReplicaThreadDisk {
         }
         files.checkpoints.lock().clear()?;
         files.checkpoint_bytes.store(0, Ordering::Relaxed);
-        files.blob_log.clear()
+        Ok(())
     }
 
     /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog). An entry whose blobs
@@ -154,10 +154,8 @@ impl ReplicaThreadDisk {
             open()
         })?;
         let blob_log = BlobLog::open(folder.blob_log(id), bulk)?;
-        let unverified = Unverified::default();
-        if let Some((mark, _)) = &loaded {
-            unverified.add(Stretch { addresses: Address::default()..mark.blob_log, index: mark.index });
-        }
+        let unverified =
+            Unverified::below(loaded.as_ref().map(|(mark, _)| mark.blob_log).unwrap_or_default());
         let files = Partition {
             blob_log,
             checkpoint_bytes: checkpoints.bytes().into(),
@@ -186,9 +184,17 @@ impl ReplicaThreadDisk {
             for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
                 if let Some((span, checksum)) = logged.apart {
                     let is_released = span.address < released;
-                    if !is_released && codec::checksum(&blob_log.read(span)?) != checksum {
-                        return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
+                    if is_released || codec::checksum(&blob_log.read(span)?) == checksum {
+                        continue;
                     }
+                    // An old entry comes with zeros for what its leader has released. A third store may have mended those
+                    // since. Such an entry is committed, so the refill can check what is live of it.
+                    let calls = logged.entry.extents();
+                    let whole = codec::checksum_of_pieces(calls.iter().map(|it| (it.len, it.checksum)));
+                    let Some(last) = calls.last().filter(|_| whole != checksum) else {
+                        return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
+                    };
+                    self.partitions[&id].unverified.read_up_to(last.end(), logged.entry.index);
                 } else if let Some((address, _)) = logged.entry.placement() {
                     blob_log.write(address, &logged.entry.blobs)?;
                 }

@@ -7,6 +7,7 @@ mod intake;
 mod maps;
 mod outbox;
 mod peers;
+mod space;
 mod tunnels;
 
 pub use doubts::Doubts;
@@ -23,11 +24,12 @@ use maps::Maps;
 use parking_lot::Mutex;
 pub use peers::Miss;
 use peers::Peers;
+use space::Space;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 use tablestack_engine::Database;
 use tablestack_net::Gate;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind, ReplicaStatus, Resource};
@@ -50,6 +52,7 @@ pub struct Node {
     pub admission: Admission,
     pub peers: Peers,
     pub intake: Intake,
+    pub space: Space,
     pub tunnels: Tunnels,
     pub runtime: Handle,
     pub short_of: Mutex<Option<Resource>>,
@@ -75,6 +78,7 @@ pub struct Port {
 #[derive(Default)]
 pub struct Report {
     pub stamp: Stamp,
+    pub made_at: Option<Instant>,
     pub replicas: Vec<ReplicaStatus>,
     pub has_left: bool,
 }
@@ -99,6 +103,7 @@ impl Node {
             replica_threads: layout.replica_threads.iter().map(|_| Port::default()).collect(),
             peers: Peers::new(&settings, gate.clone(), maps.clone())?,
             intake: Intake::default(),
+            space: Space::default(),
             tunnels: Tunnels::default(),
             incarnation: RandomState::new().hash_one(SystemTime::now()),
             throttle: Arc::default(),
