@@ -53,10 +53,12 @@ pub fn serve(
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
     gate.revoke(&map.revoked);
+    gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
     let runtime = socket_threads(&settings)?;
     let terminate =
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
+    runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let queries: Arc<dyn Queries> = start_queries(&map, &gate).map_err(StoreError::NoQueries)?.into();

@@ -25,6 +25,27 @@ pub struct ClusterMap {
     /// The data folders with which the cluster was bootstrapped. The list is empty until all the initial stores have
     /// answered.
     pub bootstrap_folders: BTreeMap<NodeId, FolderId>,
+    /// The maps that operators have imposed since, the oldest first.
+    pub impositions: Vec<Imposition>,
+}
+
+/// A map's [history](crate::history) in a few bytes. The map that is computed from the stores' file has none yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// A hash of the folders with which the cluster began.
+    pub bootstrap: u64,
+    pub(crate) impositions: usize,
+    /// A hash of those impositions.
+    pub(crate) digest: u64,
+}
+
+/// The record of a map that an operator has imposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imposition {
+    pub version: u64,
+    pub by: Credential,
+    /// Drawn at random, since two operators may make the same change to the same map.
+    pub nonce: u64,
 }
 
 /// Drawn at random whenever a data folder is prepared to bootstrap a cluster.
@@ -211,6 +232,7 @@ impl ClusterMap {
             hashed_partitions: work,
             revoked: BTreeSet::new(),
             bootstrap_folders: BTreeMap::new(),
+            impositions: Vec::new(),
         };
         map.arrange();
         map
@@ -321,9 +343,30 @@ pub struct StoreStatus {
     pub map: ClusterMap,
     /// The version of the store's map, even if `map` is left empty.
     pub map_version: u64,
+    /// Likewise.
+    pub history: Option<History>,
     pub replicas: Vec<ReplicaStatus>,
     /// The resource of which the store has so little that its partitions refuse new work.
     pub short_of: Option<Resource>,
+    pub ailment: Option<Ailment>,
+}
+
+impl StoreStatus {
+    /// Whether it leads some partition, or votes for a leader that it hears.
+    pub fn is_in_touch(&self) -> bool {
+        self.replicas
+            .iter()
+            .any(|replica| replica.leader.is_some() && replica.role != ReplicaRole::Recovering)
+    }
+}
+
+/// Why a store that answers is not to be counted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Ailment {
+    #[error("it is stopping")]
+    Stopping,
+    #[error("its disk does not finish a write")]
+    DiskHangs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

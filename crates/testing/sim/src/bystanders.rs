@@ -36,14 +36,14 @@ pub async fn story(sim: &Arc<Sim>) {
     save(client).await;
     sleep(DELIBERATION).await;
     let uploads = RefCell::default();
-    let lost = tokio::select! {
+    let (lost, cut) = tokio::select! {
         biased;
         lost = lose_majority(sim) => lost,
         () = change(client, &uploads) => return,
     };
     sleep(DELIBERATION).await;
     let recovery = async {
-        recover(sim, lost).await;
+        recover(sim, lost, &cut).await;
         sleep(DELIBERATION).await;
         link(client, uploads.take()).await;
         for number in 0..THREES {

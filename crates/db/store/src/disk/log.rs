@@ -240,18 +240,26 @@ impl Log {
         copied.note(&self.folder)
     }
 
+    /// Does `work` while nothing writes to the log's files.
+    pub fn while_still<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _still = (self.rewriting.lock(), self.writing.lock());
+        work()
+    }
+
     fn add(&self, write: &Write, blob_log_is_synced: bool, batch: &mut LogBatch) -> raft_engine::Result<()> {
         let group = group(write.partition);
         if write.clear {
             batch.add_command(group, Command::Clean);
         }
-        let records: Vec<_> = write.entries.iter().map(|entry| pack(entry, blob_log_is_synced)).collect();
-        batch.add_entries::<Records>(group, &records)?;
+        // This comes before the entries. A start can bring back old copies whose deletion a purge has forgotten, and the
+        // engine panics if new entries do not follow on from those.
         let index = write.state.range().start;
         if self.engine.first_index(group).is_some_and(|first| first < index) {
             batch.add_command(group, Command::Compact { index });
             self.compactions.fetch_add(1, Ordering::Relaxed);
         }
+        let records: Vec<_> = write.entries.iter().map(|entry| pack(entry, blob_log_is_synced)).collect();
+        batch.add_entries::<Records>(group, &records)?;
         batch.put(group, STATE_KEY.into(), codec::encode_versioned(&write.state).into())
     }
 

@@ -6,7 +6,7 @@
 mod io_threads;
 
 use crate::disk::{Bulk, ReplicaThreadDisk};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::node::{Input, Node, Outbox, Report, SnapshotReply};
 use crate::sockets::{Links, send_checkpoint};
 use crate::tidy;
@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tablestack_replica::{ConnectionId, Effect, ReplicaThread};
-use tablestack_wire::Time;
+use tablestack_wire::{PartitionId, Time};
 
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -89,7 +89,11 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
                 made_at: Some(origin + now),
                 replicas: replica_thread.status(),
                 has_left: replica_thread.has_left(),
+                disk_hangs: replica_thread.disk_hangs(),
             };
+            if number == node.replica_thread_of(PartitionId::MAP) {
+                host.replica_thread.set_disk_hangs(node.disk_hangs());
+            }
             tidy::if_due();
         }
         let deadline = origin + host.replica_thread.next_poll().min(now + LONGEST_SLEEP);
@@ -154,6 +158,8 @@ impl Host<'_> {
             Effect::SendDelta(job) => self.io_threads.send_delta(*job),
             Effect::KeepMap(map) => self.node.maps.offer(map),
             Effect::Discard(partition) => self.save(Save::Discard(partition)),
+            Effect::SetAside(partition) => self.save(Save::SetAside(partition)),
+            Effect::Superseded => self.node.stop(StoreError::Superseded(self.node.settings.data.clone())),
             Effect::SendCheckpoint { to, checkpoint } => send_checkpoint(self.node, to, checkpoint.mark),
             Effect::Snapshot { token, snapshot } => {
                 if let Some(reply) = self.snapshot_replies.remove(&token) {

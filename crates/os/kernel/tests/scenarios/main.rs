@@ -32,4 +32,5 @@ mod strangers;
 mod submissions;
 mod uploads;
 mod values;
+mod versions;
 mod watches;

@@ -338,6 +338,47 @@ fn a_log_with_a_hole_is_set_aside() {
     assert!(matches!(recover_even_if_it_takes_two_starts(&disk).1, Start { log: None, .. }));
 }
 
+/// The state of a log that holds the entries after `base`, up to `last`.
+fn holding(base: u64, last: u64) -> LogState {
+    let mut state = serde_json::to_value(LogState::default()).unwrap();
+    (state["base"]["index"], state["last"]) = (base.into(), last.into());
+    serde_json::from_value(state).unwrap()
+}
+
+fn append(log: &Log, base: u64, indexes: std::ops::Range<u64>) {
+    let state = holding(base, indexes.end - 1);
+    let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: Default::default() };
+    let write =
+        Write { number: 0, partition: BULK, clear: false, entries: indexes.map(entry).collect(), state };
+    log.append(&[write], |_| unreachable!()).unwrap();
+}
+
+#[test]
+fn old_copies_that_a_start_brings_back_leave_no_hole() {
+    let disk = Disk::bootstrapped();
+    let log = Log::open(disk.folder.log(0)).unwrap();
+    append(&log, 0, 1..4);
+    log.move_to_new_files().unwrap();
+    append(&log, 0, 4..7);
+    append(&log, 6, 7..7);
+    // Another partition fills files, until a purge has freed the one with that deletion.
+    let with_deletion = files(&disk.folder.log(0), ".raftlog").pop().unwrap();
+    for index in 1.. {
+        let body = vec![0; 4 << 20].into();
+        let (entries, state) =
+            (vec![Entry { index, term: 0, body, blobs: Default::default() }], holding(index - 1, index));
+        let write = Write { number: 0, partition: PartitionId(1), clear: false, entries, state };
+        log.append(&[write], |_| unreachable!()).and_then(|()| log.purge()).unwrap();
+        if !with_deletion.exists() {
+            break;
+        }
+        assert!(index < 50, "it is never freed");
+    }
+    drop(log);
+    append(&Log::open(disk.folder.log(0)).unwrap(), 6, 7..9);
+    assert_eq!(Log::open(disk.folder.log(0)).unwrap().read(BULK, 7..9, 1 << 20).unwrap().len(), 2);
+}
+
 #[test]
 fn an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harming_the_log() {
     let disk = Disk::with_blocks(&[LARGE]);
