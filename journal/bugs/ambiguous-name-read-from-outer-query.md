@@ -4,7 +4,7 @@
 
 **Cause.** DataFusion looks further out for any name that it cannot resolve in a subquery.
 
-**Fix.** Names are [checked first](../../crates/db/sql/src/dialect/syntax/scope.rs) against the nearest row that has them. That also lets a subquery of `jobs`, which has a column `tasks`, name `tasks.job`.
+**Fix.** Names are [checked first](../../crates/db/sql/src/dialect/syntax/scope.rs) against the nearest row that has them. A table that hides one further out is given another name. That also lets a subquery of `jobs`, which has a column `tasks`, name `tasks.job`.
 
 **Test.** `sql::postgres::what_operators_need_has_postgresqls_answer_or_its_error`.
 

@@ -19,7 +19,7 @@ pub const COMPARISONS: [(&str, Operator); 8] = [
 
 /// The calls that become DataFusion's own forms again, for its optimizer to understand.
 pub fn forms() -> impl Iterator<Item = &'static str> {
-    COMPARISONS.into_iter().map(|(name, _)| name).chain(["in", "coalesce", "untyped", MATCHES])
+    COMPARISONS.into_iter().map(|(name, _)| name).chain(["in", "coalesce", "untyped", "tagged", MATCHES])
 }
 
 pub fn type_of_call(name: &str, given: &[Type]) -> Result<Type, Error> {

@@ -92,11 +92,7 @@ impl VisitorMut for Translator {
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
         flow(match table {
             TableFactor::Table { args: None, sample: None, .. } => Ok(()),
-            TableFactor::Table { args: Some(given), alias, sample: None, with_ordinality: false, .. } => {
-                // A function's alias is also the name of its one column.
-                if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
-                    alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
-                }
+            TableFactor::Table { args: Some(given), sample: None, with_ordinality: false, .. } => {
                 arguments(&mut given.args).map(|all| all.into_iter().for_each(give_type))
             }
             TableFactor::Derived { sample: None, .. } | TableFactor::NestedJoin { .. } => Ok(()),

@@ -4,6 +4,7 @@ use super::build::{call, give_type, refuse, string};
 use super::scope::MATCHES;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 const LISTED: &str = "the manual lists the operators, functions and types";
 
@@ -46,21 +47,33 @@ pub fn translate(mut expression: Expr) -> Result<Expr> {
             conditions.iter_mut().flat_map(|it| [&mut it.condition, &mut it.result]).for_each(give_type);
             expression
         }
+        Expr::Exists { .. } | Expr::InSubquery { .. } => tagged(expression),
+        Expr::AnyOp { ref right, .. } | Expr::AllOp { ref right, .. }
+            if matches!(**right, Expr::Subquery(_)) =>
+        {
+            tagged(expression)
+        }
         _ if is_left_to_datafusion(&expression) => expression,
         other => with_keywords(other)?,
     })
 }
 
+/// DataFusion calls every `EXISTS` by that word alone, and takes no two aggregates or keys of one name.
+fn tagged(condition: Expr) -> Expr {
+    let tag = BuildHasherDefault::<DefaultHasher>::default().hash_one(condition.to_string().to_lowercase());
+    call("tagged", [condition, string(tag)])
+}
+
 fn is_left_to_datafusion(expression: &Expr) -> bool {
     use Expr::*;
-    match expression {
-        AnyOp { right, .. } | AllOp { right, .. } => matches!(**right, Subquery(_)),
-        Identifier(_) | CompoundIdentifier(_) | UnaryOp { op: UnaryOperator::Not, .. } => true,
-        IsNull(_) | IsTrue(_) | IsFalse(_) | IsUnknown(_) => true,
-        IsNotNull(_) | IsNotTrue(_) | IsNotFalse(_) | IsNotUnknown(_) => true,
-        Subquery(_) | Exists { .. } | InSubquery { .. } | GroupingSets(_) | Cube(_) | Rollup(_) => true,
-        _ => false,
-    }
+    let is_test = matches!(expression, IsNull(_) | IsTrue(_) | IsFalse(_) | IsUnknown(_))
+        || matches!(expression, IsNotNull(_) | IsNotTrue(_) | IsNotFalse(_) | IsNotUnknown(_));
+    is_test
+        || matches!(
+            expression,
+            Identifier(_) | CompoundIdentifier(_) | UnaryOp { op: UnaryOperator::Not, .. }
+        )
+        || matches!(expression, Subquery(_) | GroupingSets(_) | Cube(_) | Rollup(_))
 }
 
 fn with_keywords(expression: Expr) -> Result<Expr> {

@@ -19,6 +19,8 @@ pub struct Scope {
 
 #[derive(Clone)]
 pub struct Table {
+    /// What the query calls it. It has another name if this hides a table further out.
+    pub called: Option<String>,
     /// Empty for a subquery that has none.
     pub name: Vec<Ident>,
     pub columns: Vec<String>,
@@ -80,8 +82,8 @@ impl Scope {
         self.columns.iter().any(|column| column.name == name)
     }
 
-    fn table(&self, name: &str) -> Option<&Table> {
-        self.tables.iter().find(|table| table.name.last().is_some_and(|last| folded(last) == name))
+    pub fn table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.called.as_deref() == Some(name))
     }
 
     pub fn has_pairs(&self) -> bool {
@@ -154,8 +156,8 @@ fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: left.into(), op, right: right.into() }
 }
 
-/// A name means the nearest row that has it. DataFusion would look further out if it is ambiguous there, or if
-/// the table lacks the column. And it would take a table further out for a nearer column of that name.
+/// A name means the nearest row that has it. DataFusion would look further out if it is ambiguous there. And it
+/// would take a table further out for a nearer column of that name.
 pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
     let mut outwards = scopes.iter().rev();
     match name {
@@ -165,23 +167,25 @@ pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
             }
             _ => Ok(()),
         },
-        Expr::CompoundIdentifier(words) if let [table, column] = &words[..] => {
-            let (table, column) = (folded(table), folded(column));
-            let Some(distance) = outwards.position(|scope| scope.table(&table).is_some()) else {
-                return Ok(());
-            };
-            let (further, near) = scopes.split_at(scopes.len() - 1 - distance);
-            let has_column =
-                |scope: &Scope| scope.table(&table).is_some_and(|it| it.columns.contains(&column));
-            if !has_column(&near[0]) && further.iter().any(has_column) {
-                return Err(Error::Invalid(format!("the nearest table {table} has no column {column}")));
-            }
-            if near[1..].iter().any(|scope| scope.has(&table)) {
-                let schema = near[0].table(&table).and_then(|it| it.name.iter().nth_back(1));
-                words.insert(0, schema.cloned().unwrap_or(quoted(PUBLIC)));
-            }
+        Expr::CompoundIdentifier(words) => {
+            let Some(column) = words.pop() else { return Ok(()) };
+            pin_table(words, scopes);
+            words.push(column);
             Ok(())
         }
         _ => Ok(()),
+    }
+}
+
+pub fn pin_table(words: &mut Vec<Ident>, scopes: &[Scope]) {
+    let [called] = &words[..] else { return };
+    let (called, mut is_column) = (folded(called), false);
+    for scope in scopes.iter().rev() {
+        if let Some(table) = scope.table(&called) {
+            let schema = (is_column && table.name.len() == 1).then(|| quoted(PUBLIC));
+            *words = schema.into_iter().chain(table.name.clone()).collect();
+            return;
+        }
+        is_column |= scope.has(&called);
     }
 }

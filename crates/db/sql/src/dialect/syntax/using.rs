@@ -163,6 +163,12 @@ impl Walk<'_> {
                 SelectItem::UnnamedExpr(name) if let Some(pair) = self.pair_named(name) => {
                     select.projection.push(show(&name_of(name), pair));
                 }
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+                    let mut words = words_of(name);
+                    scope::pin_table(&mut words, &self.scopes);
+                    *name = words.into();
+                    select.projection.push(item.clone());
+                }
                 other => {
                     self.visit(other)?;
                     select.projection.push(other.clone());
@@ -185,7 +191,7 @@ impl Walk<'_> {
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
                 let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
-                let tables = scope.tables.iter().filter(|table| table.name.last().map(folded) == wanted);
+                let tables = scope.tables.iter().filter(|table| table.called == wanted);
                 tables.flat_map(|table| &table.columns).map(|name| plain(name)).collect()
             }
             _ => Vec::new(),
@@ -237,20 +243,32 @@ impl Walk<'_> {
             }
             TableFactor::Derived { subquery, alias, .. } => (Vec::new(), self.query(subquery)?, alias),
             TableFactor::Table { args: Some(_), alias, .. } => {
-                (Vec::new(), vec![alias.as_ref().map_or("value".into(), |it| folded(&it.name))], alias)
+                // A function's alias is also the name of its one column.
+                if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
+                    alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+                }
+                (Vec::new(), vec!["value".into()], alias)
             }
             TableFactor::Table { name, alias, .. } => {
                 let named =
                     self.named.iter().rev().find(|(known, _)| only_word(name).is_ok_and(|it| it == *known));
                 let columns = named.map(|(_, columns)| columns).or(self.tables.get(name));
-                let words = name.0.iter().filter_map(ObjectNamePart::as_ident).cloned().collect();
-                (words, columns.cloned().unwrap_or_default(), alias)
+                (words_of(name), columns.cloned().unwrap_or_default(), alias)
             }
             _ => return Ok(Scope::default()),
         };
+        let called = alias.as_ref().map(|it| &it.name).or(name.last()).map(folded);
+        // DataFusion knows an outer row's column only by its table's name, which must then mean one table.
+        if let Some(called) =
+            called.as_ref().filter(|it| self.scopes.iter().any(|scope| scope.table(it).is_some()))
+        {
+            let name = quoted(&with_suffix(called, self.scopes.len()));
+            let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
+            *alias = Some(TableAlias { explicit: true, name, columns, at: None });
+        }
         Ok(Scope::of(match alias {
-            Some(alias) => Table { name: vec![alias.name.clone()], columns: renamed(columns, alias) },
-            None => Table { name, columns },
+            Some(alias) => Table { called, name: vec![alias.name.clone()], columns: renamed(columns, alias) },
+            None => Table { called, name, columns },
         }))
     }
 }
@@ -271,6 +289,10 @@ fn renamed(mut columns: Vec<String>, alias: &TableAlias) -> Vec<String> {
 
 fn bare_name(expression: &Expr) -> Option<String> {
     if let Expr::Identifier(name) = expression { Some(folded(name)) } else { None }
+}
+
+fn words_of(name: &ObjectName) -> Vec<Ident> {
+    name.0.iter().filter_map(ObjectNamePart::as_ident).cloned().collect()
 }
 
 fn only_word(name: &ObjectName) -> Result<String> {

@@ -61,7 +61,7 @@ impl Scope<'_> {
         if !forms().any(|form| form == name) {
             return self.call(name, arguments);
         }
-        if name == "untyped" {
+        if matches!(name, "untyped" | "tagged") {
             return Ok(arguments.remove(0));
         }
         if name == "coalesce" {

@@ -126,3 +126,9 @@ select f.path, g.path from files f join files g on f.directory = g.directory whe
 select t.id, l.id from tasks t join logs l on t.job = l.job and (t.id = (select min(id) from logs) or l.job = 'x') where t.state <> 'x' and l.attempt > 0
 select count(*) from tasks where exists (select 1 from jobs where jobs.job = tasks.job and failed > 0)
 select state from jobs j order by (select count(*) from files f where f.job = j.job), job in (select job from leases), job -- in order
+select job, (select count(*) from tasks j, (select (select j.job) as x) v where j.job = v.x) from jobs j
+select job, (with w as (select id from tasks t where t.job = j.job) select (select count(*) from w) from jobs j limit 1) from jobs j
+select job from tasks where exists (select tasks.* from tasks join logs using (job) where tasks.slots > 1 and job = 'bad') and slots = 3
+select g, (select max(g) from generate_series(1, 3) g) from generate_series(1, 2) g
+select count(*) filter (where exists (select 1 from files f where f.job = j.job)), count(*) filter (where exists (select 1 from leases f where f.job = j.job)) from jobs j
+select job in (select job from files), job in (select job from leases), count(*) from jobs group by job in (select job from files), 2
