@@ -58,15 +58,11 @@ fn a_store_that_is_filling_gives_up_the_snapshot_of_an_idle_transaction() {
 
     let heavy = |n: u32| json!({"id": n.to_string(), "exec": {"argv": ["x".repeat(40_000)]}});
     let job: String = (0..200).map(|n| format!("{}\n", heavy(n))).collect();
-    let mut is_taken = true;
-    for n in 0..100 {
-        if is_taken && !cluster.log("store-1").contains("gave up a snapshot") {
-            let submit = ["submit", "-", "--timeout=5", "--name", &n.to_string()];
-            is_taken = cluster.run_with_input(&submit, job.as_bytes()).code == Some(0);
-        }
-    }
-    let mut ending = None;
+    let (mut jobs, mut ending) = (0, None);
     eventually("the snapshot has been given up", || {
+        jobs += 1;
+        // The last ones may be refused.
+        cluster.run_with_input(&["submit", "-", "--name", &jobs.to_string()], job.as_bytes());
         ending = idle.try_query(count).map(|rows| assert_eq!(rows, "0")).err();
         ending.is_some()
     });

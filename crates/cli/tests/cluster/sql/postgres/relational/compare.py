@@ -24,14 +24,19 @@ from queries import FEATURES, Query
 MOST_ROWS = 20_000
 SHRINKING_SECONDS = 10
 TRANSACTION_SECONDS = 5
+# A snapshot was lost, or a partition had no leader. That says nothing of the query.
+TRY_AGAIN = ("40001", "57P03", "72000")
 
 
 class Pair:
-    def __init__(self, url, copy_url):
+    def __init__(self, url, copy_url, patience):
         self.url, self.ours = url, psycopg.connect(url, autocommit=True)
         self.theirs = psycopg.connect(copy_url, autocommit=True)
-        self.renew_at = 0
-        self.schema, self.rows = copy_tables(self.connection(), self.theirs)
+        self.renew_at, self.patience = 0, patience
+        self.copy()
+
+    def copy(self):
+        self.schema, self.rows = persist(lambda: copy_tables(self.connection(is_fresh=True), self.theirs))
 
     def connection(self, is_fresh=False):
         """Queries share a transaction, since a snapshot for each would take most of the time."""
@@ -45,21 +50,30 @@ class Pair:
 
     def answers(self, query):
         """Ours is `None` if there is nothing to compare it with."""
-        self.theirs.execute("set statement_timeout = 2000")
+        self.theirs.execute(f"set statement_timeout = '{self.patience}s'")
         expected = ask(self.theirs, query, re.sub("[{}]", "", query.sql))
         self.theirs.execute("set statement_timeout = 0")
         if isinstance(expected, Exception) or len(expected) > MOST_ROWS:
             return expected, None
-        return expected, ask(self.connection(), query, re.sub("{.*?}", "", query.sql))
+        return expected, persist(lambda: ask(self.connection(), query, re.sub("{.*?}", "", query.sql)))
 
     def settled_answers(self, query):
         """The cluster may still be at work, so a difference counts only if the copy was up to date."""
         while differ(*(both := self.answers(query))):
             before = self.rows
-            self.schema, self.rows = copy_tables(self.connection(is_fresh=True), self.theirs)
+            self.copy()
             if self.rows == before:
                 return self.answers(query)
         return both
+
+
+def persist(work, tries=5):
+    try:
+        return work()
+    except psycopg.Error as error:
+        if error.sqlstate in TRY_AGAIN and tries > 1:
+            return persist(work, tries - 1)
+        raise
 
 
 def plain(value):
@@ -71,6 +85,8 @@ def ask(connection, query, sql):
     try:
         rows = [tuple(map(plain, row)) for row in connection.execute(text, query.params, prepare=False)]
     except psycopg.Error as error:
+        if error.sqlstate in TRY_AGAIN:
+            raise
         return error
     return rows if query.is_ordered else sorted(rows, key=lambda row: [(it is None, it) for it in row])
 
@@ -174,7 +190,7 @@ def main():
 
     if not args.loaded:
         load(run)
-    pair = Pair(run("sql", "--url"), args.copy)
+    pair = Pair(run("sql", "--url"), args.copy, patience=2 if args.queries else 0)
     return compare_random(pair, args) if args.queries else compare_everyday(pair)
 
 
