@@ -47,11 +47,12 @@ impl Checkpoints {
         };
         let loaded = latest.as_ref().map(load).transpose()?;
         let mut checkpoints = Checkpoints { folder, latest, next_pack: 0, distrusted: false };
-        checkpoints.next_pack = checkpoints.live_bytes().keys().last().map_or(0, |last| last + 1);
         // Without a manifest nothing says which packs are unused, and it may yet be put back.
         if loaded.is_some() {
             checkpoints.delete_unused_packs()?;
         }
+        let packs = list(&checkpoints.folder, packs::parse_name)?;
+        checkpoints.next_pack = packs.iter().map(|(pack, _)| pack + 1).max().unwrap_or(0);
         Ok((checkpoints, loaded))
     }
 

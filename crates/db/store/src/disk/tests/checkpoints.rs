@@ -117,3 +117,16 @@ fn a_sparse_pack_is_merged_only_when_there_is_room() {
     assert!(pack_bytes(folder.path()) < whole / 2);
     assert_holds(folder.path(), 2, &table);
 }
+
+#[test]
+fn packs_without_a_manifest_are_kept_until_the_next_checkpoint() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_, table) = first_checkpoint(folder.path());
+    let whole = pack_bytes(folder.path());
+    fs::remove_file(folder.path().join("manifest")).unwrap();
+    let (mut checkpoints, None) = open(folder.path()).unwrap() else { panic!() };
+    assert_eq!(pack_bytes(folder.path()), whole);
+    checkpoints.write(&mark(1), &table).unwrap();
+    assert_eq!(pack_bytes(folder.path()), whole);
+    assert_holds(folder.path(), 1, &table);
+}
