@@ -64,6 +64,9 @@ pub enum Refusal {
     /// The request was not acted on.
     #[error("the partitions come from different times, as after a restore of only some folders")]
     OutOfStep,
+    /// Unlike after `NoBytes`, asking again may help.
+    #[error("its copy of those bytes is damaged, and it is looking for a store that has a good one")]
+    Mending,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.
