@@ -4,7 +4,7 @@
 
 **Cause.** The log's record has the checksum of the blobs as they were sent, zeros and all.
 
-**Fix.** When that checksum fails, a start works out from the entry's calls what it would have been without zeros. If the two differ, the entry was sent so, and the refill checks its live values one by one.
+**Fix.** Such an entry is committed, and [a committed entry's blobs are left to the refill](fresh-damage-stops-its-partition.md).
 
 **Test.** `an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harming_the_log`, in the store's tests of recovery.
 

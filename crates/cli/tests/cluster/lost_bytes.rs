@@ -152,3 +152,21 @@ fn a_store_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_o
         }
     }
 }
+
+#[test]
+fn a_new_file_that_is_lost_everywhere_in_a_power_cut_stops_nothing_else() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER]);
+    let files = [1, 2, 3].map(|seed| noise(seed, 1 << 20));
+    // A replica that has a later file has also saved that the earlier ones are committed.
+    let spots = [0, 1, 2].map(|number| {
+        cluster.put(&format!("/{number}"), &files[number]);
+        STORES.map(|store| Spot::find(&cluster, store, "segment", &files[number][..64]))
+    });
+    cluster.kill_all();
+    assert!(spots[0].iter().all(Spot::damage));
+    cluster.heal();
+    assert!(cluster.get("/1") == files[1] && cluster.get("/2") == files[2]);
+    cluster.run(&["fs", "get", "/0", "-"]).fails(1, "is damaged");
+    cluster.wipe("store-1");
+    cluster.heal();
+}

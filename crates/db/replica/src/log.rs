@@ -51,6 +51,11 @@ impl LogState {
         self.base.index + 1..self.last + 1
     }
 
+    /// The last entry that is known to be committed.
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
     /// Notes an entry, in place of any from its index on.
     fn append(&mut self, index: u64, term: u64) {
         self.terms.retain(|start| start.index < index);

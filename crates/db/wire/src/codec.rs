@@ -135,13 +135,6 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc32fast::hash(bytes)
 }
 
-/// The checksum of pieces that lie end to end, from the length and the checksum of each.
-pub fn checksum_of_pieces(pieces: impl Iterator<Item = (u32, u32)>) -> u32 {
-    let mut whole = crc32fast::Hasher::new();
-    pieces.for_each(|(len, sum)| whole.combine(&crc32fast::Hasher::new_with_initial_len(sum, len.into())));
-    whole.finalize()
-}
-
 /// A value that stays encoded while it passes through those who need not look inside. Its bytes begin with their
 /// format, so a row can hold it across any upgrade.
 #[derive(Serialize, Deserialize)]

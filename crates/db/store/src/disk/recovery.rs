@@ -187,14 +187,13 @@ impl ReplicaThreadDisk {
                     if is_released || codec::checksum(&blob_log.read(span)?) == checksum {
                         continue;
                     }
-                    // An old entry comes with zeros for what its leader has released. A third store may have mended those
-                    // since. Such an entry is committed, so the refill can check what is live of it.
-                    let calls = logged.entry.extents();
-                    let whole = codec::checksum_of_pieces(calls.iter().map(|it| (it.len, it.checksum)));
-                    let Some(last) = calls.last().filter(|_| whole != checksum) else {
+                    // This replica must not help to commit an entry whose bytes it lacks. But once one is committed, its
+                    // values are the refill's to check, like those of the checkpoint.
+                    if logged.entry.index > state.committed() {
                         return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
-                    };
-                    self.partitions[&id].unverified.read_up_to(last.end(), logged.entry.index);
+                    }
+                    let end = Address { offset: span.address.offset + span.len, ..span.address };
+                    self.partitions[&id].unverified.read_up_to(end, logged.entry.index);
                 } else if let Some((address, _)) = logged.entry.placement() {
                     blob_log.write(address, &logged.entry.blobs)?;
                 }

@@ -12,7 +12,7 @@
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
-use crate::disk::Span;
+use crate::disk::{ReplicaThreadDisk, Span};
 use crate::error::{Result, StoreError};
 use crate::machine::free_disk;
 use crate::node::{Input, Node, Port};
@@ -193,11 +193,18 @@ fn read(node: &Node, port: &Port, reads: Receiver<LogRead>) -> Result<()> {
                 inbox.push(Input::LogDamaged(read.partition));
                 Vec::new()
             }
+            // The start has found this, in an entry that is committed and will soon be applied.
+            Err(error) if error.is_damage() && is_left_to_refill(disk, &read) => Vec::new(),
             entries => entries?,
         };
         inbox.push(Input::LogRead(read, entries));
     }
     Ok(())
+}
+
+fn is_left_to_refill(disk: &ReplicaThreadDisk, read: &LogRead) -> bool {
+    let (unread, index) = disk.partitions[&read.partition].unverified.unread();
+    read.follower.is_some() && !unread.is_empty() && read.range.start <= index
 }
 
 fn is_applied(node: &Node, read: &LogRead) -> bool {

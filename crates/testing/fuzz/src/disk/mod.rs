@@ -73,20 +73,37 @@ fn check(written: &Written, Started { disk, starts, .. }: &Started, is_intact: b
         assert!(found == history.checkpoint || (found.is_none() && !is_intact), "a checkpoint has changed");
 
         let range = log.as_ref().map(|log| log.range());
+        let committed = log.as_ref().map_or(0, |log| log.committed());
+        // Blobs may have changed only in a committed entry that the start has left to the refill.
+        let mend = |entry: &mut Entry| {
+            let (unread, index) = disk.partitions[partition].unverified.unread();
+            let is_known = entry.extents().iter().all(|extent| unread.contains(&extent.address));
+            assert!(!is_intact && is_known && entry.index <= index.min(committed), "blobs have changed");
+            entry.blobs = history.entries.iter().find(|it| it.index == entry.index).unwrap().blobs.clone();
+        };
         assert!(range.as_ref() == history.ranges.last() || !is_intact, "an intact log has lost entries");
         if let Some(range) = range {
             assert!(history.ranges.contains(&range), "the log never held {range:?}");
             let held = history.entries.iter().filter(|entry| range.contains(&entry.index));
-            assert!(held.eq(&read_log(disk, *partition, range.clone())), "entries have changed");
+            assert!(held.eq(&read_log(disk, *partition, range.clone(), mend)), "entries have changed");
         }
     }
 }
 
 /// What a follower would be sent.
-fn read_log(disk: &ReplicaThreadDisk, partition: PartitionId, range: Range<u64>) -> Vec<Entry> {
+fn read_log(
+    disk: &ReplicaThreadDisk,
+    partition: PartitionId,
+    range: Range<u64>,
+    mend: impl Fn(&mut Entry),
+) -> Vec<Entry> {
     if range.is_empty() {
         return Vec::new();
     }
     let read = LogRead { partition, range, max_bytes: 1 << 30, follower: Some(NodeId(2)) };
-    disk.read_log(&read, |_| panic!("blobs have changed")).unwrap()
+    let mend = |entry: &mut Entry| {
+        mend(entry);
+        Ok(())
+    };
+    disk.read_log(&read, mend).unwrap()
 }

@@ -128,6 +128,16 @@ impl Disk {
         Some(disk.read_log(&read, |_| panic!("blobs have changed")).unwrap())
     }
 
+    /// As if the replica had stopped before it learnt that any entry is committed.
+    fn forget_commits(&self) {
+        let log = Log::open(self.folder.log(0)).unwrap();
+        let mut state = serde_json::to_value(log.state(BULK).unwrap()).unwrap();
+        state["committed"] = 0.into();
+        let state = serde_json::from_value(state).unwrap();
+        let write = Write { number: 0, partition: BULK, clear: false, entries: vec![], state };
+        log.append(&[write], |_| unreachable!()).unwrap();
+    }
+
     fn log_file(&self) -> std::path::PathBuf {
         files(&self.folder.log(0), ".raftlog").remove(0)
     }
@@ -250,7 +260,10 @@ fn a_log_without_its_salt_is_set_aside() {
 fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
     let harms: [fn(&Disk); 2] = [
         |disk| flip_byte(&disk.log_file(), disk.position_of(0)),
-        |disk| flip_byte(&files(&disk.folder.blob_log(BULK), ".segment")[0], SMALL + 1),
+        |disk| {
+            flip_byte(&files(&disk.folder.blob_log(BULK), ".segment")[0], SMALL + 1);
+            disk.forget_commits();
+        },
     ];
     for harm in harms {
         let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
@@ -353,4 +366,20 @@ fn an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harmin
     let (opened, start) = disk.recover(3).unwrap();
     assert_eq!(start.log, log);
     assert!(!opened.partitions[&BULK].unverified.is_empty());
+}
+
+#[test]
+fn a_committed_entry_with_a_damaged_blob_is_left_to_the_refill_and_sent_to_nobody_unmended() {
+    let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
+    flip_byte(&files(&disk.folder.blob_log(BULK), ".segment")[0], SMALL + 1);
+    let (opened, Start { log, .. }) = disk.recover(3).unwrap();
+    let (unread, _) = opened.partitions[&BULK].unverified.unread();
+    assert!(unread.contains(&disk.spans()[1].address));
+    let range = log.unwrap().range();
+    let read = LogRead { partition: BULK, range, max_bytes: 1 << 30, follower: Some(NodeId(2)) };
+    let mend = |entry: &mut Entry| {
+        entry.blobs = content(1, LARGE).into();
+        Ok(())
+    };
+    assert_eq!(opened.read_log(&read, mend).unwrap(), disk.entries);
 }
