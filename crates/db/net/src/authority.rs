@@ -40,6 +40,7 @@ impl Authority {
             authority: self.certificate.clone(),
             certificate: parameters.signed_by(&key, &issuer)?.pem(),
             key: key.serialize_pem(),
+            file: None,
         })
     }
 

@@ -55,6 +55,7 @@ pub enum DiskWork {
 pub enum Save {
     Checkpoint(Checkpoint),
     ReleaseBlobLog { partition: PartitionId, below: Address, keep: Arc<Database> },
+    SetAside(PartitionId),
     Discard(PartitionId),
 }
 
@@ -175,6 +176,7 @@ fn save(node: &Node, port: &Port, work: Save) -> Result<()> {
         Save::ReleaseBlobLog { partition, below, keep } => {
             disk.partitions[&partition].blob_log.release(below, keep.content.extents().map(Span::from))
         }
+        Save::SetAside(partition) => disk.set_aside(&node.folder, partition),
         Save::Discard(partition) => disk.discard(partition).map(|()| inbox.push(Input::Discarded(partition))),
     }
 }

@@ -11,9 +11,9 @@ use tablestack_net::{Allowance, Budget, Connection, FrameError, Reader};
 use tablestack_replica::{ConnectionId, Weighed};
 use tablestack_wire::cluster::StoreStatus;
 use tablestack_wire::cost::Cost;
-use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::limits::MAX_REQUEST_VALUES;
-use tablestack_wire::roles::Credential;
+use tablestack_wire::roles::{Credential, Role};
 use tablestack_wire::{PartitionId, Refusal, Stamp, codec};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -40,7 +40,7 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
     let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread), connection.peer.role);
     let fetcher = Fetcher::new(node.clone(), outbox.clone(), role, budget.fetching);
     let mut client = Client {
-        node,
+        node: node.clone(),
         id,
         peer: connection.peer,
         outbox: outbox.clone(),
@@ -50,7 +50,16 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
     tokio::select! {
         biased;
         () = outbox.drain_into(&mut connection.writer) => {}
+        () = tell_of_maps(&node, &outbox), if role != Role::Store => {}
         Err(error) = client.read(&mut connection.reader, &budget.arriving) => tracing::debug!(%error, "a client has gone"),
+    }
+}
+
+/// An idle client asks nothing, and may sleep through the replacement of every store that it knows.
+async fn tell_of_maps(node: &Node, outbox: &Outbox) {
+    let mut landmarks = node.maps.landmarks();
+    while landmarks.changed().await.is_ok() {
+        outbox.send(&status(node, SURVEY_ID, 0));
     }
 }
 
@@ -68,7 +77,7 @@ impl Client {
         loop {
             self.outbox.room().await;
             let bytes = reader.next_len().await?;
-            let (request, _room) = match bytes {
+            let (mut request, _room) = match bytes {
                 ..=SMALL_BYTES => (receive(reader).await?, None),
                 _ if bytes > largest => return Err(FrameError::TooLarge(bytes)),
                 _ => Box::pin(receive_large(reader, bytes, arriving)).await?,
@@ -85,7 +94,10 @@ impl Client {
                     self.pass_on(partition, request, cost, bytes).await;
                 }
                 Ask::Confirm { partition } => self.pass_on(partition, request, cost, bytes).await,
-                Ask::Impose(_) => self.pass_on(PartitionId::MAP, request, cost, bytes).await,
+                Ask::Impose(ref mut map) => {
+                    map.sign(self.peer, 0);
+                    self.pass_on(PartitionId::MAP, request, cost, bytes).await;
+                }
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
                 Ask::Status { known_map } => self.outbox.send(&status(&self.node, request.id, known_map)),
             }
@@ -154,6 +166,14 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
     }
     let (kept, short_of) = (node.maps.kept(), *node.short_of.lock());
     let (map, map_version) = (kept.news_since(known_map), kept.version);
-    let status = StoreStatus { node: node.settings.node, map, map_version, replicas, short_of };
+    let status = StoreStatus {
+        node: node.settings.node,
+        map,
+        map_version,
+        history: kept.history(),
+        replicas,
+        short_of,
+        ailment: node.ailment(),
+    };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }
