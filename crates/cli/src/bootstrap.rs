@@ -3,7 +3,7 @@
 
 use crate::Exit;
 use crate::global::ACCESS_FILE;
-use crate::issuer::{AUTHORITY_FILE, Issuer};
+use crate::issuer::{AUTHORITY_FILE, ISSUED_FILE, Issuer};
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
@@ -169,14 +169,14 @@ impl NewCluster {
 
 /// Those of a new cluster's files whose names are taken in this folder.
 pub fn credentials_in(folder: &Path) -> impl Iterator<Item = &'static str> {
-    let all = [ACCESS_FILE, OBSERVER_FILE, WORKER_FILE, STORE_FILE, AUTHORITY_FILE];
+    let all = [ACCESS_FILE, OBSERVER_FILE, WORKER_FILE, STORE_FILE, ISSUED_FILE, AUTHORITY_FILE];
     all.into_iter().filter(move |file| folder.join(file).symlink_metadata().is_ok())
 }
 
 /// The cluster to which one of those files belongs.
 pub fn cluster_of(folder: &Path, file: &str) -> anyhow::Result<String> {
     Ok(match file {
-        AUTHORITY_FILE => Issuer::load(folder)?.authority.cluster().into(),
+        AUTHORITY_FILE | ISSUED_FILE => Issuer::load(folder)?.authority.cluster().into(),
         STORE_FILE => StoreFile::load(&folder.join(file))?.access.cluster,
         _ => Access::load(&folder.join(file))?.cluster,
     })

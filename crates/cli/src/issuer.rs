@@ -12,7 +12,7 @@ use tablestack_net::{Access, Authority, Credential, Role, private};
 
 pub const AUTHORITY_FILE: &str = "authority.toml";
 /// The list has a file of its own, since to replace the authority's file would uncover it for programs that are running.
-const ISSUED_FILE: &str = "authority.issued";
+pub const ISSUED_FILE: &str = "authority.issued";
 
 #[derive(Serialize, Deserialize)]
 pub struct Issuer {

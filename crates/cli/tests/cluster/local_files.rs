@@ -42,7 +42,9 @@ impl Cluster {
 fn no_file_of_another_cluster_is_replaced_by_a_new_ones() {
     let cluster = Cluster::unstarted();
     cluster.init_in("other").ok();
-    for file in ["authority.toml", "worker.toml", "observer.toml", "store.toml", "access.toml"] {
+    for file in
+        ["authority.toml", "authority.issued", "worker.toml", "observer.toml", "store.toml", "access.toml"]
+    {
         fs::copy(cluster.path(&format!("other/{file}")), cluster.path(file)).unwrap();
         cluster.up_with(&SMALL).fails(2, file);
         cluster.init_in("").fails(2, file);
