@@ -184,9 +184,11 @@ mod tests {
             let status = StoreStatus {
                 node: STORE,
                 map_version: map.version,
+                history: map.history(),
                 map,
                 replicas: Vec::new(),
                 short_of: None,
+                ailment: None,
             };
             let (mut refusal, notes) = (Some(self.0.clone()), self.1.clone());
             let respond = move |Request { id, ask, .. }| {

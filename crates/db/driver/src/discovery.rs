@@ -5,7 +5,8 @@
 //! waited for long, unless the client was told of it and the map has never heard of it: that alone shows that the
 //! map is out of date.
 //!
-//! A client that has long been running asks witnesses again when a leader says that it may be such a store.
+//! A client that has long been running asks witnesses again when a leader says that it may be such a store. And
+//! before it uses a new connection, it asks the stores that have been added to its list, if its map lacks them.
 
 use crate::backoff::Backoff;
 use crate::driver::{Driver, Options};
@@ -17,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::Name;
-use tablestack_wire::cluster::{ClusterMap, Health, Store};
+use tablestack_wire::cluster::{ClusterMap, Health, Store, StoreStatus};
 use tablestack_wire::planted::Bug;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,6 +36,8 @@ struct Discovery<'a> {
     driver: &'a Driver,
     listed: &'a [Name],
     answered: BTreeSet<Name>,
+    /// Those of them that have a leader in sight.
+    serving: Vec<(Name, StoreStatus)>,
     /// Why there is no map yet.
     cause: String,
 }
@@ -71,6 +74,19 @@ pub(crate) async fn confirm_map(driver: &Driver) {
     }
 }
 
+/// Hears the stores that were listed after the client began, and that its map has never heard of.
+pub(crate) async fn consult_list(driver: &Driver) {
+    let listed_at = driver.directory().listed_at.clone();
+    let mut listed_at = listed_at.lock().await;
+    if listed_at.is_none_or(|at| at.elapsed() > CONFIRMED_FOR) {
+        let listed = driver.newly_listed();
+        if strangers(&driver.map(), &listed).next().is_some() {
+            Discovery::new(driver, &listed).await_witnesses().await;
+        }
+        *listed_at = Some(Instant::now());
+    }
+}
+
 /// Refuses a map that has never heard of a `listed` store, unless that store has `answered` and been heard.
 pub fn check_map(map: &ClusterMap, listed: &[Name], answered: impl Fn(&str) -> bool) -> Result<()> {
     let (aliases, silent): (Vec<_>, Vec<_>) = strangers(map, listed).partition(|address| answered(address));
@@ -90,7 +106,13 @@ fn strangers<'a>(map: &ClusterMap, listed: &'a [Name]) -> impl Iterator<Item = &
 
 impl<'a> Discovery<'a> {
     fn new(driver: &'a Driver, listed: &'a [Name]) -> Discovery<'a> {
-        Discovery { driver, listed, answered: BTreeSet::new(), cause: "no answer".into() }
+        Discovery {
+            driver,
+            listed,
+            answered: BTreeSet::new(),
+            serving: Vec::new(),
+            cause: "no answer".into(),
+        }
     }
 
     async fn run(&mut self) -> Result<()> {
@@ -101,12 +123,37 @@ impl<'a> Discovery<'a> {
                     return Ok(());
                 }
                 self.await_witnesses().await;
-                if self.check().is_ok() {
+                if self.keeps_history()? && self.check().is_ok() {
                     return Ok(());
                 }
             }
             sleep(backoff.next(self.driver.random())).await;
         }
+    }
+
+    fn note(&mut self, address: Name, status: StoreStatus) {
+        self.answered.insert(address.clone());
+        if status.is_in_touch() {
+            self.serving.push((address, status));
+        }
+    }
+
+    /// The first store to answer may have been of another [history](tablestack_wire::history). If none of its side
+    /// serves and the other does, this goes over to that. If both serve, only an operator can say which is meant.
+    fn keeps_history(&mut self) -> Result<bool> {
+        let map = self.driver.map();
+        let find =
+            |is_foreign| self.serving.iter().find(|(_, it)| map.is_foreign_to(it.history) == is_foreign);
+        let Some((rival, status)) = find(true).filter(|(_, it)| !map.disowns(&it.map)) else {
+            return Ok(true);
+        };
+        if let Some((ours, _)) = find(false) {
+            return Err(Error::TwoHistories(ours.clone(), rival.clone()));
+        }
+        let mut directory = self.driver.directory();
+        directory.forget_map();
+        directory.learn(status.clone());
+        Ok(false)
     }
 
     fn check(&self) -> Result<()> {
@@ -117,14 +164,14 @@ impl<'a> Discovery<'a> {
     async fn hear_any_store(&mut self) -> Result<bool> {
         let (driver, listed) = (self.driver, self.listed);
         let (last, first) = listed.split_at(driver.random() as usize % listed.len().max(1));
-        let ask = async |address: Name| driver.status(&address).await.map(|_| address);
+        let ask = async |address: Name| driver.status(&address).await.map(|status| (address, status));
         let asking: Vec<_> = first.iter().chain(last).cloned().map(ask).collect();
         let mut asked = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
         let mut rejections = 0;
         while let Some(outcome) = asked.next().await {
             match outcome {
-                Ok(address) => {
-                    self.answered.insert(address);
+                Ok((address, status)) => {
+                    self.note(address, status);
                     return Ok(true);
                 }
                 Err(error) if error.is_barred() => return Err(error),
@@ -149,9 +196,15 @@ impl<'a> Discovery<'a> {
             witnesses.truncate(WITNESSES);
             witnesses.retain(|address| asked.insert(address.clone()));
             let ask = async |address: Name| {
-                timeout(WITNESS_PATIENCE, driver.status(&address)).await.ok()?.ok().map(|_| address)
+                timeout(WITNESS_PATIENCE, driver.status(&address))
+                    .await
+                    .ok()?
+                    .ok()
+                    .map(|status| (address, status))
             };
-            self.answered.extend(join_all(witnesses.into_iter().map(ask)).await.into_iter().flatten());
+            for (address, status) in join_all(witnesses.into_iter().map(ask)).await.into_iter().flatten() {
+                self.note(address, status);
+            }
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
 use crate::clock::Reading;
-use crate::log::Position;
+use crate::lives::Lives;
+use crate::log::{Outline, Position};
 use crate::pace::Cpu;
 use crate::{Entry, Mark, Shortage};
 use bytes::Bytes;
@@ -12,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::Room;
 use tablestack_tables::{Delta, Sample};
-use tablestack_wire::cluster::{ClusterMap, FolderId};
+use tablestack_wire::cluster::{ClusterMap, FolderId, History};
 use tablestack_wire::membership::MoveReport;
-use tablestack_wire::{NodeId, PartitionId};
+use tablestack_wire::{Name, NodeId, PartitionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -39,6 +40,7 @@ pub struct Heading {
     /// The sending replica's incarnation, which differs for each of its starts.
     pub(crate) incarnation: u64,
     pub(crate) map_version: u64,
+    pub(crate) history: Option<History>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,8 +49,11 @@ pub(crate) enum Says {
     /// A replica that has just started asks how far the others have got.
     RecoveryRequest {
         round: u64,
+        lives: Lives,
     },
-    RecoveryResponse(RecoveryResponse),
+    RecoveryResponse(RecoveryResponse, Lives),
+    /// The only answer that a life gets once it has been replaced.
+    Replaced(Lives),
     /// This incarnation of the store that [bootstraps](crate::bootstrap) the cluster asks a replica if it is new.
     Census {
         incarnation: u64,
@@ -72,8 +77,11 @@ pub(crate) enum Says {
     Map(Arc<ClusterMap>),
     /// From the map partition's leader to every store, with the map if that has changed.
     RollCall(Option<Arc<ClusterMap>>),
-    /// To the map partition: the sender is alive.
-    Alive,
+    /// The answer to a roll call, with the address that an initial store has for itself. Only this shows that a store is
+    /// up: it may be able to send, and not to receive.
+    Present(Option<Name>),
+    /// Says only what its heading does, so that a store with a newer map sends that.
+    Hello,
     /// To the map partition, while the map says otherwise: the sender has no room for a new replica of these.
     Declined(BTreeSet<PartitionId>),
     /// To the map partition: how far a partition's move has got.
@@ -92,6 +100,19 @@ pub(crate) enum Says {
         asker: PartitionId,
     },
     ClockResponse,
+}
+
+impl Says {
+    /// The lives that the sender knew of, if this bears on a majority.
+    pub fn lives(&self) -> Option<&Lives> {
+        match self {
+            Says::Raft(RaftMessage { lives, .. })
+            | Says::RecoveryRequest { lives, .. }
+            | Says::RecoveryResponse(_, lives)
+            | Says::Replaced(lives) => Some(lives),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,6 +177,8 @@ pub(crate) struct Evidence {
     pub recovering: bool,
     pub incomplete: bool,
     pub bootstrap: Option<FolderId>,
+    /// All that it has heard of other replicas' [lives](crate::lives) is on its disk.
+    pub has_saved_lives: bool,
 }
 
 /// A stretch of the stream from partition `source`.
@@ -193,6 +216,9 @@ pub(crate) struct RaftMessage {
     pub context: Bytes,
     pub entries: Vec<Entry>,
     pub sender: Standing,
+    pub lives: Lives,
+    /// From a leader whose partition has had an unsafe recovery: its log.
+    pub outline: Option<Box<Outline>>,
     /// In a vote, the incarnation of the candidate that asked for it.
     pub to_incarnation: Option<u64>,
 }
@@ -288,7 +314,7 @@ impl RaftMessage {
         matches!(self.kind, Kind::RequestVote | Kind::Vote) && !self.reject
     }
 
-    pub fn from_raft(message: Message, sender: Standing) -> Option<RaftMessage> {
+    pub fn from_raft(message: Message, sender: Standing, lives: &Lives) -> Option<RaftMessage> {
         Some(RaftMessage {
             kind: Kind::from_raft(message.msg_type)?,
             term: message.term,
@@ -300,6 +326,8 @@ impl RaftMessage {
             entries: message.entries.iter().map(Entry::from_raft).collect(),
             context: message.context,
             sender,
+            lives: lives.clone(),
+            outline: None,
             to_incarnation: None,
         })
     }

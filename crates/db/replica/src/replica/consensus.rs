@@ -27,12 +27,23 @@ pub(super) struct Writes {
     under_way: VecDeque<Unfinished>,
     /// The size of the entries in the writes that are under way.
     bytes: usize,
+    /// Whether the next write has news of lives.
+    pub has_lives: bool,
 }
 
 impl Writes {
     /// Whether a vote, or a request for votes, has yet to leave.
     pub fn hold_ballot(&self) -> bool {
         self.under_way.iter().flat_map(|write| &write.promises).any(|(_, promise)| promise.is_ballot())
+    }
+
+    pub fn have_saved_lives(&self) -> bool {
+        !self.has_lives && !self.under_way.iter().any(|write| write.has_lives)
+    }
+
+    pub fn forget_promises(&mut self) {
+        self.promises.clear();
+        self.under_way.iter_mut().for_each(|write| write.promises.clear());
     }
 }
 
@@ -43,6 +54,7 @@ struct Unfinished {
     bytes: usize,
     incomplete: bool,
     attaches: bool,
+    has_lives: bool,
     promises: Vec<(NodeId, RaftMessage)>,
 }
 
@@ -56,7 +68,10 @@ impl Replica {
     ) {
         let is_response = matches!(message.kind, Kind::AppendResponse | Kind::HeartbeatResponse);
         let is_member = self.is_voter(from) || is_response && self.members().learner() == Some(from);
-        if !is_member || !self.admit(cx, from, incarnation, &mut message) {
+        if !is_member
+            || self.is_of_later_recovery(&message)
+            || !self.admit(cx, from, incarnation, &mut message)
+        {
             return;
         }
         let (kind, term, sender) = (message.kind, message.term, message.sender);
@@ -150,7 +165,7 @@ impl Replica {
         let mut messages = mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             if let (Some(to), Some(message)) =
-                (peer::node(message.to), RaftMessage::from_raft(message, standing))
+                (peer::node(message.to), RaftMessage::from_raft(message, standing, self.lives()))
             {
                 self.dispatch(cx, to, message);
             }
@@ -183,7 +198,10 @@ impl Replica {
         }
     }
 
-    fn dispatch(&mut self, cx: &mut Context, to: NodeId, message: RaftMessage) {
+    fn dispatch(&mut self, cx: &mut Context, to: NodeId, mut message: RaftMessage) {
+        if self.members().unsafe_recoveries > 0 && matches!(message.kind, Kind::Append | Kind::Heartbeat) {
+            message.outline = Some(self.raft.store().state.outline().into());
+        }
         match message.kind {
             Kind::Append => {
                 if let Some(leader) = &mut self.leader {
@@ -223,6 +241,7 @@ impl Replica {
         {
             entries.iter().for_each(|entry| log.append(entry.clone()));
             (log.state.term, log.state.vote, log.state.committed) = (term, vote, committed);
+            log.state.cluster = log.state.cluster.or(cx.history.map(|history| history.bootstrap));
             cx.last_write += 1;
             let (number, bytes) = (cx.last_write, entries.iter().map(Entry::size).sum());
             let attaches = entries.iter().any(|entry| !entry.blobs.is_empty());
@@ -242,6 +261,7 @@ impl Replica {
                 bytes,
                 incomplete,
                 attaches,
+                has_lives: mem::take(&mut self.writes.has_lives),
                 promises: Vec::new(),
             });
             self.writes.bytes += bytes;

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use tablestack_net::private;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
@@ -17,6 +18,8 @@ use tablestack_wire::{NodeId, PartitionId};
 
 const IDENTITY: &str = "identity";
 const MAP: &str = "map";
+/// It is there while the store may be the only voter of some partition. The map could not say so once it is damaged.
+const ONLY_COPY: &str = "only-copy";
 const LOGS: &str = "logs";
 const CHECKPOINTS: &str = "checkpoints";
 const BLOB_LOGS: &str = "blob_logs";
@@ -123,7 +126,7 @@ impl Folder {
             Err(error) => Some(error),
         };
         if let Some(damage) = damage {
-            if !has_peers || !damage.is_damage() {
+            if !has_peers || self.has_only_copy() || !damage.is_damage() {
                 return Err(damage);
             }
             tracing::error!("{damage}; setting everything aside, to recover as an empty disk");
@@ -171,6 +174,9 @@ impl Folder {
             !bootstrap.holds(node, id) && (has_files(self.checkpoints(id)) || has_files(self.blob_log(id)))
         };
         match atomic_file::read(&path)? {
+            None if self.has_only_copy() && bootstrap.copies > 1 => {
+                Err(StoreError::damaged(&path, "it is missing"))
+            }
             None if bootstrap.partitions.keys().any(has_moved_here) => {
                 Err(StoreError::damaged(&path, "it is missing"))
             }
@@ -181,8 +187,18 @@ impl Folder {
         }
     }
 
-    pub fn write_map(&self, map: &ClusterMap) -> Result<()> {
-        atomic_file::write(&self.path.join(MAP), self.map.lock().insert(map.clone()))
+    pub fn write_map(&self, map: &ClusterMap, node: NodeId) -> Result<()> {
+        let (is_alone, mark) =
+            (map.partitions.values().any(|it| it.replicas == [node]), self.path.join(ONLY_COPY));
+        if is_alone && !self.has_only_copy() {
+            private::write(&mark, &[]).at(&mark)?;
+        }
+        atomic_file::write(&self.path.join(MAP), self.map.lock().insert(map.clone()))?;
+        if !is_alone && self.has_only_copy() { fs::remove_file(&mark).at(&mark) } else { Ok(()) }
+    }
+
+    pub fn has_only_copy(&self) -> bool {
+        self.path.join(ONLY_COPY).exists()
     }
 
     pub fn log(&self, replica_thread: usize) -> PathBuf {
@@ -208,11 +224,20 @@ impl Folder {
 
     /// As [`set_aside`](Self::set_aside), for a folder of files that stay in use.
     pub fn copy_aside(&self, part: &Path) -> Result<()> {
+        self.duplicate_aside(part, copy_what_can_be_read)
+    }
+
+    /// As [`copy_aside`](Self::copy_aside), for files that are about to be deleted. That needs no room.
+    pub fn link_aside(&self, part: &Path) -> Result<()> {
+        self.duplicate_aside(part, |from, to| {
+            fs::hard_link(from, to).or_else(|_| copy_what_can_be_read(from, to))
+        })
+    }
+
+    fn duplicate_aside(&self, part: &Path, duplicate: fn(&Path, &Path) -> io::Result<()>) -> Result<()> {
         let (place, files) = (self.clear_place_for(part)?, list(part, |name| Some(name.to_owned()))?);
         let copied = private::create_folder(&place)
-            .and_then(|()| {
-                files.iter().try_for_each(|(name, path)| copy_what_can_be_read(path, &place.join(name)))
-            })
+            .and_then(|()| files.iter().try_for_each(|(name, path)| duplicate(path, &place.join(name))))
             .and_then(|()| private::sync_tree(&place));
         // Half a copy would only keep a full disk full.
         copied.inspect_err(|_| drop(fs::remove_dir_all(&place))).at(&place)
@@ -231,6 +256,6 @@ impl Folder {
 }
 
 /// The copy ends at the first bad sector.
-fn copy_what_can_be_read(from: &Path, to: &Path) -> std::io::Result<()> {
+fn copy_what_can_be_read(from: &Path, to: &Path) -> io::Result<()> {
     fs::copy(from, to).map(drop).or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })
 }

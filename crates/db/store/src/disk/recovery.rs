@@ -7,8 +7,9 @@ use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use tablestack_engine::{Application, Database};
 use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Mark, Start, Write};
 use tablestack_wire::cluster::{ClusterMap, FolderId, PartitionKind};
@@ -45,6 +46,7 @@ pub struct Verified {
 pub struct ReplicaThreadDisk {
     pub log: Log,
     pub partitions: BTreeMap<PartitionId, Partition>,
+    has_copied_log: AtomicBool,
 }
 
 impl ReplicaThreadDisk {
@@ -82,7 +84,7 @@ impl ReplicaThreadDisk {
             folder.set_aside(&folder.log(replica_thread))?;
             Log::open(folder.log(replica_thread))
         })?;
-        let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new() };
+        let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new(), has_copied_log: false.into() };
         let (mut starts, mut damaged) = (Vec::new(), Vec::new());
         for &id in partitions {
             let is_bulk =
@@ -101,6 +103,22 @@ impl ReplicaThreadDisk {
             disk.log.forget(&damaged)?;
         }
         Ok((disk, starts))
+    }
+
+    /// Answers [`Effect::SetAside`](tablestack_replica::Effect::SetAside).
+    pub fn set_aside(&self, folder: &Folder, id: PartitionId) -> Result<()> {
+        // A second copy would replace the first, and lack the partitions that have been discarded in between.
+        if !self.has_copied_log.swap(true, Ordering::Relaxed) {
+            self.log.while_still(|| folder.copy_aside(self.log.folder()))?;
+        }
+        let files = &self.partitions[&id];
+        let not_receiving = files.receiving.lock();
+        folder.link_aside(&folder.checkpoints(id))?;
+        folder.link_aside(&folder.blob_log(id))?;
+        drop(not_receiving);
+        self.discard(id)?;
+        // The next replica would write to these, and so to the links.
+        files.blob_log.clear(|| Some(()))
     }
 
     /// Answers [`Effect::Discard`](tablestack_replica::Effect::Discard). A crash at any point leaves
@@ -148,7 +166,8 @@ impl ReplicaThreadDisk {
         bulk: Option<Bulk>,
     ) -> Result<Option<Checkpoint>> {
         let open = || Checkpoints::open(folder.checkpoints(id), Database::blank(application));
-        let (checkpoints, loaded) = open().or_else(|error| {
+        let checked = self.check_continuity(id, &folder.checkpoints(id));
+        let (checkpoints, loaded) = checked.and_then(|()| open()).or_else(|error| {
             tolerate(error, &[id], map)?;
             folder.set_aside(&folder.checkpoints(id))?;
             open()
@@ -166,6 +185,18 @@ impl ReplicaThreadDisk {
         };
         self.partitions.insert(id, files);
         Ok(loaded.map(|(mark, database)| Checkpoint { mark, database: Arc::new(database) }))
+    }
+
+    /// A log that begins after its checkpoint shows that the manifest is missing or old. This comes before the checkpoint
+    /// is opened, which deletes the packs that the manifest does not name.
+    fn check_continuity(&self, id: PartitionId, checkpoints: &Path) -> Result<()> {
+        let saved = Checkpoints::index_in(checkpoints)?;
+        match self.log.state(id) {
+            Ok(Some(state)) if state.range().start > saved + 1 => {
+                Err(StoreError::damaged(checkpoints, "its manifest is missing, or older than the log"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Reads a partition's whole log. The blob log is known to be synced only up to its checkpoint, so the small blobs
