@@ -167,6 +167,8 @@ impl Task {
 
     pub(crate) fn note_work(&mut self, Worked { started_at, micros }: Worked) {
         self.waited = Lapse::of(started_at.since(self.leased_at));
+        // A long wait is rounded down. A start that is too early would overlap the slot's last task, so the lease moves.
+        self.leased_at = self.leased_at.max(started_at.before(self.waited.get().unwrap_or_default()));
         self.ran = Lapse::of(Duration::from_micros(micros));
     }
 
@@ -300,6 +302,22 @@ impl Row for Fate {
             (Fate::Done { retries, .. }, 2) => Cell::of(retries),
             (Fate::Pending(pending), 1..) => pending.cell(column - 1),
             _ => Cell::Null,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_is_exact_however_long_after_its_lease() {
+        for waited in [0, 287, 86_400_000_287, 8_640_000_999_999] {
+            let (leased_at, started_at) = (Time(1_000), Time(1_000 + waited));
+            let mut task = Task { leased_at, ..Task::default() };
+            task.note_work(Worked { started_at, micros: 5 });
+            assert_eq!(task.started_at(), Some(started_at));
+            assert!(task.leased_at.since(leased_at) < Duration::from_secs(1));
         }
     }
 }
