@@ -17,7 +17,7 @@ pub use write::WriteOptions;
 
 use crate::{Client, Error, Result};
 use bytes::Bytes;
-use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::{Inode, PartitionId, Path, ids, path};
 
@@ -72,13 +72,46 @@ impl Files<'_> {
         self.within(path::split(path.as_str()).map_or("", |(parent, _)| parent))
     }
 
-    /// The partition that most likely holds this directory's names.
     fn within(self, directory: &str) -> PartitionId {
-        let work: Vec<_> = self.0.map().of_kind(PartitionKind::Work).collect();
-        match directory {
-            "" | "/" => Inode::ROOT.maker(),
-            _ if work.is_empty() => Inode::ROOT.maker(),
-            _ => work[(ids::stable_hash(directory) % work.len() as u64) as usize],
+        partition_for(&self.0.map(), directory)
+    }
+}
+
+/// The partition that most likely holds this directory's names. If that is down, another stands in, which serves unless
+/// the names really are there.
+fn partition_for(map: &ClusterMap, directory: &str) -> PartitionId {
+    let pick = |among: &[PartitionId]| among[(ids::stable_hash(directory) % among.len() as u64) as usize];
+    let work: Vec<_> = map.of_kind(PartitionKind::Work).collect();
+    if work.is_empty() {
+        return Inode::ROOT.maker();
+    }
+    let usual = if matches!(directory, "" | "/") { Inode::ROOT.maker() } else { pick(&work) };
+    let fit = map.fit_for_new_work(PartitionKind::Work);
+    if fit.contains(&usual) { usual } else { pick(&fit) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tablestack_protocol::NodeId;
+    use tablestack_protocol::cluster::{Health, Store};
+
+    #[test]
+    fn calls_keep_off_a_partition_that_is_down_and_otherwise_stay_where_they_were() {
+        let stores = (1..=6).map(|node| Store::new(NodeId(node), &format!("store{node}"), "")).collect();
+        let mut map = ClusterMap::bootstrap(stores, 3, 6, 0);
+        map.stores.values_mut().for_each(|store| store.health = Health::Up);
+        let choices = |map: &ClusterMap| -> Vec<_> {
+            (0..100).map(|number| partition_for(map, &format!("/d{number}"))).collect()
+        };
+        let before = choices(&map);
+        for node in &map.partitions[&before[0]].replicas[..2] {
+            map.stores.get_mut(node).unwrap().health = Health::Silent;
+        }
+        let fit = map.fit_for_new_work(PartitionKind::Work);
+        assert!(!fit.contains(&before[0]));
+        for (before, after) in before.into_iter().zip(choices(&map)) {
+            assert!(fit.contains(&after) && (after == before || !fit.contains(&before)));
         }
     }
 }
