@@ -1,11 +1,11 @@
-# Tasks that waited for a dead partition shut out file commands
+# Waiting tasks shut out file commands
 
-**How it showed.** The script `waiting-tasks-shut-out-file-commands`. 270,000 tasks waited for a file that was down. A healthy partition then refused `fs get` of its own file, also after the job was removed.
+**How it showed.** `waiting-tasks-shut-out-file-commands`: while 270,000 tasks waited for a file that was down, a healthy partition refused every file call.
 
-**Cause.** Tasks and calls shared one count of what is parked, and a call was refused by it even if it would not park.
+**Cause.** Tasks and calls counted against one bound on parked transactions.
 
-**Fix.** Only calls count toward that bound, by their weight, and a lookup is refused only if it has to wait.
+**Fix.** It was mended already: [only the weight of parked calls counts](../../crates/os/files/src/procedures.rs), and tasks have none. Now a stopped job's tasks are [unparked](removed-job-keeps-names-locked.md) too.
 
-**Test.** [`only_so_many_lookups_wait_for_a_silent_partition_and_they_keep_nobody_out()`](../../crates/os/kernel/tests/scenarios/costs.rs). It parks calls; only the script has parked as many tasks.
+**Test.** `outages::waiting_tasks_do_not_count_against_file_commands`.
 
 **Cost.** None.

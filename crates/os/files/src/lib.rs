@@ -44,6 +44,7 @@ impl Service for Files {
             Occasion::Tick => {
                 self.return_idle_loans(txn);
                 self.return_idle_read_locks(txn);
+                self.review_recalls(txn);
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),

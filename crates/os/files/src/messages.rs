@@ -50,6 +50,10 @@ pub enum FileMessage {
     /// Makes an intent an ordinary exclusive loan.
     KeepAsLoan(Key),
 
+    /// Asks whether the receiver is up, before the directory spreads.
+    RollCall(Inode),
+    /// It is.
+    Present(Inode),
     Spread(Inode, Arc<Spread>),
     /// The directory has been deleted: free what it held.
     Purge(Inode),

@@ -152,6 +152,15 @@ impl Namespace<'_> {
         self.0.unpark(txn, parked);
     }
 
+    /// Gives up the search for inputs of each of a job's tasks.
+    pub fn unpark_starts(&mut self, txn: &mut Txn, of: JobId) {
+        let is_start = |purpose: &Purpose| matches!(*purpose, Purpose::Start { job, .. } if job == of);
+        let starts = self.0.parked.iter().filter(|(_, parked)| is_start(&parked.purpose));
+        for timestamp in starts.map(|row| row.0).collect::<Vec<_>>() {
+            self.0.unpark(txn, Some(timestamp));
+        }
+    }
+
     /// A service that parks transactions calls this on each [`Resume`](tablestack_engine::Occasion::Resume).
     pub fn take_woken(&mut self) -> Vec<Woken> {
         std::mem::take(&mut self.0.woken)

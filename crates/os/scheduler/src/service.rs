@@ -72,6 +72,7 @@ impl Service for Scheduler {
             Occasion::Begin => {}
             Occasion::Tick => {
                 self.expire_sessions(cx);
+                self.free_slots_of_stuck_commits(cx.txn);
                 self.review_turns(cx.txn);
                 self.activity.note(cx.txn.now(), self.parts.values());
             }
@@ -200,6 +201,7 @@ impl Handle<Scheduler> for PartOrder {
             PartOrder::Remove(job) => {
                 // Even if the job was never announced here, no late partition message may make a part for it.
                 scheduler.newest_job = scheduler.newest_job.max(job);
+                cx.files.unpark_starts(cx.txn, job);
                 scheduler.unless_freed(job, |part| part.remove(cx.txn));
             }
         }

@@ -4,15 +4,26 @@
 //! their timestamps, and the home's own lock requests rank among them. An older request takes the row from a younger
 //! holder, and a younger request waits. Unlike in the paper, the wounded transaction is not restarted: it has written
 //! nothing yet, so it only gives up that row and asks for it again.
+//!
+//! There is one exception. While a recall waits for a holder that seems down, no writer can have the row anyway. Readers
+//! then *overtake*, and are recalled in their turn once that holder is heard again.
 
 use super::purge::destroy;
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, Key, Lent, Need, TxnTimestamp};
-use tablestack_engine::{OrBroken, Txn};
+use tablestack_engine::{OrBroken, System, Txn};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
 
+const REVIEW_EVERY_TICKS: u64 = 10;
+
 impl Lent {
+    /// Whether a shared row has been recalled from a holder that seems down.
+    fn is_held_up(&self, system: &System) -> bool {
+        let holds_up = |holder: &PartitionId| system.is_stalled(*holder) && !self.overtakers.contains(holder);
+        !self.exclusive && self.recalled.is_some() && self.holders.iter().any(holds_up)
+    }
+
     fn conflicts_with(&self, exclusive: bool) -> bool {
         !self.holders.is_empty() && (self.exclusive || exclusive)
     }
@@ -79,8 +90,45 @@ impl Files {
         }
     }
 
-    /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
     pub(crate) fn settle_lending(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
+        if self.lent.get(key).is_some_and(|lent| !lent.overtakers.is_empty() && !lent.is_held_up(txn))
+            && let Some(lent) = self.lent.get_mut(key)
+        {
+            lent.overtakers.clear();
+            lent.recalled = None;
+        }
+        self.serve_in_order(txn, key, own);
+        self.let_readers_overtake(txn, key);
+    }
+
+    /// Finds the requests that came before their row's recall was seen to be held up.
+    pub(crate) fn review_recalls(&mut self, txn: &Txn) {
+        if txn.is_time_for(REVIEW_EVERY_TICKS)
+            && txn.other_work_partitions().any(|other| txn.is_stalled(other))
+        {
+            let held_up =
+                self.lent.iter().filter(|(_, lent)| !lent.requests.is_empty() && lent.is_held_up(txn));
+            self.unsettled.extend(held_up.map(|(key, _)| key.clone()));
+        }
+    }
+
+    fn let_readers_overtake(&mut self, txn: &mut Txn, key: &Key) {
+        let Some(lent) = self.lent.get(key).filter(|lent| lent.is_held_up(txn)) else { return };
+        let node = self.names.entries().get(key).cloned();
+        let readers = lent.requests.iter().filter(|(_, demand)| !demand.need.is_exclusive(node.is_some()));
+        for reader in readers.map(|&(reader, _)| reader).collect::<Vec<_>>() {
+            let Some(lent) = self.lent.get_mut(key) else { return };
+            lent.requests.retain(|&(asker, _)| asker != reader);
+            lent.holders.push(reader);
+            if !lent.overtakers.contains(&reader) {
+                lent.overtakers.push(reader);
+            }
+            txn.send(reader, &FileMessage::Lend { key: key.clone(), exclusive: false, node: node.clone() });
+        }
+    }
+
+    /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
+    fn serve_in_order(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
         if own.is_some_and(|own| own.need == Need::Write)
             && self.is_read_locked(key.directory, self.names.entries().get(key))
         {

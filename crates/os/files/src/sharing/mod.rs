@@ -49,6 +49,8 @@ impl Handle<Files> for FileMessage {
             FileMessage::Denied(asker) => files.on_denied(asker),
             FileMessage::KeepAsLoan(key) => files.on_keep_as_loan(from, key),
 
+            FileMessage::RollCall(directory) => txn.send(from, &FileMessage::Present(directory)),
+            FileMessage::Present(directory) => files.on_present(txn, from, directory),
             FileMessage::Spread(directory, spread) => files.on_spread(directory, spread),
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),

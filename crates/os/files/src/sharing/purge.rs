@@ -23,6 +23,7 @@ impl Files {
     pub(crate) fn begin_purge(&mut self, txn: &mut Txn, directory: Inode) {
         let here = txn.here();
         self.visits.remove(&directory);
+        self.roll_calls.remove(&directory);
         if let Some(spread) = self.spreads.remove(&directory) {
             for &partition in spread.over.iter().filter(|&&other| directory.maker() == here && other != here)
             {

@@ -38,6 +38,8 @@ impl Files {
         self.give_up_intents(txn, |home| home == other);
         self.drop_read_locks(|home| home == other);
         self.stop_all_looking();
+        // Some answers may never come. A directory that stays busy has another roll call.
+        self.roll_calls = Default::default();
         if Bug::SkipRecount.is_planted() {
             return;
         }

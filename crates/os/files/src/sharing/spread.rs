@@ -4,6 +4,9 @@
 //! No row moves. The names in use stay where they are, listed by hash, and every other name gets its home from its
 //! hash. The partition that made the directory drops requests for names that are no longer its own: news of the spread
 //! is already on the stream to each asker, which then asks again.
+//!
+//! A spread is for good, so it must not include a partition that is down. The maker therefore holds a *roll call* first,
+//! and the directory spreads when all have answered.
 
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, in_directory};
@@ -31,9 +34,26 @@ impl Files {
         let Some(visits) = self.visits.get_mut(&directory) else { return };
         *visits = visits.saturating_add(1);
         let visits = *visits;
-        if visits < Spread::AFTER_VISITS || !visits.is_power_of_two() {
-            return;
+        if visits >= Spread::AFTER_VISITS && visits.is_power_of_two() && !self.roll_calls.contains(&directory)
+        {
+            let others: Vec<_> = txn.other_work_partitions().collect();
+            others.iter().for_each(|&other| txn.send(other, &FileMessage::RollCall(directory)));
+            self.roll_calls.insert(directory, others);
         }
+    }
+
+    /// The answer is late if the directory has been purged, or the roll call was given up in a recount.
+    pub(crate) fn on_present(&mut self, txn: &mut Txn, from: PartitionId, directory: Inode) {
+        let Some(awaited) = self.roll_calls.get_mut(&directory) else { return };
+        awaited.retain(|&other| other != from);
+        if awaited.is_empty() {
+            self.roll_calls.remove(&directory);
+            self.spread_if_worthwhile(txn, directory);
+        }
+    }
+
+    fn spread_if_worthwhile(&mut self, txn: &mut Txn, directory: Inode) {
+        let Some(&visits) = self.visits.get(&directory) else { return };
         let first = Key::first_in(directory);
         let names = in_directory(self.names.entries(), &first).map(|(key, _)| key);
         let names = names.chain(in_directory(&self.lent, &first).map(|(key, _)| key));

@@ -25,6 +25,8 @@ pub struct Lent {
     pub requests: Vec<(PartitionId, Demand)>,
     /// The transaction for which the holders were last recalled.
     pub recalled: Option<TxnTimestamp>,
+    /// The holders that were lent it after that recall, because the recall is held up. They have not been recalled.
+    pub overtakers: SmallVec<[PartitionId; 4]>,
     /// Whether the directory has been deleted, so that whatever comes back is to be destroyed.
     pub purged: bool,
 }

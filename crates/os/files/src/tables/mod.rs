@@ -49,6 +49,9 @@ pub struct Files {
     /// have borrowed in it.
     #[table(name = "directory_visits", key(directory), value(visits))]
     pub visits: Tree<Inode, u32>,
+    /// The directories that are about to spread, with the partitions that have yet to answer their roll call.
+    #[table(name = "roll_calls", key(directory), value(awaited))]
+    pub roll_calls: Tree<Inode, Vec<PartitionId>>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.

@@ -16,6 +16,7 @@ mod late_requests;
 mod lending_ahead;
 mod losses;
 mod opinions;
+mod outages;
 mod priorities;
 mod proofs;
 mod puppet;

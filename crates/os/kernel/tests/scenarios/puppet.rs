@@ -61,7 +61,7 @@ impl Puppet {
             .contains(&lease.lease_id)
     }
 
-    fn exchange(&self, scenario: &mut Scenario, opening: Option<Opening>, reports: Vec<Report>) {
+    pub fn exchange(&self, scenario: &mut Scenario, opening: Option<Opening>, reports: Vec<Report>) {
         let lent = self.slots.into();
         let exchange = Exchange {
             session: session_proof().session,

@@ -27,6 +27,7 @@ impl Scheduler {
         }
         let mut part = self.edit_part(lease.job).or_broken("a part outlives its leases")?;
         part.uncount_lease(lease.slots, lease.is_reserved);
+        part.stuck_commits -= u32::from(lease.is_stuck);
         part.free_if_abandoned(cx.txn);
         Some((lease, part))
     }
@@ -94,6 +95,7 @@ impl Scheduler {
             part.stopped = Some(state);
             part.ready = Tree::default();
         }
+        cx.files.unpark_starts(cx.txn, job);
         for id in self.sessions_where(|session| session.leases.iter().any(|lease| lease.job == job)) {
             self.cancel_leases(cx, id, job);
         }

@@ -74,6 +74,11 @@ impl Scheduler {
             if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
                 break;
             }
+            if self.fetches_enough(job, cx.txn.ticks(), staging_limit) {
+                dispatch.shortage.queues.push(queue);
+                turns.leave_out();
+                continue;
+            }
             let Some(roomiest) = dispatch.pool.iter().position(|offer| offer.capacity >= head.slots) else {
                 dispatch.shortage.queues.push(queue);
                 turns.leave_out();

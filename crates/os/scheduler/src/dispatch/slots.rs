@@ -50,6 +50,9 @@ impl Scheduler {
             self.yield_to_urgent(cx.txn, dispatch, queue.priority());
             if dispatch.pool.is_empty() {
                 break;
+            } else if self.fetches_enough(job, cx.txn.ticks(), staging_limit) {
+                dispatch.shortage.staging = true;
+                turns.leave_out();
             } else if let Some(fullest) = dispatch.pool.iter().rposition(|offer| offer.free >= head.slots) {
                 let chosen = self.choose_offer(job, head.number, fullest);
                 let has_started = self.start_on(cx, dispatch, chosen, job, head);
@@ -66,10 +69,11 @@ impl Scheduler {
             }
         }
         if dispatch.pool.is_empty() {
+            dispatch.shortage.staging = false;
             self.fill_reserves(cx, dispatch, &mut turns);
             dispatch.shortage.queues.extend(turns.into_queues());
         } else {
-            dispatch.shortage.staging = turns.first().is_some();
+            dispatch.shortage.staging |= turns.first().is_some();
         }
     }
 

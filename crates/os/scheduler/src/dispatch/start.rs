@@ -8,6 +8,9 @@ use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, LeaseId, PartitionId, SessionId, TaskNumber, WorkerId};
 
+/// How many tasks of one job may be fetching their inputs, however many slots are free.
+const MAX_FETCHING: u64 = 512;
+
 /// What has come of the search for a task's inputs.
 enum Found {
     Inputs(Inputs),
@@ -39,7 +42,10 @@ impl Scheduler {
         let inputs = match part.find_inputs(cx, None, number)? {
             Found::Inputs(inputs) => inputs,
             found => {
-                self.staging += u32::from(matches!(found, Found::Parked));
+                if matches!(found, Found::Parked) {
+                    part.count_fetch(cx.txn.ticks(), 1);
+                    self.staging += 1;
+                }
                 return None;
             }
         };
@@ -56,6 +62,7 @@ impl Scheduler {
             task: number,
             slots: place.slots,
             is_reserved,
+            is_stuck: false,
             inputs,
             messages,
             finished: None,
@@ -78,14 +85,24 @@ impl Scheduler {
         let Some(mut part) = is_open.then(|| self.edit_part(job)).flatten() else {
             return cx.files.unpark(cx.txn, parked);
         };
+        part.count_fetch(cx.txn.ticks(), -1);
         if parked.is_none() {
             return part.requeue(number);
         }
         match part.find_inputs(cx, parked, number) {
             Some(Found::Inputs(_)) => part.requeue(number),
-            Some(Found::Parked) => self.staging += 1,
+            Some(Found::Parked) => {
+                part.count_fetch(cx.txn.ticks(), 1);
+                self.staging += 1;
+            }
             Some(Found::Refused) | None => {}
         }
+    }
+
+    /// Whether a job has so many tasks fetching their inputs that no more may begin to. They hold no slots, so without
+    /// this its whole backlog would borrow names at once.
+    pub(super) fn fetches_enough(&self, job: JobId, ticks: u64, limit: u64) -> bool {
+        self.parts.get(&job).is_some_and(|part| u64::from(part.fetching(ticks)) >= limit.min(MAX_FETCHING))
     }
 }
 

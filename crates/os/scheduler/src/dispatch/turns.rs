@@ -62,7 +62,8 @@ impl Turns {
         for (&job, part) in scheduler.active.iter().filter_map(|job| Some((job, scheduler.parts.get(job)?))) {
             let next_head =
                 |head: &QueueKey| part.first_ready_from(QueueKey { number: TaskNumber::MAX, ..*head });
-            let Some(&(first, ())) = part.ready.first().filter(|_| !part.growth.held_back) else { continue };
+            let may_start = !part.growth.held_back && !part.has_too_many_stuck();
+            let Some(&(first, ())) = part.ready.first().filter(|_| may_start) else { continue };
             let priority = first.priority;
             let busy_slots = part.busy_slots + part.reserved_slots;
             let last_lease = part.last_lease;

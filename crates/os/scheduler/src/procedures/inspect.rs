@@ -108,6 +108,7 @@ impl Scheduler {
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
+            TaskState::Ready if is_queued() && part.has_too_many_stuck() => Some(Obstacle::Names),
             TaskState::Ready if is_queued() && (task.slots > 1 || self.knows_of_set_aside()) => {
                 Some(Obstacle::Workers)
             }

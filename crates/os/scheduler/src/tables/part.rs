@@ -18,6 +18,10 @@ use tablestack_tables::{Fold, Tables, Tree};
 
 /// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.
 const MAX_FOLDED_TASKS: TaskNumber = 64;
+/// Slots do not bound a job's stuck commits, so this does.
+const MAX_STUCK_COMMITS: u32 = 4096;
+/// If none of a job's parked tasks has got an input for so many ticks, they all seem stuck.
+const FETCH_TICKS: u64 = 30;
 
 /// Each job's part on the partition: its progress, and the slots that it holds.
 #[derive(Clone, Default, Tables)]
@@ -61,6 +65,12 @@ pub struct Part {
     pub leases: u32,
     /// How many of those are reserved.
     pub reservations: u32,
+    /// How many of them are stuck commits, which wait for names and have given up their slots.
+    pub(crate) stuck_commits: u32,
+    /// How many of its tasks are parked for their inputs, not counting those that seem stuck.
+    pub(crate) fetching: u32,
+    /// The tick at which one of its tasks was last parked for its inputs, or got some.
+    pub(crate) fetched_at: u64,
     /// How the job ended, if it was stopped.
     pub stopped: Option<JobState>,
     /// Whether the job has been removed, and its rows are being freed.
@@ -110,6 +120,23 @@ impl Part {
         self.leases -= 1;
         self.reservations -= u32::from(is_reserved);
         *self.slots_mut(is_reserved) -= u64::from(slots);
+    }
+
+    /// Whether it starts no task until some of its commits have ended.
+    pub(crate) fn has_too_many_stuck(&self) -> bool {
+        self.stuck_commits >= MAX_STUCK_COMMITS
+    }
+
+    /// How many of its tasks are fetching their inputs. Those that seem stuck must not hold up the others.
+    pub(crate) fn fetching(&self, ticks: u64) -> u32 {
+        if ticks < self.fetched_at + FETCH_TICKS { self.fetching } else { 0 }
+    }
+
+    /// Notes that a task has been parked for its inputs (1), or has been woken (-1).
+    pub(crate) fn count_fetch(&mut self, ticks: u64, change: i32) {
+        let before = if change > 0 { self.fetching(ticks) } else { self.fetching };
+        self.fetching = before.saturating_add_signed(change);
+        self.fetched_at = ticks;
     }
 
     fn slots_mut(&mut self, is_reserved: bool) -> &mut u64 {

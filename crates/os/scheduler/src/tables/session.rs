@@ -72,6 +72,8 @@ pub struct Lease {
     pub slots: u32,
     /// Whether it holds no slots yet.
     pub is_reserved: bool,
+    /// Whether its commit has waited so long that it has given up its slots.
+    pub is_stuck: bool,
     /// The files that the task's reads named when the lease was granted.
     pub inputs: Inputs,
     /// How many messages it consumes.

@@ -51,7 +51,7 @@ view! {
         attempt: Integer = row.task()?.attempts,
         /// The worker that holds it.
         worker: Text = row.worker,
-        /// The slots that it occupies.
+        /// The slots that it occupies. A commit that waits long for names gives them up.
         slots: Integer = row.lease.slots,
         /// When it got its slots.
         started_at: Timestamp = row.task()?.started_at()?,
