@@ -68,7 +68,9 @@ def test_one_stores_wrong_clock_does_not_outlast_it(cluster):
     cluster.await_health()
     cluster.run("fs", "put", "-", "/file")
     for moment in ["created_at", "now()"]:
-        assert cluster.value(f"select abs(extract(epoch from {moment}) - {int(time.time())}) < 3600 from files")
+        assert cluster.value(
+            f"select abs(extract(epoch from {moment}) - {int(time.time())}) < 3600 from files"
+        )
 
 
 ODD_FILES = ["/d/f", "/d/sub/g", "/d_x/f", "/dax/f", "/d%/f", "/D/f", "/d\\/f", "/top", "/d/f "]

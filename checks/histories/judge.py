@@ -5,6 +5,7 @@ a number. After that, all of them are counters that only rise, and every answer 
 """
 
 import bisect
+import errno
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -16,6 +17,7 @@ from record import NO_ROOM
 ACCOUNTS, OPENING_BALANCE, TOKENS, LEAVES = 6, 100, 4, 4
 REASSIGN_S = 10 + 1  # The promise, and a second for the function's interpreter to start.
 STALL_S = 8
+GIVING_UP = ("Unavailable", "OutcomeUnknown", f"OSError: [Errno {errno.EBUSY}]")
 ROOM_S = 10  # For a store to find that its disk has room again.
 FAILOVER_S = 3  # A query may be lost with the store that it was sent to.
 NEEDED = "submit run results tallies program outputs cancel retry archive archives claims author pair nest traces".split()
@@ -107,7 +109,7 @@ class Judge:
             )
         for op in self.ops:
             if getattr(op, "timeout", None) and op.t1 < math.inf:
-                gave_up = getattr(op, "why", "").startswith(("Unavailable", "OutcomeUnknown"))
+                gave_up = getattr(op, "why", "").startswith(GIVING_UP)
                 self.demand(
                     not gave_up or op.t1 - op.t0 > 0.9 * op.timeout,
                     "patience",

@@ -561,7 +561,7 @@ class Load:
             with files.open("/ledger", "ab") as file:
                 file.write(pack(id, 0) + b"\n")
 
-        self.call("book", action, files, id)
+        self.call("book", action, files, id, refusals=[errno.EBUSY])
 
     def remover(self):
         """One mount removes an empty directory while the other makes a name in it."""
