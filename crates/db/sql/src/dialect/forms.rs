@@ -1,10 +1,12 @@
 //! The calls that are none of our functions, and the type of any call.
 
 use super::functions::CATALOG;
-use super::syntax::MATCHES;
 use super::types::Type;
 use crate::error::Error;
 use datafusion::logical_expr::Operator;
+
+/// The operator that compares a pair of columns in `USING`, of which the first is shown.
+pub const MATCHES: &str = "using";
 
 pub const COMPARISONS: [(&str, Operator); 8] = [
     ("=", Operator::Eq),

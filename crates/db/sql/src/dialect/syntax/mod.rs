@@ -13,7 +13,6 @@ mod scope;
 mod using;
 
 pub use clauses::{EXTRA_KEY, SHARED_MARK};
-pub use scope::MATCHES;
 pub use using::Tables;
 
 use crate::error::{Error, Result};

@@ -1,7 +1,7 @@
 //! Operators, casts, literals, and the functions that have a grammar of their own.
 
 use super::build::{call, give_type, refuse, string};
-use super::scope::MATCHES;
+use crate::dialect::forms::MATCHES;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

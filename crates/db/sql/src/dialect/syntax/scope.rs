@@ -2,12 +2,10 @@
 
 use super::build::{call, quoted, refuse};
 use super::order::folded;
+use crate::dialect::forms::MATCHES;
 use crate::error::{Error, Result};
 use crate::view::PUBLIC;
 use datafusion::sql::sqlparser::ast::*;
-
-/// The operator that compares a pair of columns, of which the first is shown.
-pub const MATCHES: &str = "using";
 
 /// What a `FROM`, or a part of one, offers.
 #[derive(Clone, Default)]

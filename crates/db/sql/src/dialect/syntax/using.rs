@@ -6,7 +6,8 @@
 
 use super::build::{quoted, select_all_from};
 use super::order::folded;
-use super::scope::{self, Column, MATCHES, Scope, Shown, Table};
+use super::scope::{self, Column, Scope, Shown, Table};
+use crate::dialect::forms::MATCHES;
 use crate::dialect::headings::{heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;

@@ -2,9 +2,8 @@
 
 use crate::dialect::calls::{self, Unresolved};
 use crate::dialect::columns::array_of;
-use crate::dialect::forms::{COMPARISONS, forms};
+use crate::dialect::forms::{COMPARISONS, MATCHES, forms};
 use crate::dialect::functions::CATALOG;
-use crate::dialect::syntax::MATCHES;
 use crate::dialect::types::Type;
 use crate::dialect::values::Value;
 use datafusion::arrow::datatypes::Field;

@@ -6,6 +6,7 @@
 
 mod each_row;
 mod references;
+mod steps;
 mod tied;
 
 pub use each_row::Planner;
@@ -15,7 +16,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Aggregate, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Sort, Subquery,
     Window, binary_expr, lit, when,
@@ -23,6 +24,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 use references::{as_outer, is_closed, is_lateral, map_named, named_in};
+use steps::{beside, filtered, subquery_of};
 use tied::{Tied, Total};
 
 /// The first rule of the analyzer. It works from the top down, so no operator that it meets depends on a row.
@@ -270,18 +272,6 @@ fn depends(plan: &LogicalPlan, row: &DFSchema) -> Result<bool> {
     Ok(references::free(plan)?.iter().any(|(column, _)| row.has_column(column)))
 }
 
-fn beside(rows: LogicalPlan, more: impl IntoIterator<Item = Expr>) -> Result<LogicalPlan> {
-    let columns = rows.schema().columns().into_iter().map(Expr::from);
-    LogicalPlanBuilder::from(rows).project(columns.chain(more))?.build()
-}
-
-fn filtered(rows: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
-    match conjunction(conditions) {
-        Some(all) => Filter::try_new(all, rows.into()).map(LogicalPlan::Filter),
-        None => Ok(rows),
-    }
-}
-
 fn not_if(negated: bool, condition: Expr) -> Expr {
     if negated { !condition } else { condition }
 }
@@ -296,14 +286,4 @@ fn is_dependent(expression: &Expr) -> bool {
 
 fn has_dependent(expression: &Expr) -> bool {
     expression.exists(|part| Ok(is_dependent(part))).unwrap_or(true)
-}
-
-fn subquery_of(expression: &Expr) -> Option<&Subquery> {
-    match expression {
-        Expr::ScalarSubquery(subquery)
-        | Expr::Exists(Exists { subquery, .. })
-        | Expr::InSubquery(InSubquery { subquery, .. })
-        | Expr::SetComparison(SetComparison { subquery, .. }) => Some(subquery),
-        _ => None,
-    }
 }

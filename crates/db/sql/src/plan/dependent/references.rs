@@ -1,7 +1,7 @@
 //! References to the row of a query around a subquery. Each means the nearest row that has such a column, and is
 //! *free* in a plan if that row is outside it.
 
-use super::subquery_of;
+use super::steps::subquery_of;
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result, not_impl_err, plan_err};

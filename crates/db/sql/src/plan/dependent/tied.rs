@@ -3,7 +3,7 @@
 //! The subquery's columns get names of their own first, so that none can be taken for another.
 
 use super::references::is_closed;
-use super::{filtered, subquery_of};
+use super::steps::{beside, filtered, subquery_of};
 use crate::dialect::MORE_THAN_ALL_ROWS;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, TableReference};
@@ -102,7 +102,7 @@ impl Total {
         let are_counts: Vec<_> = tied.values.iter().map(is_count).collect();
         let keys: Vec<_> = numbered(keys, "key").collect();
         let named_keys: Vec<_> = (0..keys.len()).map(|at| Column::from_name(format!("key{at}"))).collect();
-        let groups = LogicalPlanBuilder::from(super::beside(tied.rows, keys)?)
+        let groups = LogicalPlanBuilder::from(beside(tied.rows, keys)?)
             .aggregate(named_keys, numbered(tied.values, "total"))?
             .alias(table(name))?
             .build()?;
