@@ -11,3 +11,10 @@ shared `WITH` queries and references through several levels.
 PostgreSQL 15 itself loses a group in `select distinct slots … where slots = 1 group by rollup (slots)`, so it is sent such groupings in a `WITH` query.
 
 **Cost.** See the causes.
+
+**Measured.** Refused, of the script's own queries that PostgreSQL answers: about 20% at `7d4ea00`, 32% (1,061 of 3,279) with only two forms of subquery, and 4% (24 of 604) now.
+The tester as it is here compared 9,080 answers on new seeds, and 271 more queries (2.9%) were refused. One answer differed: a subquery in `HAVING` repeated an expression of a `ROLLUP`.
+There PostgreSQL 15 gives one row, but gives our two when `OFFSET 0` keeps it from rewriting the subquery.
+
+**Open.** The run of 50,000 has not been made: `SQL_SEED=7 SQL_QUERIES=50000 cargo test --workspace --test cluster generated_queries_of_the_views -- --nocapture`.
+About one query in 300 fails with a message of DataFusion's that gives no advice, as a sorted `UNION ALL` does that selects one column twice.
