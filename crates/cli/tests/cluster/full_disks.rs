@@ -12,6 +12,8 @@ use std::process::{Command, Stdio};
 
 const MIB: usize = 1 << 20;
 const RESERVE_MIB: usize = 40;
+/// Whichever store leads the map partition decides this, so all need it.
+const DEAD_SOON: &str = "--dead-after=4";
 const SMALL: [&str; 3] = ["--partitions=1", "--workers=0", ONE_BULK_PARTITION];
 
 /// A store whose folder is a file system in memory, in namespaces of its own.
@@ -42,8 +44,9 @@ impl Cramped {
         cluster.kill(&[&format!("store-{number}")]);
         let (data, config) = (cluster.path("cramped"), cluster.path("store.toml"));
         fs::create_dir(&data).unwrap();
-        let flags =
-            format!("--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN}");
+        let flags = format!(
+            "--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN} {DEAD_SOON}"
+        );
         let script =
             format!("mount -t tmpfs -o size={mib}m none $1 && exec $0 store --data $1 --config $2 {flags}");
         let mut command = in_namespaces(&script);
@@ -81,7 +84,7 @@ fn a_replica_is_not_rebuilt_on_a_store_that_has_no_room_for_it_but_on_one_that_j
     if !can_mount() {
         return;
     }
-    let cluster = Cluster::start(&[&SMALL[..], &["--stores=4", "--dead-after=4", CHECKPOINT_OFTEN]].concat());
+    let cluster = Cluster::start(&[&SMALL[..], &["--stores=4", DEAD_SOON, CHECKPOINT_OFTEN]].concat());
     let voters = holders(&cluster, 2);
     let spare = (1..=4).find(|number| !voters.contains(&format!("store-{number}"))).unwrap();
     let mut cramped = Cramped::replace(&cluster, spare, 70);
@@ -95,8 +98,9 @@ fn a_replica_is_not_rebuilt_on_a_store_that_has_no_room_for_it_but_on_one_that_j
     let address = std::net::TcpListener::bind("127.0.0.3:0").unwrap().local_addr().unwrap().to_string();
     let (config, data) = (cluster.path("store.toml"), cluster.path("roomy"));
     let mut join = cluster.command(&["store", "--config", &config, "--data", &data, "--join", &address]);
-    let _roomy =
-        Background::start(join.args(["--disk-reserve=16M", "--replica-threads=1"]).stderr(Stdio::null()));
+    let _roomy = Background::start(
+        join.args(["--disk-reserve=16M", "--replica-threads=1", DEAD_SOON]).stderr(Stdio::null()),
+    );
     cramped.lives_until("the replica is rebuilt", |_| {
         let holders = holders(&cluster, 2);
         holders.contains(&"store-5".into()) && !holders.contains(&dead)
