@@ -15,7 +15,7 @@ use tablestack_protocol::{Path, Refusal, refusals};
 use tokio::time::{Instant, sleep};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-/// How long a failed read may spend on finding out whether its file has changed or is damaged.
+/// The least time that a failed read has for finding out whether its file has changed or is damaged.
 const INQUIRY: Duration = Duration::from_secs(3);
 /// The pause while the only replica that may have the bytes is away.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
@@ -96,14 +96,11 @@ impl File {
         loop {
             match self.block(block).await {
                 Err(Error::Refused(Refusal::NoBytes)) => {
-                    self.require_unchanged(INQUIRY).await?;
+                    self.require_unchanged(started).await?;
                     return Err(Error::refused(Unreadable::Damaged(self.path.clone())));
                 }
                 Err(Error::ProbablyFreed { .. }) if started.elapsed() < self.client.timeout() => {
-                    self.require_unchanged(
-                        self.client.timeout().saturating_sub(started.elapsed()).max(INQUIRY),
-                    )
-                    .await?;
+                    self.require_unchanged(started).await?;
                     sleep(ASK_AGAIN).await;
                 }
                 outcome => return outcome,
@@ -122,7 +119,8 @@ impl File {
         }
     }
 
-    async fn require_unchanged(&self, patience: Duration) -> Result<()> {
+    async fn require_unchanged(&self, started: Instant) -> Result<()> {
+        let patience = self.client.timeout().saturating_sub(started.elapsed()).max(INQUIRY);
         match self.client.with_timeout(patience).files().stat(&self.path).await {
             Ok(node) if node.content.as_ref() == Some(&self.content) => Ok(()),
             Err(outage) if outage.named::<FileError>().is_none() => Err(outage),

@@ -111,6 +111,29 @@ fn a_file_that_is_deleted_under_a_reader_is_called_so_though_a_store_is_down() {
 }
 
 #[test]
+fn a_read_waits_out_an_outage_of_its_path_to_learn_that_its_file_was_deleted() {
+    let apart = |scenario| Scenario { replicas: 1, bulk_partitions: 1, ..with_tcp(scenario) };
+    tell_with(apart, async |sim, client| {
+        let (client, path) = (client.with_timeout(Duration::from_secs(60)), "/file".parse().unwrap());
+        client.files().write(&path, &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
+        let file = client.files().open(&path).await.unwrap();
+        client.files().delete(&path, false).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+
+        let home = client.map().partitions[&first_of(&client, PartitionKind::Work)].replicas[0];
+        let pairs = links(&processes(sim), &[Endpoint::Store(home)]);
+        let outage = async {
+            sim.world().network.cut(&pairs);
+            sleep(Duration::from_secs(10)).await;
+            sim.world().network.mend(&pairs);
+        };
+        let ((), read) = tokio::join!(biased; outage, file.read(0..5));
+        let error = read.unwrap_err();
+        assert!(error.is(Unreadable::Changed(path)), "{error}");
+    });
+}
+
+#[test]
 fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
     tell(async |sim, client| {
         let _workers = Workers::start(sim);

@@ -31,17 +31,14 @@ pub fn read_around(file: &impl FileExt, mut offset: u64, mut bytes: &mut [u8]) -
 /// Writes bytes that may begin or end within a bad page. The system would have to read the rest of that, so it is filled
 /// with zeros first. Whatever else was on it fails its checksum, as it did before.
 pub fn write_over(file: &impl FileExt, offset: u64, bytes: &[u8]) -> io::Result<()> {
-    let error = match file.write_all_at(bytes, offset) {
-        Err(error) if is_unreadable(&error) => error,
+    match file.write_all_at(bytes, offset) {
+        Err(error) if is_unreadable(&error) => {}
         written => return written,
-    };
+    }
     let (_wiping, zeros) = (WIPING.lock(), vec![0; page_bytes() as usize]);
     let pages = (offset - offset % page_bytes()..offset + bytes.len() as u64).step_by(zeros.len());
-    let mut bad =
-        pages.filter(|&page| file.read_at(&mut [0], page).is_err_and(|it| is_unreadable(&it))).peekable();
-    if bad.peek().is_none() {
-        return Err(error);
-    }
+    // There may be none, if another writer has just been here.
+    let mut bad = pages.filter(|&page| file.read_at(&mut [0], page).is_err_and(|it| is_unreadable(&it)));
     bad.try_for_each(|page| file.write_all_at(&zeros, page))?;
     file.write_all_at(bytes, offset)
 }
@@ -55,12 +52,18 @@ mod tests {
     struct Worn {
         bytes: RefCell<Vec<u8>>,
         is_bad: Cell<bool>,
+        /// Another writer mends the page just after it has given an error.
+        has_rival: bool,
     }
 
     impl Worn {
         fn check(&self, offset: u64, len: usize) -> io::Result<()> {
             let touches = offset < 2 * page_bytes() && offset + len as u64 > page_bytes();
-            if self.is_bad.get() && touches { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+            if touches && self.is_bad.get() {
+                self.is_bad.set(!self.has_rival);
+                return Err(rustix::io::Errno::IO.into());
+            }
+            Ok(())
         }
     }
 
@@ -82,7 +85,7 @@ mod tests {
     #[test]
     fn a_bad_page_reads_as_zeros_and_a_part_of_it_can_be_written() {
         let page = page_bytes() as usize;
-        let file = Worn { bytes: vec![1; 3 * page].into(), is_bad: true.into() };
+        let file = Worn { bytes: vec![1; 3 * page].into(), is_bad: true.into(), has_rival: false };
         let mut read = vec![9; 3 * page];
         read_around(&file, 10, &mut read).unwrap();
         assert!(read == [vec![1; page - 10], vec![0; page], vec![1; page], vec![0; 10]].concat());
@@ -90,5 +93,13 @@ mod tests {
         write_over(&file, page as u64 - 5, &[2; 10]).unwrap();
         file.read_exact_at(&mut read, 0).unwrap();
         assert!(read == [vec![1; page - 5], vec![2; 10], vec![0; page - 5], vec![1; page]].concat());
+    }
+
+    #[test]
+    fn a_write_succeeds_though_another_has_mended_its_bad_page_meanwhile() {
+        let page = page_bytes() as usize;
+        let file = Worn { bytes: vec![1; 3 * page].into(), is_bad: true.into(), has_rival: true };
+        write_over(&file, page as u64, &[2]).unwrap();
+        assert_eq!(file.bytes.borrow()[page..][..2], [2, 1]);
     }
 }
