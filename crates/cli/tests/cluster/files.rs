@@ -1,6 +1,6 @@
 //! The `fs` commands, and the library under them.
 
-use crate::harness::{Cluster, noise};
+use crate::harness::{Cluster, eventually, noise};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use std::fs;
@@ -111,11 +111,15 @@ fn a_spread_directory_is_listed_in_order() {
         (0..tasks).flat_map(|task| (0..files_each).map(move |file| name(task, file).into())).collect();
     expected.sort();
     assert!(expected.len() > 4 * PAGE_ROWS, "some partition has more than a page");
+    let path: Path = "/busy".parse().unwrap();
+    eventually("the directory has spread", || {
+        cluster.with_client(async |client| {
+            let directory = client.files().stat(&path).await?.inode;
+            let page = client.read(directory.maker(), List { directory, after: None, limit: 1 }).await?;
+            Ok(page.spread.is_some())
+        })
+    });
     cluster.with_client(async |client| {
-        let path = "/busy".parse()?;
-        let directory = client.files().stat(&path).await?.inode;
-        let page = client.read(directory.maker(), List { directory, after: None, limit: 1 }).await?;
-        assert!(page.spread.is_some());
         let listed: Vec<_> =
             client.files().list(&path).await?.map_ok(|entry| entry.name).try_collect().await?;
         assert!(listed == expected);

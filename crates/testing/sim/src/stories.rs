@@ -436,6 +436,12 @@ fn of_two_removals_and_a_new_file_exactly_one_wins() {
             if is_spread {
                 let ops = passing_names(path.as_str()).collect();
                 client.call(PartitionId(1 + inode.maker().0 % 3), Transact { ops }).await.unwrap();
+                let is_calling_roll =
+                    || sim.world().work_databases().any(|it| os(it).files.roll_calls.contains(&inode));
+                let called_at = sim.now();
+                while is_calling_roll() && sim.now() - called_at < Duration::from_secs(1) {
+                    sleep(Duration::from_millis(1)).await;
+                }
                 assert!(
                     sim.world().work_databases().any(|database| os(database).files.spreads.contains(&inode))
                 );
