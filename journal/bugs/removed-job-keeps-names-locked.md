@@ -9,5 +9,3 @@
 **Test.** `outages::a_stopped_job_lets_go_of_its_inputs`.
 
 **Cost.** Stopping or removing a job reads the partition's parked transactions.
-
-**Open.** Until its job is cancelled, such a task still keeps the healthy directory from being moved or deleted.

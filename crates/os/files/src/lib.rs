@@ -28,6 +28,8 @@ use tablestack_protocol::files::{List, Transact};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
 
+const REVIEW_STALLS_EVERY_TICKS: u64 = 10;
+
 impl Service for Files {
     const ID: ServiceId = FILES;
     const PROCEDURES: &[Stored<Files>] =
@@ -44,7 +46,12 @@ impl Service for Files {
             Occasion::Tick => {
                 self.return_idle_loans(txn);
                 self.return_idle_read_locks(txn);
-                self.review_recalls(txn);
+                if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS)
+                    && txn.other_work_partitions().any(|it| txn.is_stalled(it))
+                {
+                    self.review_recalls(txn);
+                    self.let_go_while_stalled(txn);
+                }
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),

@@ -15,8 +15,6 @@ use tablestack_engine::{OrBroken, System, Txn};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
 
-const REVIEW_EVERY_TICKS: u64 = 10;
-
 impl Lent {
     /// Whether a shared row has been recalled from a holder that seems down.
     fn is_held_up(&self, system: &System) -> bool {
@@ -103,13 +101,8 @@ impl Files {
 
     /// Finds the requests that came before their row's recall was seen to be held up.
     pub(crate) fn review_recalls(&mut self, txn: &Txn) {
-        if txn.is_time_for(REVIEW_EVERY_TICKS)
-            && txn.other_work_partitions().any(|other| txn.is_stalled(other))
-        {
-            let held_up =
-                self.lent.iter().filter(|(_, lent)| !lent.requests.is_empty() && lent.is_held_up(txn));
-            self.unsettled.extend(held_up.map(|(key, _)| key.clone()));
-        }
+        let held_up = self.lent.iter().filter(|(_, lent)| !lent.requests.is_empty() && lent.is_held_up(txn));
+        self.unsettled.extend(held_up.map(|(key, _)| key.clone()));
     }
 
     fn let_readers_overtake(&mut self, txn: &mut Txn, key: &Key) {

@@ -2,7 +2,8 @@
 //!
 //! A parked transaction has a *lock request* for each row that it missed. The request stays until the transaction ends,
 //! even after the row has arrived, and keeps younger transactions on other partitions from taking the row away.
-//! Planning again only adds requests, so the oldest transaction always ends.
+//! Planning again only adds requests, so the oldest transaction always ends. Only while it waits for a partition that
+//! seems down, and cannot end anyway, does it let go of the rows that have arrived.
 //!
 //! To request a million rows in one entry would stop the partition for seconds. So a plan stops after a bounded number
 //! of misses, and the transaction then *looks ahead*: it borrows the rows for its remaining steps, a stretch at a time,
@@ -133,6 +134,36 @@ impl Files {
             intents.iter_mut().for_each(|intent| release(txn, intent));
             let linger_from = (keys.len() >= LINGERING_FROM_LOCK_REQUESTS).then_some(txn.ticks());
             self.give_up_lock_requests(timestamp, keys, linger_from);
+        }
+    }
+
+    /// Drops the granted lock requests of transactions that wait for a partition that seems down. They keep their
+    /// timestamps, and request again whatever their next plan misses.
+    pub(crate) fn let_go_while_stalled(&mut self, txn: &Txn) {
+        let is_waiting = |key: &Key, timestamp| {
+            self.lock_requests.get(&(key.clone(), timestamp)).is_some_and(|request| request.waiting)
+        };
+        let mut stalled = Vec::new();
+        for &(timestamp, ref parked) in self.parked.iter() {
+            if parked.keys.len() == parked.missing as usize || parked.lasting < parked.keys.len() {
+                continue;
+            }
+            // A lookup's home is not on record. But a home that is up answers at once, and each input has only one.
+            let is_stalled = parked.looking > 0
+                || parked.intents.iter().any(|intent| intent.is_asked() && txn.is_stalled(intent.home))
+                || parked.keys.iter().any(|key| txn.is_stalled(self.home(key)) && is_waiting(key, timestamp));
+            if is_stalled {
+                let (kept, granted): (Vec<_>, Vec<_>) =
+                    parked.keys.iter().cloned().partition(|key| is_waiting(key, timestamp));
+                stalled.push((timestamp, kept, granted));
+            }
+        }
+        for (timestamp, kept, granted) in stalled {
+            if let Some(parked) = self.parked.get_mut(&timestamp) {
+                (parked.lasting, parked.keys) = (kept.len(), kept);
+            }
+            let linger_from = (granted.len() >= LINGERING_FROM_LOCK_REQUESTS).then_some(txn.ticks());
+            self.give_up_lock_requests(timestamp, granted, linger_from);
         }
     }
 

@@ -149,7 +149,7 @@ fn a_stopped_job_lets_go_of_its_inputs() {
     submit(scenario, JOB, 3, &["/up/f", "/down/f"]);
     Puppet::hire(scenario, HERE, 4);
     scenario.drain(UP);
-    pass(scenario, ROOT, 1);
+    pass(scenario, ROOT, 2);
     transact(scenario, ROOT, move_up()).unwrap_err();
     scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
     scenario.drain(UP);
@@ -159,6 +159,30 @@ fn a_stopped_job_lets_go_of_its_inputs() {
     // The late answers find nobody.
     scenario.drain(ALL);
     scenario.databases.iter().for_each(|database| database.check().unwrap());
+}
+
+#[test]
+fn a_task_that_waits_for_a_partition_that_is_down_lets_go_of_its_other_inputs() {
+    let scenario = &mut two_directories();
+    submit(scenario, JOB, 3, &["/up/f", "/down/f"]);
+    let worker = Puppet::hire(scenario, HERE, 4);
+    scenario.drain(UP);
+    pass(scenario, ROOT, 2);
+    transact(scenario, ROOT, move_up()).unwrap_err();
+    scenario.drain(UP);
+    assert_eq!(parked(scenario, ROOT), 1, "the tasks are older");
+    pass(scenario, HERE, 30);
+    scenario.drain(UP);
+    transact(scenario, ROOT, stat("/moved/f")).unwrap();
+
+    // They look again, and do not start with a path that has gone.
+    worker.beat(scenario);
+    scenario.drain(ALL);
+    worker.beat(scenario);
+    assert_eq!((worker.leases(scenario).len(), parked(scenario, HERE)), (0, 0));
+    assert!(
+        (0..3).all(|number| scenario.databases[HERE].os().scheduler.task(JOB, number).unwrap().attempts > 0)
+    );
 }
 
 #[test]
