@@ -49,7 +49,7 @@ impl Handle<Files> for FileMessage {
             FileMessage::Denied(asker) => files.on_denied(asker),
             FileMessage::KeepAsLoan(key) => files.on_keep_as_loan(from, key),
 
-            FileMessage::Spread(directory, spread) => files.on_spread(directory, spread),
+            FileMessage::Spread(directory, spread) => files.on_spread(txn, directory, spread),
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
             FileMessage::Recounted => files.end_recount(txn, from),

@@ -27,6 +27,7 @@ impl Files {
     pub(crate) fn answer_recount(&mut self, txn: &mut Txn, recovered: PartitionId) {
         self.recounting.insert(recovered);
         self.end_recount(txn, recovered);
+        self.repeat_spreads(txn, recovered);
         txn.send(recovered, &FileMessage::Recounted);
     }
 

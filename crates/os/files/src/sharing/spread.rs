@@ -8,6 +8,7 @@
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, in_directory};
 use smol_str::ToSmolStr;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_engine::Txn;
 use tablestack_protocol::cluster::PartitionKind;
@@ -34,13 +35,37 @@ impl Files {
         if visits < Spread::AFTER_VISITS || !visits.is_power_of_two() {
             return;
         }
+        let limit = MAX_STAYING.min(2 * visits as usize);
+        let staying = self.hashes_in_use(directory, limit + 1);
+        if staying.len() <= limit {
+            self.spread(txn, directory, staying);
+        }
+    }
+
+    fn hashes_in_use(&self, directory: Inode, limit: usize) -> Vec<u32> {
         let first = Key::first_in(directory);
         let names = in_directory(self.names.entries(), &first).map(|(key, _)| key);
         let names = names.chain(in_directory(&self.lent, &first).map(|(key, _)| key));
-        let limit = MAX_STAYING.min(2 * visits as usize);
-        let staying: Vec<u32> = names.take(limit + 1).map(|key| stable_hash(&key.name) as u32).collect();
-        if staying.len() <= limit {
-            self.spread(txn, directory, staying);
+        names.take(limit).map(|key| stable_hash(&key.name) as u32).collect()
+    }
+
+    /// The other partition has had an unsafe recovery, and may have forgotten that a directory of either has spread.
+    pub(crate) fn repeat_spreads(&self, txn: &mut Txn, recovered: PartitionId) {
+        for (directory, spread) in self.spreads.iter() {
+            if [txn.here(), recovered].contains(&directory.maker()) {
+                txn.send(recovered, &FileMessage::Spread(*directory, spread.clone()));
+            }
+        }
+    }
+
+    /// Another partition knows that a directory which was made here has spread. If that is forgotten here, the directory
+    /// spreads again, and the names that are here now stay too.
+    fn recall_spread(&mut self, txn: &mut Txn, directory: Inode, spread: &Spread) {
+        if !self.spreads.contains(&directory) {
+            let in_use = self.hashes_in_use(directory, usize::MAX);
+            let staying: BTreeSet<u32> = spread.staying.iter().copied().chain(in_use).collect();
+            self.spread(txn, directory, Vec::from_iter(staying));
+            self.touch_lock_requests_in(directory);
         }
     }
 
@@ -73,7 +98,10 @@ impl Files {
         true
     }
 
-    pub(crate) fn on_spread(&mut self, directory: Inode, spread: Arc<Spread>) {
+    pub(crate) fn on_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
+        if directory.maker() == txn.here() {
+            return self.recall_spread(txn, directory, &spread);
+        }
         let misdirected = in_directory(self.names.loans(), &Key::first_in(directory))
             .filter(|(key, loan)| loan.held().is_none() && loan.lender != spread.home(directory, &key.name));
         for key in misdirected.map(|(key, _)| key.clone()).collect::<Vec<_>>() {

@@ -5,7 +5,7 @@ use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{BeginUpload, NewContent, PutBlock};
-use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::files::{FileOp, Spread, Transact};
 use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
@@ -254,5 +254,28 @@ fn idle_partitions_notice_if_only_some_of_them_are_restored() {
         ALL.into_iter().for_each(|at| scenario.recover(at, scenario.databases[at].clone(), 1));
         assert_eq!(scenario.out_of_step(), []);
         scenario.transact(OTHER, [write("/new", SMALL)], &ALL);
+    }
+}
+
+#[test]
+fn a_spread_of_the_root_that_a_partition_has_lost_still_leaves_each_name_one_home() {
+    for recovered in [HOME, THIRD] {
+        let mut scenario = Scenario::with_bulk();
+        let earlier = scenario.databases[recovered].clone();
+        let make = |name: &str| write(&format!("/{name}"), NewContent::Empty);
+        let crowd = Vec::from_iter((0..Spread::AFTER_VISITS).map(|number| make(&number.to_string())));
+        scenario.transact(OTHER, crowd, &ALL);
+        assert!(!scenario.databases[recovered].os().files.spreads.is_empty());
+        scenario.recover(recovered, earlier, 1);
+
+        let names = |stem| (0..12).map(move |number| format!("{stem}{number}"));
+        let _ = scenario.call(recovered, Transact { ops: names("early").map(|name| make(&name)).collect() });
+        scenario.drain(&ALL);
+        for at in [HOME, OTHER, THIRD] {
+            names("early").chain(names("late")).for_each(|name| scenario.transact(at, [make(&name)], &ALL));
+        }
+        let rows = scenario.databases.iter().flat_map(|database| database.os().files.names.entries().iter());
+        assert_eq!(rows.filter(|(key, _)| key.name.starts_with(['e', 'l'])).count(), 24);
+        scenario.databases.iter().for_each(|database| database.check().unwrap());
     }
 }
