@@ -1,5 +1,7 @@
 # Stores believe no client's stamp
 
+Saves are now [in order also while partition 0 does not answer](bugs/snapshot-of-two-programs-out-of-order.md).
+
 **Problem.** [The cut](snapshots.md) is consistent because every frame carries its sender's epoch, clients' frames too. That was wrong in two ways.
 It was too trusting: one read stamped with the last epoch ended all queries for good, and a stamp could move the clock. And it was too little:
 the epoch travelled only with a connection, so 22 of 1,029 snapshots had a message without the file that the same thread had saved before it.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use std::marker::PhantomData;
 use std::time::Duration;
 use tablestack_wire::builtin::AwaitAnswer;
+use tablestack_wire::cluster::AnnounceUnsureSave;
 use tablestack_wire::cost::Class;
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::{Call, CallId, Invocation, Read};
@@ -99,7 +100,7 @@ impl Driver {
         envelope: Envelope,
     ) -> Result<Bytes> {
         if class != Class::Lookup && partition != PartitionId::MAP {
-            catch_up_with_epoch(self).await;
+            self.keep_order(partition).await?;
         }
         let mut errand = Errand::new(self, partition).of_class(class);
         loop {
@@ -118,6 +119,23 @@ impl Driver {
                 answer => return answer,
             }
         }
+    }
+
+    /// Makes sure that no global snapshot has what this client saves next on `partition`, unless it also has all that
+    /// anybody has saved by now. Calls that have an id do this by themselves.
+    pub async fn keep_order(&self, partition: PartitionId) -> Result<()> {
+        let mut errand = Errand::new(self, partition);
+        while !catch_up_with_epoch(self).await {
+            let announce = Envelope::default().around(partition, Invocation::new(None, &AnnounceUnsureSave));
+            if codec::decode(&errand.run(announce).await.map_err(Error::harmless)?)? {
+                break;
+            }
+            errand
+                .pause("queries hold it back, and partition 0 does not answer")
+                .await
+                .map_err(Error::harmless)?;
+        }
+        Ok(())
     }
 
     async fn await_answer(&self, partition: PartitionId, id: CallId) -> Result<Bytes> {

@@ -5,8 +5,9 @@
 //! the second write either. So before a client saves anything, it asks the map partition for the current epoch.
 //! Calls that wait together share one question.
 //!
-//! No partition may depend on another, so a client does not wait for a map partition that is away. It goes on
-//! with the newest epoch that its own process has heard of.
+//! No partition may depend on another, so a client does not wait for a map partition that is away. It makes an *unsure
+//! save* instead, which it first [announces](tablestack_wire::cluster::AnnounceUnsureSave) to the partition. A query uses a
+//! partition's snapshot only if that has no more such saves than the query knew of before it opened its epoch.
 
 use crate::error::Result;
 use crate::task::Owned;
@@ -35,10 +36,14 @@ enum Last {
 
 impl Questions {
     /// Has the client learn of every epoch that was opened before this was called. `ask` asks the map partition once,
-    /// and `watch` keeps asking.
-    pub async fn catch_up(&self, ask: impl Future<Output = Result<()>>, watch: impl FnOnce() -> Owned) {
+    /// and `watch` keeps asking. Returns false if the map partition is away.
+    pub async fn catch_up(
+        &self,
+        ask: impl Future<Output = Result<()>>,
+        watch: impl FnOnce() -> Owned,
+    ) -> bool {
         if Bug::SaveWithoutEpoch.is_planted() {
-            return;
+            return true;
         }
         let arrived = Instant::now();
         let mut last = self.0.lock().await;
@@ -47,15 +52,15 @@ impl Questions {
             Last::Answered { asked_at } => *asked_at > arrived,
             Last::Away(watch) => watch.now_or_never().is_none(),
         };
-        if is_needless {
-            return;
+        if !is_needless {
+            // A watch that has ended must not be polled again, even if this call is dropped.
+            *last = Last::None;
+            let asked_at = Instant::now();
+            *last = match timeout(PATIENCE, ask).await {
+                Ok(Ok(())) => Last::Answered { asked_at },
+                Ok(Err(_)) | Err(_) => Last::Away(watch()),
+            };
         }
-        // A watch that has ended must not be polled again, even if this call is dropped.
-        *last = Last::None;
-        let asked_at = Instant::now();
-        *last = match timeout(PATIENCE, ask).await {
-            Ok(Ok(())) => Last::Answered { asked_at },
-            Ok(Err(_)) | Err(_) => Last::Away(watch()),
-        };
+        matches!(*last, Last::Answered { .. })
     }
 }

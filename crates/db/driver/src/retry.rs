@@ -257,9 +257,9 @@ impl<'a> Errand<'a> {
     }
 }
 
-/// Has the driver learn of [every epoch](epoch) that has been opened. The future is boxed because it makes a request and
+/// Has the driver learn of [every epoch](epoch) that has been opened, and says whether it has. The future is boxed because it makes a request and
 /// is also awaited inside one, so its type would contain itself.
-pub(crate) fn catch_up_with_epoch(driver: &Driver) -> BoxFuture<'_, ()> {
+pub(crate) fn catch_up_with_epoch(driver: &Driver) -> BoxFuture<'_, bool> {
     let watch = || Owned::spawn(await_map_partition(driver.sibling()));
     Box::pin(driver.epoch_questions().catch_up(ask_for_epoch(driver), watch))
 }

@@ -27,6 +27,10 @@ pub struct System {
     pub(crate) all_ticks: u64,
     /// How often a procedure has found an invariant broken. Any such case is a bug.
     pub(crate) broken_invariants: u64,
+    /// How many saves were announced by clients that could not ask partition 0 for the epoch.
+    pub unsure_saves: u64,
+    /// The tick until which more of those are held back.
+    pub(crate) unsure_saves_held_until: u64,
     #[tables]
     pub(crate) dedup: Dedup,
     #[tables]

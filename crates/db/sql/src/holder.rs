@@ -48,9 +48,7 @@ type Holding = Option<Arc<dyn Send + Sync>>;
 enum Begun {
     /// Its output is the reply.
     Work(BoxStream<'static, Result<Bytes>>),
-    /// Only to say so, which does not wait for a thread of queries.
-    Done,
-    /// Only to send this answer, likewise.
+    /// Only to send this answer, which does not wait for a thread of queries.
     Answer(Bytes),
     /// Nothing, since it has no reply.
     Silent,
@@ -95,7 +93,6 @@ impl Holder {
                 Ok(Begun::Work(work)) => {
                     timeout(self.patience, self.relay(work, &mut connection.writer)).await
                 }
-                Ok(Begun::Done) => Ok(connection.writer.send(&Reply::Done).await),
                 Ok(Begun::Answer(data)) => {
                     connection.writer.send(&Reply::Data(data)).await?;
                     Ok(connection.writer.send(&Reply::Done).await)
@@ -136,8 +133,10 @@ impl Holder {
                 return Ok(Begun::Silent);
             }
             Request::Hold { epoch, partition } => {
-                *holding = Some(self.hold(epoch, partition, snapshots).await?);
-                return Ok(Begun::Done);
+                let snapshot = self.hold(epoch, partition, snapshots).await?;
+                let answer = codec::encode(&snapshot.unsure_saves);
+                *holding = Some(snapshot);
+                return Ok(Begun::Answer(answer));
             }
             Request::Ask { epoch, partition, question } => {
                 self.answer(question, self.held(epoch, partition)?)

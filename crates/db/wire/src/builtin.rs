@@ -1,6 +1,6 @@
 //! The database's own procedures, which every application has.
 
-use crate::cluster::{ClusterMap, GetEpoch, GetMap, OpenEpoch};
+use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
 use crate::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
 use crate::cost::{Class, Tally};
 use crate::membership::TendMap;
@@ -30,6 +30,8 @@ procedures! {
     8: GetMap -> ClusterMap, needs Read to "read the map";
     9: GetEpoch -> Epoch, needs Read to "read the epoch";
     10: LocateBlocks -> Vec<(u64, Extent)>, needs Read to "read data";
+    11: AnnounceUnsureSave -> bool, needs Write to "save anything";
+    12: HoldUnsureSaves -> u64, needs Replicate to "act as a store";
 }
 
 macro_rules! vital_and_idempotent {
@@ -43,7 +45,7 @@ macro_rules! vital_and_idempotent {
         }
     )*};
 }
-vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch);
+vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch, AnnounceUnsureSave, HoldUnsureSaves);
 
 impl Call for BeginUpload {
     const IDEMPOTENT: bool = true;

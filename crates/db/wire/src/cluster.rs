@@ -299,6 +299,15 @@ pub struct OpenEpoch;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetEpoch;
 
+/// Counts an *unsure save*: the caller is about to save something here, and could not [get the epoch](GetEpoch) first. No
+/// snapshot is then used whose epoch may have been opened before. The answer is false if such saves are held back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceUnsureSave;
+
+/// Holds unsure saves back for a moment, so that a query can take a snapshot. The answer is how many there have been.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldUnsureSaves;
+
 /// What one store believes right now. It answers without a majority, so all of it may be stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreStatus {

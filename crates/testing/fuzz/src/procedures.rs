@@ -6,7 +6,7 @@ use tablestack_engine::Listed;
 use tablestack_kernel::OS;
 use tablestack_protocol::admin::{Abandon, AddStore, Revoke, SetStoreState};
 use tablestack_protocol::builtin::AwaitAnswer;
-use tablestack_protocol::cluster::{GetEpoch, GetMap, OpenEpoch};
+use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
 use tablestack_protocol::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{List, Transact};
@@ -55,7 +55,8 @@ macro_rules! any_of {
 any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
-    Abandon, TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw
+    Abandon, TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
+    HoldUnsureSaves
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

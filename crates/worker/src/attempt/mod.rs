@@ -172,6 +172,11 @@ impl Attempt {
         self.workshop.watchdogs.release(self.session_proof.session, self.assignment.lease_id);
     }
 
+    /// A program may have heard, by ways of its own, of what others have saved. No snapshot may have its result without that.
+    pub async fn keep_order(&self) {
+        while self.client().keep_order(self.partition).await.is_err_and(|error| error.is_unavailable()) {}
+    }
+
     pub fn programs(&self) -> Programs {
         let (workshop, session) = (self.workshop.clone(), self.session_proof.session);
         Programs { workshop, session, lease_id: self.assignment.lease_id }

@@ -19,8 +19,16 @@ pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
     match mem::take(&mut attempt.assignment.work).decode() {
         Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
         Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
-        Ok(Work::Exec(program)) => Box::pin(exec::run(attempt, *program)).await,
-        Ok(Work::Python { call }) => Box::pin(python::run(attempt, call)).await,
+        Ok(Work::Exec(program)) => {
+            let outcome = Box::pin(exec::run(attempt, *program)).await;
+            Box::pin(attempt.keep_order()).await;
+            outcome
+        }
+        Ok(Work::Python { call }) => {
+            let outcome = Box::pin(python::run(attempt, call)).await;
+            Box::pin(attempt.keep_order()).await;
+            outcome
+        }
         Err(error) => {
             Err(AttemptError::Failed(format!("this worker does not know that kind of task ({error})")))
         }

@@ -7,7 +7,9 @@ use crate::dedup::MARK_EVERY_TICKS;
 use crate::txn::SystemMessage;
 use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
 use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
-use tablestack_wire::cluster::{ClusterMap, GetEpoch, GetMap, OpenEpoch, PartitionKind};
+use tablestack_wire::cluster::{
+    AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
+};
 use tablestack_wire::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
@@ -15,6 +17,9 @@ use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::streams::{Deliver, Trim};
 use tablestack_wire::{Epoch, Refusal, Time, ensure};
+
+/// Long enough for a query to open an epoch, and for the partition to hear of it.
+const HOLD_TICKS: u64 = 10;
 
 pub(crate) struct Builtin;
 
@@ -25,6 +30,8 @@ impl Service for Builtin {
         Stored::internal::<Trim>(),
         Stored::internal::<TendMap>(),
         Stored::call::<OpenEpoch>(),
+        Stored::call::<AnnounceUnsureSave>(),
+        Stored::call::<HoldUnsureSaves>(),
         Stored::call::<BeginUpload>(),
         Stored::call::<TouchUploads>(),
         Stored::call::<PutBlock>(),
@@ -140,6 +147,21 @@ impl Run<Builtin> for OpenEpoch {
         let epoch = &mut txn.system.header.stamp.epoch;
         epoch.0 = epoch.0.saturating_add(1);
         Ok(*epoch)
+    }
+}
+
+impl Run<Builtin> for AnnounceUnsureSave {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<bool, Refusal> {
+        let may_save = txn.ticks() >= txn.unsure_saves_held_until;
+        txn.system.unsure_saves += u64::from(may_save);
+        Ok(may_save)
+    }
+}
+
+impl Run<Builtin> for HoldUnsureSaves {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
+        txn.system.unsure_saves_held_until = txn.ticks() + HOLD_TICKS;
+        Ok(txn.unsure_saves)
     }
 }
 

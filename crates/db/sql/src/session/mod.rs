@@ -175,11 +175,17 @@ impl Session {
 
     /// Takes the transaction's snapshot, unless it has one. Nothing that the client does after this may be in it.
     async fn begin_reading(&mut self) {
-        if let Transaction::Begun = self.transaction {
+        if !matches!(self.transaction, Transaction::Begun) {
+            return;
+        }
+        for _ in 0..=RESTARTS {
             let snapshot = GlobalSnapshot::new(self.cluster.clone(), self.settings.isolation);
             let until = Instant::now() + self.cluster.limits.timeout;
             self.transaction = Transaction::Reading { snapshot: snapshot.clone(), until };
             snapshot.await_everything().await;
+            if !snapshot.is_lost() {
+                return;
+            }
         }
     }
 

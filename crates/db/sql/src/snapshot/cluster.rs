@@ -6,12 +6,13 @@ use super::request::Request;
 use crate::error::{Error, Result};
 use crate::limits::Limits;
 use crate::sync::lock;
+use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 use tablestack_driver::{Driver, Options};
 use tablestack_net::{Access, AccessError, Connector};
-use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves};
 use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, Time, codec};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +34,8 @@ pub struct Cluster {
     pub(super) peers: Arc<Peers>,
     driver: OnceCell<Driver>,
     leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
+    /// How many unsure saves each partition is known to have had.
+    unsure_saves: Mutex<BTreeMap<PartitionId, u64>>,
 }
 
 /// An epoch, and the lines that keep it open and hold its snapshots until this is dropped.
@@ -40,6 +43,8 @@ pub(super) struct Cut {
     pub epoch: Epoch,
     /// It was read as the epoch was opened.
     pub map: Arc<ClusterMap>,
+    /// The unsure saves that were known before it was opened. A snapshot that has more may lack their causes.
+    unsure_saves: BTreeMap<PartitionId, u64>,
     cluster: Arc<Cluster>,
     holding: Mutex<Vec<Line>>,
 }
@@ -61,6 +66,7 @@ impl Cluster {
             limits,
             driver: OnceCell::new(),
             leaders: Mutex::default(),
+            unsure_saves: Mutex::default(),
         })
     }
 
@@ -87,10 +93,17 @@ impl Cluster {
     /// An epoch that is opened after this is called.
     pub(super) async fn next_cut(self: Arc<Self>) -> Result<Arc<Cut>> {
         let lost = |broken: Broken| broken.losing(PartitionId::MAP);
+        let unsure_saves = lock(&self.unsure_saves).clone();
         let mut line = self.peers.send(self.home, &Request::Open).await.map_err(lost)?;
         let (epoch, map) = codec::decode(&line.answer().await.map_err(lost)?).map_err(Error::execution)?;
         self.peers.dialer.learn(&map);
-        Ok(Arc::new(Cut { epoch, map: Arc::new(map), cluster: self, holding: Mutex::new(vec![line]) }))
+        Ok(Arc::new(Cut {
+            epoch,
+            map: Arc::new(map),
+            unsure_saves,
+            cluster: self,
+            holding: Mutex::new(vec![line]),
+        }))
     }
 }
 
@@ -109,7 +122,7 @@ impl Cut {
             for &store in &replicas {
                 let silent = |_| Err(self.cluster.peers.broken(store, "it does not answer"));
                 match timeout(HOLD_WITHIN, self.hold_on(store, partition)).await.unwrap_or_else(silent) {
-                    Ok(()) => return Ok(store),
+                    Ok(answer) => return self.require_order(partition, &answer).await.map(|()| store),
                     Err(lost @ Broken::Refused(Refusal::NoSnapshot)) => {
                         lock(&self.cluster.leaders).insert(partition, store);
                         return Err(lost.losing(partition));
@@ -127,19 +140,36 @@ impl Cut {
         Err(unavailable(cause))
     }
 
-    async fn hold_on(&self, store: NodeId, partition: PartitionId) -> Result<(), Broken> {
+    /// Refuses a snapshot that has a new [unsure save](tablestack_wire::cluster::AnnounceUnsureSave), and sees to it that
+    /// the next will have none.
+    async fn require_order(&self, partition: PartitionId, answer: &[u8]) -> Result<()> {
+        let seen: u64 = codec::decode(answer).map_err(Error::execution)?;
+        if seen == self.unsure_saves.get(&partition).copied().unwrap_or(0) {
+            return Ok(());
+        }
+        let hold = async { self.cluster.driver().await.ok()?.call(partition, HoldUnsureSaves).await.ok() };
+        let latest = timeout(HOLD_WITHIN, hold).await.ok().flatten().unwrap_or(seen);
+        lock(&self.cluster.unsure_saves).insert(partition, latest);
+        Err(Error::SnapshotLost {
+            partition,
+            cause: "a client saved there without hearing partition 0".into(),
+        })
+    }
+
+    async fn hold_on(&self, store: NodeId, partition: PartitionId) -> Result<Bytes, Broken> {
         let mut line =
             self.cluster.peers.send(store, &Request::Hold { epoch: self.epoch, partition }).await?;
-        match line.next().await {
-            Ok(_) => lock(&self.holding).push(line),
+        let answer = match line.answer().await {
+            Ok(answer) => answer,
             Err(refused @ Broken::Refused(_)) => {
                 line.park();
                 return Err(refused);
             }
             Err(broken) => return Err(broken),
-        }
+        };
+        lock(&self.holding).push(line);
         lock(&self.cluster.leaders).insert(partition, store);
-        Ok(())
+        Ok(answer)
     }
 }
 

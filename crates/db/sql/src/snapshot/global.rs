@@ -75,6 +75,11 @@ impl GlobalSnapshot {
         }
     }
 
+    /// Whether some partition's snapshot is known to be lost, so that a new global snapshot would do better.
+    pub fn is_lost(&self) -> bool {
+        lock(&self.holds).values().any(|hold| matches!(hold.peek(), Some(Err(Error::SnapshotLost { .. }))))
+    }
+
     async fn hold_all(self: Arc<Self>) {
         let partitions: Vec<_> =
             self.map().await.iter().flat_map(|map| map.partitions.keys().copied()).collect();

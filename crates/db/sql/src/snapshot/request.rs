@@ -11,7 +11,7 @@ use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
 pub enum Request {
     /// Is answered with a new epoch and the map, and keeps that epoch open until this line's next request.
     Open,
-    /// Keeps the snapshot until this line's next request.
+    /// Keeps the snapshot until this line's next request, and is answered with its count of unsure saves.
     Hold {
         epoch: Epoch,
         partition: PartitionId,
