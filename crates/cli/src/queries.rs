@@ -78,6 +78,10 @@ impl tablestack_sql::Snapshots for StoreSnapshots {
         self.0.release(epoch);
     }
 
+    fn memory(&self) -> (u64, u64) {
+        self.0.memory()
+    }
+
     fn now(&self) -> Time {
         self.0.now()
     }

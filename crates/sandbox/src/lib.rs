@@ -12,12 +12,15 @@
 //! - `timer` tells the keeper when the lease may have ended.
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped.
-//! - `remains` finds and removes what a program has left behind.
+//! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
+//! - `secrets` finds the files that programs must not read.
 
 mod keeper;
+mod litter;
 mod pool;
 mod reaper;
 mod remains;
+mod secrets;
 mod talk;
 mod timer;
 

@@ -11,7 +11,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _native
-from .errors import Unavailable
+from .errors import Error, Unavailable
 from .job import Job
 from .mail import Mailbox
 
@@ -31,6 +31,21 @@ def find_access_file(given: str | os.PathLike[str] | None) -> Path:
     return default
 
 
+class _FailsAtExit:
+    """Python only prints an exception at exit. But if it cannot flush a standard stream then, it exits with 120."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream = stream
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    def flush(self) -> None:
+        self._stream.flush()
+        if sys.is_finalizing():
+            raise Error("some tasks were not saved")
+
+
 class Client:
     """Connects to the cluster of an access file: this one, `$TABLESTACK_CLUSTER`, or that of `tablestack up`.
 
@@ -48,15 +63,15 @@ class Client:
     def executor(self, name: str | None = None) -> Job:
         """Begins a job. With a name, it outlives this program, and keeps its results until it is removed."""
         job = self._connection.begin(f"python-{os.urandom(6).hex()}" if name is None else name)
-        return Job(job, owners=self._jobs, is_named=name is not None)
+        return Job(job, self._jobs, is_ours=True, is_named=name is not None)
 
     def attach(self, name: str) -> Job:
         """A job that exists, whoever began it."""
-        return Job(self._connection.attach(name))
+        return Job(self._connection.attach(name), self._jobs)
 
     def submit_file(self, file: str | os.PathLike[str], name: str) -> Job:
         """Submits a job file, and returns once it is saved."""
-        return Job(self._connection.submit_file(name, file))
+        return Job(self._connection.submit_file(name, file), self._jobs)
 
     def mailbox(self, name: str) -> Mailbox:
         return Mailbox(name, self._connection.mailbox(name))
@@ -75,7 +90,10 @@ class Client:
         return to_arrow(self._connection.query(sql))
 
     def close(self) -> None:
-        """Waits for the jobs that it began without a name. Those with one are closed, and run on."""
+        """Waits for the jobs that it began without a name. Those with one are closed, and run on.
+
+        It raises if a task that was submitted through it has not been saved.
+        """
         self._close(is_interrupted=False)
 
     def __enter__(self: Self) -> Self:
@@ -87,17 +105,29 @@ class Client:
         self._close(isinstance(error, KeyboardInterrupt))
 
     def _close_at_exit(self) -> None:
-        if os.getpid() == self._process:
+        if os.getpid() != self._process:
+            return
+        jobs = list(self._jobs)
+        try:
             self._close(isinstance(getattr(sys, "last_value", None), KeyboardInterrupt))
+        except Error:
+            if any(job._may_lack_tasks for job in jobs):
+                sys.stderr = _FailsAtExit(sys.stderr)
+            raise
 
     def _close(self, is_interrupted: bool) -> None:
         atexit.unregister(self._close_at_exit)
-        jobs = list(self._jobs)
+        jobs, errors = list(self._jobs), []
         try:
             for job in jobs:
-                job._leave(is_interrupted)
+                try:
+                    job._leave(is_interrupted)
+                except Error as error:
+                    errors.append(error)
         except KeyboardInterrupt:
             if not is_interrupted:
                 for job in jobs:
                     job._leave(is_interrupted=True)
             raise
+        if errors:
+            raise errors[0]

@@ -5,13 +5,13 @@
 //! store spends on connections is counted by credential, so one that is abused crowds out no other.
 
 use crate::Access;
-use crate::descriptors::share_of_files;
+use crate::descriptors::Share;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_wire::Refusal;
 use tablestack_wire::limits::{
-    MAX_ARGUMENT_BYTES, MAX_FRAME_BYTES, MAX_OBSERVER_TUNNELS, MAX_REQUEST_BYTES, MAX_SUBMITTER_TUNNELS,
-    MAX_TUNNELS,
+    MAX_ARGUMENT_BYTES, MAX_FETCH_BYTES, MAX_FRAME_BYTES, MAX_OBSERVER_TUNNELS, MAX_REQUEST_BYTES,
+    MAX_SUBMITTER_TUNNELS, MAX_TUNNELS,
 };
 use tablestack_wire::roles::{Credential, Role};
 use tokio::sync::{Semaphore, oneshot};
@@ -31,6 +31,16 @@ struct State {
     revoked: BTreeSet<Credential>,
     holders: BTreeMap<Credential, Holder>,
     passes_given: u64,
+    /// How many passes of other roles than a store's have not been dropped.
+    clients: usize,
+    /// The files that queries have, which count among those.
+    query_files: usize,
+}
+
+/// Files that queries have open on this store, until this is dropped.
+pub struct QueryFiles {
+    count: usize,
+    gate: Gate,
 }
 
 struct Holder {
@@ -51,6 +61,8 @@ pub struct Allowance {
     /// The bytes of large answers that may be unread, on all its connections together. Thousands of honest workers can
     /// be far behind at once, so theirs are bounded only for each connection.
     pub unread_bytes: Option<usize>,
+    /// The bytes that are being read from the blob logs at once, on all its connections together.
+    pub fetching_bytes: usize,
 }
 
 /// What is left of a credential's [`Allowance`] of bytes. Clones share it.
@@ -58,6 +70,7 @@ pub struct Allowance {
 pub struct Budget {
     pub arriving: Arc<Semaphore>,
     pub unread: Option<Arc<Semaphore>>,
+    pub fetching: Arc<Semaphore>,
 }
 
 /// One connection's permission to be served.
@@ -72,10 +85,10 @@ pub struct Pass {
 impl Allowance {
     pub fn of(role: Role) -> Allowance {
         let (connections, frame_bytes) = match role {
-            Role::Observer => (256, MAX_ARGUMENT_BYTES),
-            Role::Submitter => (share_of_files(4, 4096), MAX_REQUEST_BYTES),
+            Role::Observer => (Share::OBSERVER.at_most(256), MAX_ARGUMENT_BYTES),
+            Role::Submitter => (Share::SUBMITTER.at_most(4096), MAX_REQUEST_BYTES),
             // A whole cluster's workers may share one credential.
-            Role::Worker | Role::Admin => (share_of_files(6, 65_536), MAX_REQUEST_BYTES),
+            Role::Worker | Role::Admin => (Share::WORKER.at_most(65_536), MAX_REQUEST_BYTES),
             Role::Store => (usize::MAX, MAX_FRAME_BYTES),
         };
         let unread_bytes = match role {
@@ -89,12 +102,23 @@ impl Allowance {
             Role::Worker | Role::Admin | Role::Store => MAX_TUNNELS,
         };
         let tunnels = tunnels.min(Allowance::all_tunnels() / 4 * 3);
-        Allowance { connections, tunnels, frame_bytes, arriving_bytes: 4 * frame_bytes, unread_bytes }
+        let fetching_bytes = match role {
+            Role::Observer => MAX_FETCH_BYTES,
+            Role::Submitter | Role::Worker | Role::Admin | Role::Store => 4 * MAX_FETCH_BYTES,
+        };
+        Allowance {
+            connections,
+            tunnels,
+            frame_bytes,
+            arriving_bytes: 4 * frame_bytes,
+            unread_bytes,
+            fetching_bytes,
+        }
     }
 
     /// What all credentials may have together. Each tunnel takes two files.
     pub fn all_tunnels() -> usize {
-        share_of_files(1, MAX_TUNNELS)
+        Share::TUNNELS.at_most(MAX_TUNNELS)
     }
 }
 
@@ -108,9 +132,7 @@ impl Gate {
     /// Lets in a credential that has been proved.
     pub fn admit(&self, credential: Credential) -> Result<Pass, Refusal> {
         let (allowance, mut state) = (Allowance::of(credential.role), self.state());
-        if state.revoked.contains(&credential) {
-            return Err(Refusal::Revoked(credential));
-        }
+        state.check(credential)?;
         state.passes_given += 1;
         let number = state.passes_given;
         let holder = state.holders.entry(credential).or_insert_with(|| Holder {
@@ -118,15 +140,38 @@ impl Gate {
             budget: Budget {
                 arriving: Semaphore::new(allowance.arriving_bytes).into(),
                 unread: allowance.unread_bytes.map(|bytes| Semaphore::new(bytes).into()),
+                fetching: Semaphore::new(allowance.fetching_bytes).into(),
             },
         });
-        if holder.passes.len() >= allowance.connections {
-            let limit = allowance.connections;
-            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
-        }
         let (valid, revoked) = oneshot::channel();
         holder.passes.insert(number, valid);
-        Ok(Pass { credential, budget: holder.budget.clone(), number, revoked, gate: self.clone() })
+        let budget = holder.budget.clone();
+        state.clients += usize::from(credential.role != Role::Store);
+        Ok(Pass { credential, budget, number, revoked, gate: self.clone() })
+    }
+
+    /// Whether a credential would be let in. This keeps nothing, so it may come before the proof.
+    pub fn would_admit(&self, credential: Credential) -> Result<(), Refusal> {
+        self.state().check(credential)
+    }
+
+    /// Counts files that are opened for a query of this role.
+    pub fn open_for_query(&self, role: Role, count: usize) -> Result<QueryFiles, Refusal> {
+        let (of_queries, of_all) = match role {
+            Role::Admin | Role::Store => (Share::QUERIES, Share::CLIENTS),
+            _ => (Share::QUERIES_BUT_ADMINS, Share::CLIENTS_BUT_ADMINS),
+        };
+        let mut state = self.state();
+        let files = state.query_files;
+        if files + count > of_queries.at_most(usize::MAX)
+            || state.clients + count > of_all.at_most(usize::MAX)
+        {
+            return Err(Refusal::Full(format!(
+                "queries have {files} files of a store open, and its limit on open files allows no more"
+            )));
+        }
+        (state.query_files, state.clients) = (files + count, state.clients + count);
+        Ok(QueryFiles { count, gate: self.clone() })
     }
 
     /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.
@@ -156,6 +201,41 @@ impl Gate {
     }
 }
 
+impl State {
+    fn check(&self, credential: Credential) -> Result<(), Refusal> {
+        if self.revoked.contains(&credential) {
+            return Err(Refusal::Revoked(credential));
+        }
+        let share = if credential.role == Role::Admin { Share::CLIENTS } else { Share::CLIENTS_BUT_ADMINS };
+        if credential.role != Role::Store && self.clients >= share.at_most(usize::MAX) {
+            let clients = self.clients;
+            return Err(Refusal::Full(format!(
+                "this store has {clients} connections, and its limit on open files allows no more"
+            )));
+        }
+        let limit = Allowance::of(credential.role).connections;
+        if self.holders.get(&credential).is_some_and(|holder| holder.passes.len() >= limit) {
+            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
+        }
+        Ok(())
+    }
+}
+
+impl QueryFiles {
+    /// Whether so many are open that none should be kept for later.
+    pub fn are_scarce(&self) -> bool {
+        self.gate.state().query_files > Share::QUERIES_BUT_ADMINS.at_most(usize::MAX) / 3
+    }
+}
+
+impl Drop for QueryFiles {
+    fn drop(&mut self) {
+        let mut state = self.gate.state();
+        state.query_files -= self.count;
+        state.clients -= self.count;
+    }
+}
+
 impl Pass {
     pub fn role(&self) -> Role {
         self.credential.role
@@ -173,8 +253,25 @@ impl Pass {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        if let Some(holder) = self.gate.state().holders.get_mut(&self.credential) {
+        let mut state = self.gate.state();
+        state.clients -= usize::from(self.role() != Role::Store);
+        if let Some(holder) = state.holders.get_mut(&self.credential) {
             holder.passes.remove(&self.number);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_credential_that_is_only_asked_about_leaves_nothing() {
+        let gate = Gate(Arc::new(Shared { secret: [0; 32], state: Mutex::default() }));
+        let credential = "observer-0123456789abcdef".parse().unwrap();
+        gate.would_admit(credential).unwrap();
+        assert!(gate.state().holders.is_empty());
+        gate.revoke(&[credential].into());
+        assert!(gate.would_admit(credential).is_err());
     }
 }

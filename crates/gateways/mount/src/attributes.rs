@@ -3,7 +3,7 @@
 use crate::Volume;
 use crate::entries::{Entry, Kind};
 use crate::errors::Result;
-use fuser::{Errno, FileAttr, FileType, TimeOrNow};
+use fuser::{Errno, FileAttr, FileHandle, FileType, TimeOrNow};
 use rustix::process::{getegid, geteuid};
 use std::time::{Duration, UNIX_EPOCH};
 use tablestack_protocol::Time;
@@ -13,6 +13,8 @@ const MODE: u16 = 0o755;
 const OWNER_READS_AND_WRITES: u32 = 0o600;
 /// The block size that `stat` reports, by which tools size their buffers.
 const TRANSFER_BYTES: u32 = 128 << 10;
+/// The start of the year 9999. The command line, Python and SQL can all show any time before it.
+const END_OF_TIME: Duration = Duration::from_secs(253_370_764_800);
 
 pub struct Changes {
     pub mode: Option<u32>,
@@ -20,8 +22,8 @@ pub struct Changes {
     pub group: Option<u32>,
     pub size: Option<u64>,
     pub time: Option<TimeOrNow>,
-    /// Whether the changes come through an open file, which will be closed.
-    pub is_open: bool,
+    /// The open file through which the changes come, if they do.
+    pub handle: Option<FileHandle>,
 }
 
 impl Entry {
@@ -67,13 +69,12 @@ impl Volume {
             return Ok(());
         }
         let mut file = self.lock(entry).await?;
-        if let Some(size) = changes.size {
-            file.resize(size)?;
+        match (changes.size, changes.handle) {
+            (Some(size), Some(handle)) => file.resize(handle, size)?,
+            (Some(size), None) => return file.truncate(size, time.flatten()).await,
+            (None, _) => {}
         }
-        if let Some(at) = time {
-            file.set_time(at).await?;
-        }
-        if changes.size.is_some() && !changes.is_open { file.save_or_discard().await } else { Ok(()) }
+        if let Some(at) = time { file.set_time(at).await } else { Ok(()) }
     }
 }
 
@@ -92,6 +93,6 @@ impl Changes {
 /// `None` is the present, by the cluster's clock.
 fn cluster_time(time: TimeOrNow) -> Result<Option<Time>> {
     let TimeOrNow::SpecificTime(time) = time else { return Ok(None) };
-    let micros = time.duration_since(UNIX_EPOCH).ok().and_then(|since| i64::try_from(since.as_micros()).ok());
-    Ok(Some(Time(micros.ok_or(Errno::EINVAL)? as u64)))
+    let since = time.duration_since(UNIX_EPOCH).ok().filter(|&since| since < END_OF_TIME);
+    Ok(Some(Time(since.ok_or(Errno::EINVAL)?.as_micros() as u64)))
 }

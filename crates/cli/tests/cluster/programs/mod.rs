@@ -3,8 +3,10 @@
 mod broken;
 mod credentials;
 mod leases;
+mod litter;
 pub mod pipeline;
 mod trees;
+mod writers;
 
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};

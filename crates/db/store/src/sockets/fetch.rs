@@ -13,12 +13,12 @@ use std::sync::Arc;
 use tablestack_net::Role;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::frames::{Response, Tell};
+use tablestack_wire::limits::MAX_FETCH_BYTES;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Misuse, PartitionId, Refusal, Stamp, codec};
 use tokio::sync::Semaphore;
 
-/// The most that one fetch may ask for.
-const FETCH_BYTES: u64 = 64 << 20;
+const FETCH_BYTES: u64 = MAX_FETCH_BYTES as u64;
 /// How much is being read for one connection. A larger fetch runs alone.
 const READING_BYTES: u64 = 16 << 20;
 const ON_THE_SPOT_BYTES: u64 = 128 << 10;
@@ -29,17 +29,20 @@ pub struct Fetcher {
     node: Arc<Node>,
     outbox: Arc<Outbox>,
     reading: Arc<Semaphore>,
-    /// Whether another store is asking. Its fetch is not passed on, and raises no doubt for the scrub, or two stores
-    /// could ask each other for ever.
+    /// What may yet be read for all connections of the asker's credential.
+    budget: Arc<Semaphore>,
+    /// Whether another store is asking. It is served from leftovers too. Its fetch is not passed on, and raises no
+    /// doubt about what is known to be missing, or two stores could ask each other for ever.
     for_store: bool,
 }
 
 impl Fetcher {
-    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>, asker: Role) -> Fetcher {
+    pub fn new(node: Arc<Node>, outbox: Arc<Outbox>, asker: Role, budget: Arc<Semaphore>) -> Fetcher {
         Fetcher {
             node,
             outbox,
             reading: Arc::new(Semaphore::new(READING_BYTES as usize)),
+            budget,
             for_store: asker == Role::Store,
         }
     }
@@ -59,7 +62,8 @@ impl Fetcher {
         }
         let permit = self.reading.clone().acquire_many_owned(cost.clamp(1, READING_BYTES) as u32).await;
         let (node, outbox, for_store) = (self.node.clone(), self.outbox.clone(), self.for_store);
-        if node.files(partition).is_none() || !node.maps.kept().is_voter(node.settings.node, partition) {
+        let may_serve = for_store || node.maps.kept().is_voter(node.settings.node, partition);
+        if node.files(partition).is_none() || !may_serve {
             tokio::spawn(async move {
                 let answer = match cost <= ON_THE_SPOT_BYTES && !for_store {
                     true => node.peers.fetch(partition, &extents).await.ok(),
@@ -71,17 +75,21 @@ impl Fetcher {
             });
             return;
         }
+        let paid = self.budget.clone().acquire_many_owned(cost as u32).await;
         tokio::task::spawn_blocking(move || {
             let read = |span| {
                 let read = node.files(partition)?.blob_log.read(span);
                 read.inspect_err(|error| tracing::warn!("{error}")).ok()
             };
             let answer = gather(&extents, read);
-            if let (Err(address), false) = (&answer, for_store) {
-                node.doubt(partition, *address);
+            let is_known = |address| node.files(partition).is_some_and(|it| it.unverified.lacks(address));
+            if let Err(address) = answer
+                && !(for_store && is_known(address))
+            {
+                node.doubt(partition, address);
             }
             respond(&outbox, id, answer.map_err(|_| Refusal::NoBytes));
-            drop(permit);
+            drop((permit, paid));
         });
     }
 }
