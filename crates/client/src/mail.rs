@@ -175,7 +175,10 @@ impl Mailbox {
             match self.open(vec![message.clone()]).await {
                 Ok(opened) => letters.extend(opened),
                 Err(Error::Refused(Refusal::NoBytes)) if !letters.is_empty() => break,
-                Err(Error::Refused(Refusal::NoBytes)) if self.may_be_lost(&message).await? => lost += 1,
+                Err(Error::Refused(Refusal::NoBytes)) if self.may_be_lost(&message).await? => {
+                    tracing::warn!(mailbox = %self.name, sender = %message.sender, message.seq, "an unsafe recovery has lost a message");
+                    lost += 1;
+                }
                 Err(error) => return Err(error),
             }
         }

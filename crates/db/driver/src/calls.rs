@@ -99,12 +99,11 @@ impl Driver {
         call: impl Call,
         envelope: Envelope,
     ) -> Result<Bytes> {
-        if class != Class::Lookup && partition != PartitionId::MAP {
-            self.keep_order(partition).await?;
-        }
+        let is_sure =
+            class == Class::Lookup || partition == PartitionId::MAP || catch_up_with_epoch(self).await;
         let mut errand = Errand::new(self, partition).of_class(class);
         loop {
-            let id = self.new_call_id();
+            let id = if is_sure { self.new_call_id() } else { self.new_call_id().unsure() };
             let ask = envelope.clone().around(partition, Invocation::new(Some(id), &call));
             match errand.run(ask).await {
                 Err(Error::Refused(Refusal::Parked)) => match self.await_answer(partition, id).await {
@@ -122,7 +121,7 @@ impl Driver {
     }
 
     /// Makes sure that no global snapshot has what this client saves next on `partition`, unless it also has all that
-    /// anybody has saved by now. Calls that have an id do this by themselves.
+    /// anybody has saved by now. A call that has an id needs no such step.
     pub async fn keep_order(&self, partition: PartitionId) -> Result<()> {
         let mut errand = Errand::new(self, partition);
         while !catch_up_with_epoch(self).await {

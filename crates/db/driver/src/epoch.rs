@@ -6,7 +6,7 @@
 //! Calls that wait together share one question.
 //!
 //! No partition may depend on another, so a client does not wait for a map partition that is away. It makes an *unsure
-//! save* instead, which it first [announces](tablestack_wire::cluster::AnnounceUnsureSave) to the partition. A query uses a
+//! save* instead, which it [announces](tablestack_wire::cluster::AnnounceUnsureSave) to the partition. A query uses a
 //! partition's snapshot only if that has no more such saves than the query knew of before it opened its epoch.
 
 use crate::error::Result;

@@ -149,6 +149,10 @@ impl System {
         u64::from(self.header.unsafe_recoveries) * SERIALS_SKIPPED
     }
 
+    pub(crate) fn holds_unsure_saves(&self) -> bool {
+        self.ticks() < self.unsure_saves_held_until
+    }
+
     pub(crate) fn check(&self) -> Result<(), String> {
         check!(self.broken_invariants == 0, "a procedure has found an invariant broken");
         for (to, outbox) in &self.streams.outboxes {

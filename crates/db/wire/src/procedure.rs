@@ -154,6 +154,20 @@ pub struct CallId {
     pub nonce: u128,
 }
 
+impl CallId {
+    /// No nonce has all these bits by chance.
+    const UNSURE: u128 = u128::MAX << 80;
+
+    /// With such an id, a call [announces](crate::cluster::AnnounceUnsureSave) itself as an unsure save.
+    pub fn unsure(self) -> CallId {
+        CallId { nonce: self.nonce | CallId::UNSURE, ..self }
+    }
+
+    pub fn is_unsure(self) -> bool {
+        self.nonce >= CallId::UNSURE
+    }
+}
+
 /// A procedure with its arguments, encoded. A call goes into the log in this form.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]

@@ -98,6 +98,8 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Miscounted(at) => txn.distrust_counts(at),
             SystemMessage::Greeting => {}
+            SystemMessage::LossHeard(number) if number < txn.header().unsafe_recoveries => {}
+            SystemMessage::LossHeard(_) => _ = txn.system.streams.unaware.remove(&from.partition),
         }
     }
 }
@@ -105,9 +107,8 @@ impl Handle<Builtin> for SystemMessage {
 impl Run<Builtin> for Deliver {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
         let from = self.from;
-        let has_lost_entries = txn.has_lost_entries();
         ensure(!txn.streams.out_of_step, Refusal::OutOfStep)?;
-        let Some((batches, next)) = txn.system.streams.accept(self, has_lost_entries) else {
+        let Some((batches, next)) = txn.system.streams.accept(self) else {
             step::on_gap(txn, from);
             return Err(Refusal::OutOfStep);
         };
@@ -153,7 +154,7 @@ impl Run<Builtin> for OpenEpoch {
 
 impl Run<Builtin> for AnnounceUnsureSave {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<bool, Refusal> {
-        let may_save = txn.ticks() >= txn.unsure_saves_held_until;
+        let may_save = !txn.holds_unsure_saves();
         txn.system.unsure_saves += u64::from(may_save);
         Ok(may_save)
     }

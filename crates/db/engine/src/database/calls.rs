@@ -89,6 +89,9 @@ impl Database {
             return answer;
         }
 
+        let is_unsure = id.is_some_and(CallId::is_unsure);
+        ensure(!is_unsure || !self.holds_unsure_saves(), Refusal::Busy)?;
+
         self.pack_if_swollen();
         self.txn.call_id = id;
         self.txn.blob = blob;
@@ -96,6 +99,7 @@ impl Database {
             Ok(call) => service.call(self.tables.as_mut(), &mut self.txn, procedure, call),
             Err(refusal) => (Err(refusal), false),
         };
+        self.txn.system.unsure_saves += u64::from(is_unsure && !is_lookup);
         if let Some(id) = id {
             self.remember(id, is_lookup, &answer);
         }

@@ -6,6 +6,7 @@
 
 use super::Database;
 use crate::streams::{Fragment, Messages, RawMessage};
+use crate::txn::SystemMessage;
 use crate::{Header, Message, Occasion, OrBroken, Sender, invariant};
 use serde::{Deserialize, Serialize};
 use tablestack_tables::Persist;
@@ -19,9 +20,9 @@ const EFFORT_A_FRAGMENT: usize = 256;
 /// The cache is warmed for so many messages at a time.
 const MESSAGES_A_GROUP: usize = 48;
 
-/// The sender has had an unsafe recovery, and may have lost its last entries.
+/// The sender has had its so-manyth unsafe recovery, and may have lost its last entries.
 #[derive(Serialize, Deserialize)]
-struct LossAdmitted;
+struct LossAdmitted(u32);
 
 impl Message for LossAdmitted {
     const TO: ServiceId = BUILTIN;
@@ -145,7 +146,8 @@ impl Database {
             if let Some(bytes) = self.txn.system.streams.join(from.partition, fragment) {
                 self.receive(from, RawMessage { id, bytes: &bytes, ..message });
             }
-        } else if let Some(LossAdmitted) = message.decode() {
+        } else if let Some(LossAdmitted(number)) = message.decode() {
+            self.txn.send(from.partition, &SystemMessage::LossHeard(number));
             self.tell(Occasion::PeerLoss(from.partition));
         } else if let Some(service) =
             self.application.service(message.id.service).ok().or_broken("a message is for a service")
@@ -169,9 +171,10 @@ impl Database {
         );
         for &to in &others {
             self.txn.system.streams.outboxes.entry(to).or_default().skip_ahead(unsafe_recoveries);
+            self.txn.system.streams.unaware.insert(to, ());
         }
         self.tell(Occasion::Loss);
-        others.iter().for_each(|&to| self.txn.send(to, &LossAdmitted));
+        others.iter().for_each(|&to| self.txn.send(to, &LossAdmitted(unsafe_recoveries)));
     }
 
     #[inline]

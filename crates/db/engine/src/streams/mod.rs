@@ -42,6 +42,9 @@ pub struct Streams {
     /// The fragments of partition messages whose last fragment has yet to arrive.
     #[table(key(sender, number), secret(bytes))]
     pub fragments: Tree<(PartitionId, u32), Bytes>,
+    /// The partitions that have yet to confirm that they have heard of this one's unsafe recovery. Their streams may have gaps.
+    #[table(name = "unaware_partitions", key(sender))]
+    pub(crate) unaware: Tree<PartitionId, ()>,
     /// Whether the partition has found that it is out of step with others. It then serves nothing.
     pub out_of_step: bool,
     /// The batches that the current entry has sent, and that are in no outbox yet. Each last one is being filled.
@@ -82,14 +85,10 @@ impl Streams {
 
     /// Counts a delivery's new batches as received, and returns them with the number that is wanted next. `None` means
     /// that the sender no longer has the one that is wanted, and that no unsafe recovery explains that.
-    pub(crate) fn accept(
-        &mut self,
-        mut delivery: Deliver,
-        has_lost_entries: bool,
-    ) -> Option<(Vec<Batch>, u64)> {
+    pub(crate) fn accept(&mut self, mut delivery: Deliver) -> Option<(Vec<Batch>, u64)> {
         let Deliver { from, after, first, .. } = delivery;
         let mut next = self.received.get(&from).copied().unwrap_or(0);
-        let follows_loss = has_lost_entries || first >> SKIP_BITS > next >> SKIP_BITS;
+        let follows_loss = self.unaware.contains(&from) || first >> SKIP_BITS > next >> SKIP_BITS;
         if (after..first).contains(&next) {
             if !follows_loss {
                 return None;

@@ -58,6 +58,8 @@ pub enum SystemMessage {
     Miscounted(Time),
     /// It only uses the stream, which shows whether the two partitions are in step.
     Greeting,
+    /// The sender has heard of the receiver's so-manyth unsafe recovery. All that the receiver has lost came before this.
+    LossHeard(u32),
 }
 
 impl Message for SystemMessage {

@@ -254,6 +254,13 @@ fn idle_partitions_notice_if_only_some_of_them_are_restored() {
         ALL.into_iter().for_each(|at| scenario.recover(at, scenario.databases[at].clone(), 1));
         assert_eq!(scenario.out_of_step(), []);
         scenario.transact(OTHER, [write("/new", SMALL)], &ALL);
+
+        let backup = scenario.databases[HOME].clone();
+        scenario.restart();
+        assert_eq!(scenario.out_of_step(), []);
+        scenario.databases[HOME] = backup;
+        scenario.restart();
+        assert_eq!(scenario.out_of_step(), ALL, "an unsafe recovery excuses no later gap");
     }
 }
 
