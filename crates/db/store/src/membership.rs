@@ -5,22 +5,29 @@
 use crate::Settings;
 use crate::disk::{Folder, Layout, tolerate};
 use crate::error::{Result, StoreError};
-use crate::node::{Input, Node};
+use crate::node::{Input, Maps, Node, Peers};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
+use tablestack_net::Gate;
 use tablestack_wire::NodeId;
 use tablestack_wire::cluster::ClusterMap;
 use tokio::signal::unix::Signal;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// A store that has just been killed holds its folder and its port until its memory has been freed.
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+/// A store that has just been killed holds its folder and its port until its memory has been freed. One that was
+/// told to stop holds them for up to [`LEADERSHIP_TRANSFER_LIMIT`] and [`LINGER`] before that.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a store that is told to stop goes on trying to transfer its leaderships.
 const LEADERSHIP_TRANSFER_LIMIT: Duration = Duration::from_secs(3);
 /// How long it then stays, to tell clients who leads now.
 const LINGER: Duration = Duration::from_millis(150);
+
+/// A store that starts asks this many others what is revoked. The newest are the likeliest to be members still.
+const MOST_ASKED: usize = 16;
 
 /// The number of the store whose folder this is, if the folder has a map to start from.
 pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
@@ -57,7 +64,7 @@ pub fn join(settings: &Settings, map: &ClusterMap) -> Result<()> {
     }
     let folder = patiently(|| Folder::lock(&settings.data))?;
     claim(&folder, settings)?;
-    folder.write_map(map)
+    folder.write_map(map, settings.node)
 }
 
 /// Checks that the folder is this store's, or makes it so.
@@ -88,9 +95,37 @@ pub fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
 pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
     let bootstrap = &settings.map;
     let kept = folder.read_map(bootstrap, settings.node).or_else(|error| {
+        if folder.has_only_copy() && bootstrap.copies > 1 {
+            return Err(error);
+        }
         tolerate(error, &Vec::from_iter(bootstrap.partitions.keys().copied()), bootstrap).map(|()| None)
     })?;
     admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)
+}
+
+/// Has the gate refuse what the other stores know as revoked, since this store's own map may be old. It comes before any
+/// port is opened. One store that follows a leader is enough, and stores that do not answer are not waited for long.
+pub async fn learn_revocations(settings: &Settings, map: &ClusterMap, gate: &Gate) -> Result<()> {
+    let peers = Arc::new(Peers::new(settings, gate.clone(), Maps::new(map.clone()).into())?);
+    let others: Vec<_> = map.members().map(|(node, _)| node).filter(|&node| node != settings.node).collect();
+    let mut asking = JoinSet::new();
+    for node in others.into_iter().rev().take(MOST_ASKED) {
+        let peers = peers.clone();
+        asking.spawn(async move { peers.status_with_map(node).await });
+    }
+    let hearing = async {
+        while let Some(asked) = asking.join_next().await {
+            let Ok(Some(status)) = asked else { continue };
+            if !map.disowns(&status.map) {
+                gate.revoke(&status.map.revoked);
+            }
+            if status.is_in_touch() {
+                break;
+            }
+        }
+    };
+    let _ = timeout(2 * settings.replica.election, hearing).await;
+    Ok(())
 }
 
 /// Writes each new map to the disk, and then gives it to the replica threads. Runs on a thread of its own.
@@ -98,11 +133,23 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
     loop {
         let map = node.maps.next();
         node.gate.revoke(&map.revoked);
-        node.folder.write_map(&map)?;
+        node.folder.write_map(&map, node.settings.node)?;
         let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
+        let is_landmark = is_landmark(&node.maps.kept(), &map, node.settings.node);
         node.maps.keep(map.clone());
+        if is_landmark {
+            node.maps.tell_clients();
+        }
         node.inboxes().for_each(|inbox| inbox.push(Input::Map(map.clone())));
     }
+}
+
+/// Whether a client that missed this change might later find no store, or only retired ones.
+fn is_landmark(old: &ClusterMap, new: &ClusterMap, here: NodeId) -> bool {
+    let is_drained = |map: &ClusterMap| map.held_by(here).next().is_none();
+    new.is_far_ahead_of(old.version)
+        || new.stores.len() != old.stores.len()
+        || is_drained(new) && !is_drained(old)
 }
 
 fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
@@ -118,6 +165,7 @@ fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
 
 pub async fn leave_on(mut signal: Signal, node: Arc<Node>) {
     signal.recv().await;
+    node.is_stopping.store(true, Ordering::Relaxed);
     tracing::info!("stopping: transferring this store's leaderships");
     node.inboxes().for_each(|inbox| inbox.push(Input::Leave));
     let handed_over = async {
