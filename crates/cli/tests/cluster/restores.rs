@@ -68,7 +68,10 @@ fn a_restore_beside_a_store_that_has_joined_since_is_named_and_not_served() {
     cluster.run(&["fs", "get", &paths[0], "-", "--timeout=1"]).fails(3, "");
 
     cluster.put_back(&whole);
+    // Or `up` would start the third store again.
+    fs::remove_file(cluster.path("joined.json")).unwrap();
     cluster.heal();
+    assert_eq!(cluster.nodes().iter().filter(|node| node.role == "store").count(), 2);
     paths.iter().for_each(|path| assert_eq!(cluster.get(path), b"backup"));
 }
 
