@@ -30,6 +30,10 @@ pub struct System {
     pub(crate) all_ticks: u64,
     /// How often a procedure has found an invariant broken. Any such case is a bug.
     pub(crate) broken_invariants: u64,
+    /// How many saves were announced by clients that could not ask partition 0 for the epoch.
+    pub unsure_saves: u64,
+    /// The tick until which more of those are held back.
+    pub(crate) unsure_saves_held_until: u64,
     #[tables]
     pub(crate) dedup: Dedup,
     #[tables]
@@ -143,6 +147,10 @@ impl System {
     /// A 48-bit serial number up to this one may have been given out in entries that an unsafe recovery has lost.
     pub fn serials_skipped(&self) -> u64 {
         u64::from(self.header.unsafe_recoveries) * SERIALS_SKIPPED
+    }
+
+    pub(crate) fn holds_unsure_saves(&self) -> bool {
+        self.ticks() < self.unsure_saves_held_until
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
