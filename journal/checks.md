@@ -55,6 +55,16 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `8c10da2` | 32001 | 10; 1,500; 70 to 145 | 1,219,237 | 114 | Nothing was lost or answered wrongly, and all 61 lies were caught. **Failed**: `patience` 363 times (`deleted-file-reads-as-outage`), `majority-serves` twice (`one-store-missing`), `queries-go-on` once (`sql-stays-with-a-cut-off-store`), and `program-done` once, by a new bug (`vanished-scratch-fails-running-program`) |
 | `8c10da2` | 32002 | the new rot, slow, outage and full; 1,500; 70 to 500 | 181,536 | 12 | **Failed. In rot a saved file was lost**, as in `rebuild-deletes-last-good-copy`. The new requests broke `fsspec-append` and `exclusive` (`fsspec-appends-are-lost`), and `flush-visible` (`saved-tasks-missing-from-sql`); and `patience` failed as before. The new parts had three mistakes: two right refusals were taken for errors, and the full disk still had root's reserve |
 | `8c10da2` | 32003 | full, with those mended; no night; 100 | 25,787 | 3 | Each store ended three times over its disk, and that lost nothing. **Failed**: `fsspec-append`, `exclusive` and `flush-visible`, as before |
+| `108281d` | 32004 | 7 of 14; 1,500; 110 to 375 | 900,347 | 70 | **Failed, and was ended early.** In rot, aimed and mixed with five stores, SQL hung for good: a new fix took two locks in either order, which a second run of rot showed in a debugger. Fixed in `581b0ca`. Only full and mixed with three stores came to their end, and nothing was lost in them. The checker took fsspec's new `EBUSY` for an error. It now takes it for a refusal, which may come only after the whole timeout |
+| `dc4f203` | 32005 | all 14; 1,000; 200 to 545 | 684,688 | 101 | Nothing was lost or answered wrongly, and all 64 lies were caught. **Failed**: `majority-serves` twice (`one-store-missing`), and `patience` 3 times, by a new bug (`replaced-file-read-gives-up-early`) |
+| `75fb037` | 32006 | mixed, outage, rot and aimed; 1,000; 170 to 280 | 766,781 | 83 | Nothing was lost. **Failed: 2 snapshots were out of order** during a split (`snapshot-instant`). A client that cannot reach partition 0 does that, as `snapshot-out-of-order-without-partition-0` shows, and it is the likely cause. `majority-serves` failed as before |
+| `ad5be16` | 32007 | outage and rot; 1,000; 260 | 171,589 | 6 | passed |
+
+Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
+That refusal is new, and why the worker was lost was not found. It was not run again.
+
+The scripts of the 135 bugs that were known at `7d4ea00` were adapted to the new flags and format, and run on `8c10da2`, on `108281d` if they had shown, and on `dc4f203`. Each that left
+[the known issues](../README.md#known-issues) was seen to behave rightly on a build with its fix. Five showed only in some runs, so one pass proves little: `bad-sector-kills-store` passed once and then showed again.
 
 ## Reruns on slow disks
 
