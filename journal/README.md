@@ -154,6 +154,7 @@ These tell what a trial found, and link to the decisions that followed.
 | record | found |
 | --- | --- |
 | [Bugs found by faults](bugs.md) | Each bug, what found it, and the test that keeps it away |
+| [Bugs, one page each](bugs) | Those since `7d4ea00`: how each showed, its cause, its fix, its test, and what the fix cost |
 | [The rounds of the independent check](checks.md) | Every run of the trials, scripts and attacks, with its commit and seeds |
 | [What the limits and checks cost](cost-of-hardening.md) | No loss in the night's rate that the noise lets us see, and 5 to 10% more processor time |
 | [Shapes from another hand](other-shapes.md) | Hostile jobs that ran at half the night's rate, or not at all |

@@ -86,6 +86,9 @@ pub fn serve(
 fn end_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        if crate::disk::is_survivable(panic) {
+            return;
+        }
         report(panic);
         if thread::current().name() == Some(QUERY_THREADS) {
             return;

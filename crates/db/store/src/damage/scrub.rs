@@ -88,8 +88,11 @@ impl Scrub<'_> {
         }
         // A start reads whole files, and would stumble even over entries that are no longer needed.
         if mem::replace(&mut self.log_is_soiled, !log_is_whole) && log_is_whole {
-            self.disk.log.move_to_new_files()?;
-            tracing::warn!("mended the log in {}", self.disk.log.folder().display());
+            // More damage may have come since the check. The next pass finds whose it is.
+            self.log_is_soiled = self.found_damage(self.disk.log.move_to_new_files())?;
+            if !self.log_is_soiled {
+                tracing::warn!("mended the log in {}", self.disk.log.folder().display());
+            }
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
+use std::thread;
 
 /// Where a file's header has its version, and after that its alignment, which is always 0.
 const VERSION_OFFSET: u64 = 53;
@@ -14,6 +15,7 @@ const VERSION_OFFSET: u64 = 53;
 const FIRST_VERSION: u64 = 1;
 /// The name of a marker file, which is left in the folder of a log that has made the engine panic.
 const HAS_A_HOLE: &str = "has-a-hole";
+const COPIER: &str = "log-copier";
 
 /// The engine panics on threads of its own, so logs are opened in turn, to know which is to blame.
 static TURN: Mutex<()> = Mutex::new(());
@@ -57,6 +59,20 @@ pub fn watch<T>(folder: &Path, open: impl FnOnce() -> T) -> T {
     let opened = open();
     *OPENING.lock() = None;
     opened
+}
+
+/// Does work in which the engine copies records, and panics at a damaged one. Returns whether it met none.
+pub(super) fn copy_unless_damaged(work: impl FnOnce() + Send) -> Result<bool> {
+    thread::scope(|scope| {
+        let copier = thread::Builder::new().name(COPIER.into()).spawn_scoped(scope, work);
+        Ok(copier.map_err(StoreError::NoThread)?.join().is_ok())
+    })
+}
+
+/// Whether this panic only ends a [copy](copy_unless_damaged), which leaves the originals in use.
+pub fn is_survivable(panic: &PanicHookInfo) -> bool {
+    thread::current().name() == Some(COPIER)
+        && panic.payload_as_str().is_some_and(|why| why.contains("Corruption("))
 }
 
 /// Tells the operator what a panic of the engine means. If a log that was being opened is the cause,

@@ -235,9 +235,16 @@ impl Log {
     /// purge, this could give up a file that a write has just gone to.
     pub fn move_to_new_files(&self) -> Result<()> {
         let (mut copied, _no_writes) = (self.rewriting.lock(), self.writing.lock());
-        self.engine.purge_manager().must_rewrite_rewrite_queue();
-        self.engine.purge_manager().must_rewrite_append_queue(None, None);
-        copied.note(&self.folder)
+        let is_whole = engine_flaws::copy_unless_damaged(|| {
+            self.engine.purge_manager().must_rewrite_rewrite_queue();
+            self.engine.purge_manager().must_rewrite_append_queue(None, None);
+        })?;
+        // Only a copy that has ended is known to be synced.
+        if is_whole {
+            copied.note(&self.folder)
+        } else {
+            Err(StoreError::damaged(&self.folder, "an entry has changed"))
+        }
     }
 
     /// Does `work` while nothing writes to the log's files.

@@ -41,7 +41,7 @@ mod unverified;
 
 pub use blob_log::{BlobLog, Bulk, Span};
 pub use checkpoints::Checkpoints;
-pub use engine_flaws::explain_panic;
+pub use engine_flaws::{explain_panic, is_survivable};
 pub use folder::{Folder, Layout};
 pub use log::Log;
 pub use recovery::{Partition, ReplicaThreadDisk, Verified, tolerate};

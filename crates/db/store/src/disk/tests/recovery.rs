@@ -424,3 +424,22 @@ fn a_committed_entry_with_a_damaged_blob_is_left_to_the_refill_and_sent_to_nobod
     };
     assert_eq!(opened.read_log(&read, mend).unwrap(), disk.entries);
 }
+
+#[test]
+fn a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_dropped() {
+    let (disk, file, block) = Disk::with_copies();
+    let log = Log::open(disk.folder.log(0)).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[block] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    assert!(log.move_to_new_files().unwrap_err().is_damage());
+
+    let last = disk.entries.last().unwrap().index;
+    append(&log, last, last + 1..last + 3);
+    log.move_to_new_files().unwrap();
+    drop(log);
+    assert_eq!(
+        Log::open(disk.folder.log(0)).unwrap().read(BULK, last + 1..last + 3, 1 << 20).unwrap().len(),
+        2
+    );
+}
