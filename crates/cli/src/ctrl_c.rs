@@ -7,8 +7,9 @@ use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use std::io;
 use std::os::fd::AsFd;
+use std::{io, thread};
+use tokio::sync::oneshot;
 
 /// Keeps Ctrl-C from ending the process. Call it before any other thread is started.
 pub fn hold() -> io::Result<()> {
@@ -17,7 +18,10 @@ pub fn hold() -> io::Result<()> {
 
 /// Returns once a Ctrl-C is being [held](hold).
 pub async fn pressed() -> io::Result<()> {
-    Ok(tokio::task::spawn_blocking(|| is_pending(PollTimeout::NONE)).await?.map(drop)?)
+    // A thread of the runtime would hold up its end.
+    let (tell, told) = oneshot::channel();
+    thread::Builder::new().spawn(|| tell.send(is_pending(PollTimeout::NONE)))?;
+    Ok(told.await.map_err(io::Error::other)?.map(drop)?)
 }
 
 /// Fails if a Ctrl-C is being [held](hold).

@@ -33,6 +33,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::Write;
 use std::process::ExitCode;
 use std::sync::LazyLock;
+use std::time::Duration;
 use tablestack_protocol::FORMAT_VERSION;
 
 /// Releases of one format work together.
@@ -65,7 +66,9 @@ pub fn main() -> ExitCode {
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
     let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
+    // Its threads are joined, since glibc can crash in detaching one that is just ending. Only one that is blocked, on
+    // standard input say, is left behind.
+    runtime.shutdown_timeout(Duration::from_millis(250));
     outcome
 }
 

@@ -10,6 +10,7 @@ use crate::{
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use std::time::SystemTime;
 use std::{io, mem, panic, process, thread};
 use tablestack_net::{Acceptor, Gate};
@@ -78,7 +79,8 @@ pub fn serve(
     let outcome = stopped.recv().expect("the node holds a sender");
     // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
     mem::forget(queries);
-    runtime.shutdown_background();
+    // Its threads are joined, since glibc can crash in detaching one that is just ending.
+    runtime.shutdown_timeout(Duration::from_millis(250));
     outcome
 }
 
