@@ -41,9 +41,13 @@ def saver(pipe, pair, end):
 def main(folder):
     run("up", "--dir", folder, *"--stores 8 --workers 0 --replica-threads 1".split(), check=True)
     stores = {it["node"] for it in json.loads(run("--json", "status").stdout)["partitions"][0]["replicas"]}
-    ports = ",".join(str(it["ports"][0]) for it in json.load(open(f"{folder}/nodes.json")) if it["name"] in stores)
+    ports = ",".join(
+        str(it["ports"][0]) for it in json.load(open(f"{folder}/nodes.json")) if it["name"] in stores
+    )
     rule = f"meta skgid {CUT_OFF} tcp dport {{ {ports} }} drop;" * (not CONTROL)
-    subprocess.run(["nft", f"table ip cut {{ chain out {{ type filter hook output priority 0; {rule} }}; }}"], check=True)
+    subprocess.run(
+        ["nft", f"table ip cut {{ chain out {{ type filter hook output priority 0; {rule} }}; }}"], check=True
+    )
     one, other = multiprocessing.Pipe()
     multiprocessing.Process(target=sender, args=(other,), daemon=True).start()
     queries = wrong = 0
