@@ -57,9 +57,7 @@ type Holding = Option<Arc<dyn Send + Sync>>;
 enum Begun {
     /// Its output is the reply.
     Work(BoxStream<'static, Result<Bytes>>),
-    /// Only to say so, which does not wait for a thread of queries.
-    Done,
-    /// Only to send this answer, likewise.
+    /// Only to send this answer, which does not wait for a thread of queries.
     Answer(Bytes),
     /// Nothing, since it has no reply.
     Silent,
@@ -133,7 +131,6 @@ impl Holder {
                     }
                     () = &mut too_costly => return Ok(()),
                 },
-                Ok(Begun::Done) => connection.writer.send(&Reply::Done).await?,
                 Ok(Begun::Answer(data)) => {
                     connection.writer.send(&Reply::Data(data)).await?;
                     connection.writer.send(&Reply::Done).await?
@@ -211,8 +208,10 @@ impl Holder {
                 return Ok(Begun::Silent);
             }
             Request::Hold { epoch, partition } => {
-                *holding = Some(self.hold(epoch, partition, snapshots).await?);
-                return Ok(Begun::Done);
+                let snapshot = self.hold(epoch, partition, snapshots).await?;
+                let answer = codec::encode(&snapshot.unsure_saves);
+                *holding = Some(snapshot);
+                return Ok(Begun::Answer(answer));
             }
             Request::Ask { epoch, partition, question } => {
                 self.answer(question, self.held(epoch, partition)?)

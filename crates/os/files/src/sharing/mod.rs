@@ -51,7 +51,7 @@ impl Handle<Files> for FileMessage {
 
             FileMessage::RollCall(directory) => txn.send(from, &FileMessage::Present(directory)),
             FileMessage::Present(directory) => files.on_present(txn, from, directory),
-            FileMessage::Spread(directory, spread) => files.on_spread(directory, spread),
+            FileMessage::Spread(directory, spread) => files.on_spread(txn, directory, spread),
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
             FileMessage::Recounted => files.end_recount(txn, from),
