@@ -51,7 +51,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     match operator.recompute_schema()? {
         LogicalPlan::Join(join)
             if join.null_equality == NullEquality::NullEqualsNull
-                && !matches!(*join.left, LogicalPlan::Distinct(_)) =>
+                && !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) =>
         {
             count_repeats(join)
         }

@@ -118,6 +118,8 @@ select id from tasks except all select writer from files
 select id from tasks intersect all select writer from files
 select worker, error from tasks except all (select worker, error from tasks where slots > 1)
 select slots / 2.0 from tasks intersect all select round(slots / 2.0, 1) from tasks where state = 'done'
+(select distinct on (k) v from (values (1, 7), (2, 7), (3, 7)) t(k, v)) except all select 7
+(select distinct on (k) v from (values (1, 7), (2, 7), (3, 7)) t(k, v)) intersect all select 7
 select min(distinct run_ms), max(distinct run_ms) from tasks
 select (select min(size) from files f join lateral (select job from jobs j where j.job < f.job) x on true) from jobs
 
