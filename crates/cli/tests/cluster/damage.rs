@@ -104,8 +104,11 @@ fn a_failed_fetch_has_its_extent_mended() {
     assert!(spots.iter().all(Spot::damage));
     assert_ne!(cluster.run(&["fs", "get", "/file", "-"]).code, Some(0));
 
-    let partition = spots[0].path.parent().unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
-    let leader = STORES.iter().position(|&store| store == cluster.leader(partition)).unwrap();
+    let partition: usize =
+        spots[0].path.parent().unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // Another may lead for a while, but the leadership goes back to the map's first replica.
+    let first = cluster.status()["partitions"][partition]["replicas"][0]["node"].clone();
+    let leader = STORES.iter().position(|&store| first == store).unwrap();
     let follower = &spots[(leader + 1) % 3];
     File::options().write(true).open(&follower.path).unwrap().write_all_at(&bytes, follower.offset).unwrap();
     eventually("the leader's copy is mended", || {

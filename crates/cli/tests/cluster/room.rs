@@ -14,7 +14,8 @@ fn one_full_replica_holds_back_new_work_and_tasks_but_not_deleting() {
         fs::write(&job, cluster.run(&["generate", "independent", "--tasks=10"]).ok().stdout).unwrap();
         cluster.run(&["submit", &job, "--name=waiting"]).ok();
 
-        let follower = STORES.iter().position(|&store| store != cluster.leader(1)).unwrap();
+        let leader = cluster.leader(1);
+        let follower = STORES.iter().position(|&store| store != leader).unwrap();
         let (node, data) = (format!("--node={}", follower + 1), cluster.path(STORES[follower]));
         cluster.kill(&[STORES[follower]]);
         let arguments = ["store", "--config", &cluster.path("store.toml"), &node, "--data", &data, flag];
