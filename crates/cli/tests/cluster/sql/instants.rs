@@ -2,7 +2,7 @@
 
 use super::Session;
 use crate::driving::FOR_EVER;
-use crate::harness::{Cluster, DEADLINE, Outcome, eventually};
+use crate::harness::{Cluster, DEADLINE, Outcome, eventually, report_untested};
 use serde_json::json;
 use std::process::Command;
 use std::slice::from_ref;
@@ -165,4 +165,18 @@ fn now_is_the_clusters_time_also_at_a_store_whose_clock_is_wrong() {
     });
     let now: u64 = rows.unwrap()[0][0].as_ref().unwrap().parse().unwrap();
     assert!(now.abs_diff(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()) < 3600, "{now}");
+}
+
+#[test]
+fn a_statement_gets_the_time_though_the_parked_lines_have_been_reset() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let (mut session, store) = (cluster.session(), format!("127.0.0.1:{}", cluster.node("store-1").ports[0]));
+    for statement in ["select count(*) from tasks", "begin; select count(*) from tasks"] {
+        assert_eq!(session.query("select count(*) from tasks"), "0");
+        let reset = Command::new("ss").args(["--kill", "--tcp", "--no-header", "dst", &store]).output();
+        if !reset.is_ok_and(|reset| !reset.stdout.is_empty()) {
+            return report_untested("the right to reset connections");
+        }
+        assert_eq!(session.query(statement), "0");
+    }
 }

@@ -89,7 +89,11 @@ impl Cluster {
 
     /// The cluster's time, by which all rows are dated. This machine's own clock may be wrong.
     pub(crate) async fn now(&self) -> Result<SystemTime> {
-        let answer = self.peers.exchange(self.home, &Request::Now).await;
+        let mut answer = self.peers.exchange(self.home, &Request::Now).await;
+        // The line may have broken while it was parked. The next is a new one.
+        if matches!(answer, Err(Broken::Line(..))) {
+            answer = self.peers.exchange(self.home, &Request::Now).await;
+        }
         let answer = answer.map_err(|broken| broken.losing(PartitionId::MAP))?;
         let Time(micros) = codec::decode(&answer).map_err(Error::execution)?;
         Ok(SystemTime::UNIX_EPOCH + Duration::from_micros(micros))
