@@ -23,3 +23,19 @@ Halfway, with seed 270101 on another machine, `7d4ea00` ran 170,385, 211,304 and
 
 **Reading.** The rate shows no loss, and no gain either: runs of one commit differ by 40%, far more than the commits do. Processor time is steadier. By the medians a task costs
 the stores 5% more, the workers 10% more, and 3% more memory. A client's own saves are slower by [up to 29%](clients-and-the-clock.md#saves-in-order).
+
+## The later fixes
+
+The same commands, with seed 270103, after [the fixes for lost bytes, two histories, the mount, Python and SQL](bugs). Again every run was verified, with one digest and no rerun.
+
+| commit | tasks/s | store µs a task | worker µs a task | bytes a task, a replica | p99 of the wait for a slot, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7d4ea00` | 164,982 | 72 | 33 | 567 | 0.5 | 27 |
+| `99d0c23` | 227,658 | 72 | 31 | 749 | 3.1 | 41 |
+| `7d4ea00` | 178,645 | 55 | 35 | 593 | 0.5 | 6 |
+| `99d0c23` | 151,753 | 67 | 32 | 706 | 7.9 | 3 |
+| `7d4ea00` | 200,546 | 57 | 35 | 627 | 0.5 | 39 |
+| `99d0c23` | 229,316 | 69 | 31 | 770 | 2.8 | 29 |
+
+**Reading.** The rate is again within the noise. By the medians a task costs the stores a fifth more processor time and a quarter more memory, which is over the target of 600 bytes.
+In this unpaced night the slowest hundredth of the tasks wait six times as long. Which fixes did that has not been separated.
