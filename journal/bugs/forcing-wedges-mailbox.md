@@ -8,4 +8,4 @@
 
 **Test.** `restores.rs` among the cluster tests.
 
-**Cost.** The client logs a warning for each such message, which Python does not show. The runbook says that mailboxes may lack some. A body that is damaged on every replica long after an unsafe recovery is passed over too.
+**Cost.** The client logs a warning for each such message, which Python does not show. The runbook says that mailboxes may lack some. At first [a damaged body was passed over too](damaged-mail-passed-over.md).

@@ -21,7 +21,7 @@ use crate::content::{Blob, batch_len};
 use crate::{Client, Error, Result, cipher};
 use bytes::Bytes;
 use tablestack_protocol::cluster::GetMap;
-use tablestack_protocol::content::{Content, NewContent};
+use tablestack_protocol::content::{Content, IsLive, NewContent};
 use tablestack_protocol::mail::{self, Body, Inbox, MailRefusal, Message, Receive, RemoveMailbox, SendMail};
 use tablestack_protocol::{Name, PartitionId, Refusal, limits};
 
@@ -186,9 +186,13 @@ impl Mailbox {
     }
 
     /// Whether an unsafe recovery explains that a body is gone: of the partition that kept it, or of the mailbox's home,
-    /// where a message has then come back that was consumed and freed. Any other loss stays an error.
+    /// where a message has then come back that was consumed and freed. Either way no row refers to it any more.
+    /// Any other loss stays an error, since a good disk may yet come back.
     async fn may_be_lost(&self, message: &Message) -> Result<bool> {
-        let Some(&Content::Small { partition, .. }) = message.body.stored() else { return Ok(false) };
+        let Some(&Content::Small { partition, extent }) = message.body.stored() else { return Ok(false) };
+        if self.client.read(partition, IsLive { extent }).await? {
+            return Ok(false);
+        }
         let map = self.client.read(PartitionId::MAP, GetMap).await?;
         Ok([partition, self.home]
             .iter()

@@ -1,10 +1,12 @@
 //! Folders from different times are not served as one cluster.
 
+use crate::damage::{SCRUB_NEVER, Spot};
 use crate::harness::{Cluster, DEADLINE, eventually};
 use crate::sql::Session;
 use std::fs;
 use std::process::Command;
-use tablestack_protocol::PartitionId;
+use tablestack_client::Error;
+use tablestack_protocol::{PartitionId, Refusal};
 
 const OUT_OF_STEP: &str = "the partitions come from different times";
 
@@ -129,4 +131,25 @@ fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_hold
         assert_eq!(receiver.peek(10).await?.waiting, 0);
         Ok(())
     });
+}
+
+#[test]
+fn a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
+    cluster.kill(&["store-2", "store-3"]);
+    let abandon = ["node", "abandon", "store-2", "store-3", "--accept-data-loss"];
+    eventually("the others are abandoned", || cluster.run(&abandon).code == Some(0));
+    let body = "x".repeat(20_000);
+    cluster.run(&["mail", "send", "box", &body]).ok();
+    let segment = Spot::at_start_of_blob_log(&cluster, "store-1", 1);
+    let intact = fs::read(&segment.path).unwrap();
+    assert!(segment.damage());
+    cluster.with_client(async |client| {
+        let refused = client.mailbox("box").receive(1).await.map(drop);
+        assert!(matches!(refused, Err(Error::Refused(Refusal::NoBytes))), "{refused:?}");
+        Ok(())
+    });
+
+    fs::write(&segment.path, intact).unwrap();
+    assert!(cluster.run(&["mail", "receive", "box"]).ok().text().contains(&body));
 }

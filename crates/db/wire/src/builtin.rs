@@ -1,7 +1,7 @@
 //! The database's own procedures, which every application has.
 
 use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
-use crate::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
+use crate::content::{BeginUpload, Extent, IsLive, LocateBlocks, PutBlock, TouchUploads};
 use crate::cost::{Class, Tally};
 use crate::membership::TendMap;
 use crate::procedure::{Answer, Call, CallId, Read, ServiceId};
@@ -32,6 +32,7 @@ procedures! {
     10: LocateBlocks -> Vec<(u64, Extent)>, needs Read to "read data";
     11: AnnounceUnsureSave -> bool, needs Write to "save anything";
     12: HoldUnsureSaves -> u64, needs Replicate to "act as a store";
+    13: IsLive -> bool, needs Read to "read data";
 }
 
 macro_rules! vital_and_idempotent {
@@ -71,3 +72,4 @@ impl Read for AwaitAnswer {}
 impl Read for GetMap {}
 impl Read for GetEpoch {}
 impl Read for LocateBlocks {}
+impl Read for IsLive {}

@@ -121,6 +121,12 @@ pub struct PutBlock {
     pub checksum: u32,
 }
 
+/// Asks whether a partition's rows refer to this value. If they do and no store has it, it is damaged, and not freed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsLive {
+    pub extent: Extent,
+}
+
 /// Asks a bulk partition where its blocks of an upload are, from block `from` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocateBlocks {

@@ -7,7 +7,7 @@ use tablestack_kernel::OS;
 use tablestack_protocol::admin::{Abandon, AddStore, Revoke, SetStoreState};
 use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
-use tablestack_protocol::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_protocol::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{List, Transact};
 use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
@@ -60,7 +60,8 @@ any_of!(Call:
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
-    LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers
+    LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
+    IsLive
 );
 
 impl Call {

@@ -10,7 +10,7 @@ use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
 };
-use tablestack_wire::content::{BeginUpload, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_wire::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::planted::Bug;
@@ -39,6 +39,7 @@ impl Service for Builtin {
         Stored::read::<GetMap>(),
         Stored::read::<GetEpoch>(),
         Stored::read::<LocateBlocks>(),
+        Stored::read::<IsLive>(),
         Stored::message::<SystemMessage>(),
     ];
     type Context<'a> = &'a mut Txn;
@@ -180,6 +181,12 @@ impl Query<Builtin> for GetEpoch {
 impl Query<Builtin> for GetMap {
     fn answer(&self, _: &Builtin, system: &System) -> Result<ClusterMap, Refusal> {
         Ok(system.map().clone())
+    }
+}
+
+impl Query<Builtin> for IsLive {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<bool, Refusal> {
+        Ok(system.content.extent_at(self.extent.address) == Some(self.extent))
     }
 }
 
