@@ -9,3 +9,5 @@
 **Test.** `restores.rs` among the cluster tests.
 
 **Cost.** The client logs a warning for each such message, which Python does not show. The runbook says that mailboxes may lack some. A body that is damaged on every replica long after an unsafe recovery is passed over too.
+
+**Open.** A warning is no fix. `lost-mail-consumed-silently` shows what Python hides, and `damaged-mail-passed-over` the loss of a message that was sent after the unsafe recovery.

@@ -9,3 +9,5 @@
 **Test.** The story `a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once`.
 
 **Cost.** A waiting task keeps its slots.
+
+**Open.** A task that has uploaded 16 MiB still runs again, as `full-disk-reruns-large-upload` shows. By reading, it fails if a later attempt gets that far too and then finds no room.

@@ -11,3 +11,5 @@ machines before a restore, and to revoke again.
 **Test.** `a_restore_does_not_undo_a_revocation` in `revocations.rs`.
 
 **Cost.** One more file in the cluster's folder.
+
+**Open.** Stores on other machines have no such list unless the operator copies it there. `restore-undoes-revocation-elsewhere` shows that.

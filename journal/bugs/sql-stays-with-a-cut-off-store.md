@@ -11,3 +11,5 @@ is open when its store is cut off still fails, with `57P03`.
 **Test.** `a_query_does_not_go_to_a_store_that_is_cut_off_from_the_others` in `tunnels.rs`.
 
 **Cost.** If no store has a leader in sight, a login waits for all of them, for up to 2 s.
+
+**Open.** `sql-session-stays-with-a-cut-off-store` shows the session that was open.

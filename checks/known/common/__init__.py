@@ -78,10 +78,11 @@ def error_of(call, *arguments):
 # The stores' protocol by hand, for clients that lie. See crates/db/wire/src/frames.rs.
 
 
-def dialer(access_file):
+def dialer(access_file, newest=ssl.TLSVersion.MAXIMUM_SUPPORTED):
     """Returns a function that connects to a store's port with this credential."""
     access = tomllib.loads(Path(access_file).read_text())
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.maximum_version = newest
     tls.load_verify_locations(cadata=access["authority"])
     with tempfile.NamedTemporaryFile("w") as pem:
         print(access["certificate"] + access["key"], file=pem, flush=True)
