@@ -9,3 +9,5 @@
 **Test.** `restores.rs` among the cluster tests.
 
 **Cost.** The client logs a warning for each such message, which Python does not show. The runbook says that mailboxes may lack some. At first [a damaged body was passed over too](damaged-mail-passed-over.md).
+
+**Open.** A warning is no fix. `lost-mail-consumed-silently` shows what Python hides.
