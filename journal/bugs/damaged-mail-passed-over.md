@@ -8,4 +8,4 @@
 
 **Test.** `cli`: `a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox`.
 
-**Cost.** One more kind of read, `IsLive`, which is made only for a body that cannot be fetched.
+**Cost.** One more kind of read, `IsLive`, which is made only for a body that cannot be fetched. A body that is damaged on every store holds up its mailbox, also after an unsafe recovery, until a good copy is back or the mailbox is removed.

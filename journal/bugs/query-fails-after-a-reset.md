@@ -5,8 +5,8 @@ Resetting a lone store's connections between two queries showed it at will.
 
 **Cause.** Since [the fix for a wrong clock](one-wrong-clock-is-for-ever.md), a statement first asks its store for the time. It did so on a parked line, and before the part of a query that is begun again when a line has broken.
 
-**Fix.** The question is asked once more, on a new line.
+**Fix.** The question is asked once more, on a new line. An attack then found that a transaction's first query failed likewise, in opening its epoch. That is now begun again too.
 
-**Test.** `cli`: `a_statement_gets_the_time_though_the_parked_lines_have_been_reset`.
+**Test.** `cli`: `a_statement_is_answered_though_the_parked_lines_have_been_reset`.
 
 **Cost.** None.

@@ -168,15 +168,16 @@ fn now_is_the_clusters_time_also_at_a_store_whose_clock_is_wrong() {
 }
 
 #[test]
-fn a_statement_gets_the_time_though_the_parked_lines_have_been_reset() {
+fn a_statement_is_answered_though_the_parked_lines_have_been_reset() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let (mut session, store) = (cluster.session(), format!("127.0.0.1:{}", cluster.node("store-1").ports[0]));
-    for statement in ["select count(*) from tasks", "begin; select count(*) from tasks"] {
-        assert_eq!(session.query("select count(*) from tasks"), "0");
+    let count = "select count(*) from tasks";
+    for (before, after) in [("", ""), ("", "begin;"), ("; begin", "")] {
+        session.query(&format!("rollback; {count}{before}"));
         let reset = Command::new("ss").args(["--kill", "--tcp", "--no-header", "dst", &store]).output();
         if !reset.is_ok_and(|reset| !reset.stdout.is_empty()) {
             return report_untested("the right to reset connections");
         }
-        assert_eq!(session.query(statement), "0");
+        assert_eq!(session.query(&format!("{after}{count}")), "0");
     }
 }

@@ -75,9 +75,12 @@ impl GlobalSnapshot {
         }
     }
 
-    /// Whether some partition's snapshot is known to be lost, so that a new global snapshot would do better.
+    /// Whether its epoch or some partition's snapshot is known to be lost, so that a new global snapshot would do better.
     pub fn is_lost(&self) -> bool {
-        lock(&self.holds).values().any(|hold| matches!(hold.peek(), Some(Err(Error::SnapshotLost { .. }))))
+        fn is_lost<T>(promised: &Promised<T>) -> bool {
+            matches!(promised.peek(), Some(Err(Error::SnapshotLost { .. })))
+        }
+        is_lost(&self.cut) || lock(&self.holds).values().any(is_lost)
     }
 
     async fn hold_all(self: Arc<Self>) {
