@@ -60,10 +60,14 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `75fb037` | 32006 | mixed, outage, rot and aimed; 1,000; 170 to 280 | 766,781 | 83 | Nothing was lost. **Failed: 2 snapshots were out of order** during a split (`snapshot-instant`). A client that cannot reach partition 0 does that, as `snapshot-out-of-order-without-partition-0` shows, and it is the likely cause. `majority-serves` failed as before |
 | `ad5be16` | 32007 | outage and rot; 1,000; 260 | 171,589 | 6 | passed |
 | `99d0c23` | 32008 | all 14; 1,000; 20 to 190 | 1,507,157 | 123 | Nothing was lost or answered wrongly, all 7,775 snapshots were in order, and all 64 lies were caught. **Failed**: `majority-serves` twice (`one-store-missing`), and **`writes-go-on` once, which is new**. In mild with three stores, a message took 8.8 s while its leader was starved, at a load average of 30 to 80. The last leadership had left that store 8 s before the answer, and others' messages to the same mailbox had long been answered. Why this one waited was not found |
+| `99d0c23` | 32009 | mixed with five stores, and only splits, tangles, isolation and one-way cuts; 1,000; about 30 | 232,733 | 30 | passed, with 1,112 snapshots in order |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
 The likely cause is `drain-misses-a-renamed-worker`: by hand, a stall of the stores for 6 s gave 4 of 6 live workers a new name, and three of the old names then showed as `lost`. No event or log line said so.
+
+The scripts of the 35 known issues ran on `99d0c23` too, and 30 showed. `wide-task-with-input-starves`, `wide-task-starved-by-other-job`, `foreign-inputs-overrun-memory`, `starved-store-reruns-tasks` and `store-taken-for-its-twin` did not.
+They show only in some runs, or on a busier machine, and nothing is known to have mended them, so they stay listed.
 
 The scripts of the 135 bugs that were known at `7d4ea00` were adapted to the new flags and format, and run on `8c10da2`, on `108281d` if they had shown, and on `dc4f203`. Each that left
 [the known issues](../README.md#known-issues) was seen to behave rightly on a build with its fix. Five showed only in some runs, so one pass proves little: `bad-sector-kills-store` passed once and then showed again.
