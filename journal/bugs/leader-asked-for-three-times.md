@@ -6,6 +6,6 @@
 
 **Fix.** The test takes the map's first replica, to which the leadership always returns. It demands the same of it as before. A test in `room.rs` had the same pattern, and now asks once.
 
-**Test.** The same.
+**Test.** The same. Somebody who did not write the change has read both, and found them as strict.
 
 **Cost.** None.
