@@ -2,7 +2,7 @@
 
 use super::cookbook::follow_recipes;
 use crate::driving::FOR_EVER;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 use std::thread;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::NewContent;
@@ -16,6 +16,7 @@ const HOME: PartitionId = PartitionId(1);
 const HOLDER: PartitionId = PartitionId(2);
 const WAITER: PartitionId = PartitionId(3);
 const DOWN: PartitionId = PartitionId(4);
+const TARGET: &str = "/reference/old";
 
 const ANSWERS: [(&str, &str); 5] = [
     (
@@ -24,12 +25,12 @@ const ANSWERS: [(&str, &str); 5] = [
     ),
     ("Which name does this task wait for, and which partition has it?", "start|genome|read|[2]|t|1|"),
     ("Who holds this name, and who wants it?", "[2]|t|2|write|f|call|||"),
-    ("What does that holder wait for?", "old|write|4"),
-    ("Which stream is behind?", "2|4|"),
+    ("What does that holder wait for?", "old|write|1"),
+    ("Which stream is behind?", "1|4|"),
 ];
 
-/// A rename has taken `/reference/genome` from its home, and waits for its target, whose home is down. A task wants to
-/// read that file.
+/// A rename has taken `/reference/genome` from its home, and waits for its target, which is lent to a partition that
+/// is down. A task wants to read that file.
 #[test]
 fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
     let cluster = Cluster::start(&["--stores=5", "--replicas=1", "--bulk-partitions=2", "--workers=0"]);
@@ -41,7 +42,18 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
         Ok(client.call(PartitionId::MAP, OpenJob { name: "night".into(), block_lines: 1 }).await?.id)
     });
     let down = cluster.leader(DOWN.0.into());
-    cluster.kill(&[&down]);
+    // A loan goes back when it is idle, so it is made again if the kill comes too late.
+    eventually("the target is lent to a partition that is down", || {
+        cluster.heal();
+        let write = FileOp::Write { path: path(TARGET), content: NewContent::Empty, replace: true };
+        cluster.with_client(async |client| {
+            client.call(DOWN, Transact { ops: vec![write] }).await?;
+            cluster.kill(&[&down]);
+            Ok(())
+        });
+        cluster.session().query("select holders from sys.lent_names where partition_id = 1 and name = 'old'")
+            == "[4]"
+    });
 
     thread::scope(|scope| {
         let _heal = HealOnDrop(&cluster);
@@ -67,6 +79,10 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
         submit(&cluster, job, 2, "save", writing("/archive/new"));
         let parked = "select purpose, job, task from parked where partition_id = 3 order by 1";
         session.await_rows(parked, "commit|night|save\nstart|night|align");
+        // This one gets the slot that the commit gives up.
+        submit(&cluster, job, 6, "second", nap());
+        let leases = "select task from leases where partition_id = 3 order by 1";
+        session.await_rows(leases, "first\nsave\nsecond");
         session.await_rows("select sum(slots) from leases where partition_id = 3", "2");
         submit(&cluster, job, 3, "next", nap());
         submit(&cluster, job, 4, "publish", Spec { after: 1, ..nap() });
@@ -98,11 +114,7 @@ fn touch(file: &str) -> Transact {
 
 fn rename() -> Transact {
     Transact {
-        ops: vec![FileOp::Rename {
-            from: path("/reference/genome"),
-            to: path("/archive/old"),
-            replace: true,
-        }],
+        ops: vec![FileOp::Rename { from: path("/reference/genome"), to: path(TARGET), replace: true }],
     }
 }
 
