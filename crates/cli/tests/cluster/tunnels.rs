@@ -101,8 +101,16 @@ fn work_goes_round_silent_cuts_from_leaders_and_the_direct_way_when_they_heal() 
 fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
     let scene = Scene::new();
     scene.outsiders().for_each(|host| scene.cluster.network.refuse(host, scene.cluster.stores[0].host));
-    scene.work(2);
-    assert!((1..3).any(|store| scene.metric(store, "tunnel_requests_total") > 0));
+    let mut seed = 1;
+    eventually("work has been done while that store leads", || {
+        seed += 1;
+        scene.work(seed);
+        let has_tunnelled = (1..3).any(|store| scene.metric(store, "tunnel_requests_total") > 0);
+        // A starved store leads nothing for a while, and then nobody needs to reach it.
+        let log = fs::read_to_string(scene.folder.path().join("store-1.log")).unwrap();
+        assert!(has_tunnelled || log.contains("transferring a leadership"), "{log}");
+        has_tunnelled
+    });
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# A test's firewall cut off a store that led nothing
+
+**How it showed.** `tunnels::work_goes_round_a_firewall_that_refuses_connections_to_a_leader` failed once beside a build: all its work was done, but no tunnel had been asked for.
+
+**Cause.** A store that is starved of CPU hands over its leaderships, and then no client needs to reach it. Pinning that store to a core with twelve busy loops brings this about at will. The logs of the failed run were not kept.
+
+**Fix.** The test works on until the store leads again, but only if its log says that it has handed over a leadership. Every round of work must succeed, and a tunnel must be asked for, as before.
+
+**Test.** The same.
+
+**Cost.** None.
