@@ -9,4 +9,4 @@ Resetting a lone store's connections between two queries showed it at will.
 
 **Test.** `cli`: `a_statement_is_answered_though_the_parked_lines_have_been_reset`.
 
-**Cost.** None.
+**Cost.** By reading, a transaction whose own store is silent now fails after about 27 s and not 3, as a query outside one already did.
