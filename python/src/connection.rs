@@ -70,8 +70,7 @@ impl Connection {
     /// The columns of the last statement that has any. Goes to another store if this one fails, unless
     /// that could do something twice.
     fn query(&self, python: Python<'_>, statements: &str) -> PyResult<Vec<Column>> {
-        let mut words = statements.split(|letter: char| !letter.is_alphabetic());
-        let (started, only_reads) = (Instant::now(), !words.any(|word| word.eq_ignore_ascii_case("call")));
+        let (started, only_reads) = (Instant::now(), sql::only_read(statements));
         self.home.wait(python, async {
             loop {
                 match self.query_once(statements).await {
@@ -130,6 +129,16 @@ impl Connection {
 impl Connection {
     async fn query_once(&self, statements: &str) -> Result<Vec<Column>, sql::Error> {
         let mut client = sql::Client::connect(&self.access, self.client.timeout()).await?;
+        let outcome = self.query_in(&mut client, statements).await;
+        if let Err(error @ sql::Error::Statement { .. }) = &outcome
+            && let Some(mut other) = client.elsewhere(error, &self.access, self.client.timeout()).await
+        {
+            return self.query_in(&mut other, statements).await;
+        }
+        outcome
+    }
+
+    async fn query_in(&self, client: &mut sql::Client, statements: &str) -> Result<Vec<Column>, sql::Error> {
         client.send(statements).await?;
         let mut columns: Vec<Column> = Vec::new();
         let silent =

@@ -1,7 +1,7 @@
 //! Exit codes, which scripts rely on. An error exits with 1 unless it was marked with another code.
 
+use crate::output;
 use std::fmt::Display;
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let _ = writeln!(io::stderr(), "error: {error:#}");
+            output::remark(format_args!("error: {error:#}"));
             ExitCode::from(Exit::of(&error) as u8)
         }
     }

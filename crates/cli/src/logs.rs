@@ -2,6 +2,7 @@
 //!
 //! Both settings are in the environment, so that the nodes that `up` starts have them too.
 
+use crate::escape;
 use serde_json::{Map, Value};
 use std::{env, fmt, io};
 use tracing::field::{Field, Visit};
@@ -17,10 +18,23 @@ pub fn start() {
         EnvFilter::try_from_env("TABLESTACK_LOG").unwrap_or_else(|_| "info,raft=warn,fuser=error".into());
     // A log that cannot be written, on a full disk say, must not stop the process.
     let logs = tracing_subscriber::fmt().log_internal_errors(false);
-    let logs = logs.with_env_filter(filter).with_writer(io::stderr);
+    let logs = logs.with_env_filter(filter).with_writer(|| Stderr);
     match env::var_os("TABLESTACK_LOG_FORMAT").is_some_and(|format| format == "json") {
         true => logs.event_format(Json).init(),
         false => logs.init(),
+    }
+}
+
+/// It is given one event at a time, whose fields may hold what others wrote.
+struct Stderr;
+
+impl io::Write for Stderr {
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(escape::lines(String::from_utf8_lossy(event)).as_bytes()).map(|()| event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

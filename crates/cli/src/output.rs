@@ -1,22 +1,34 @@
 //! Standard output. When its reader has left, as `head` does, the process ends quietly, with the code of one that
 //! `SIGPIPE` has killed. It has not done all that it was asked, and may have been about to fail.
 
+use crate::escape;
 use indicatif::HumanCount;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use serde::Serialize;
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
+use std::sync::LazyLock;
 use tablestack_protocol::Time;
 
 const READER_HAS_LEFT: i32 = 141;
 
 /// Standard output, for streams of data. Wrap it in a `BufWriter` if the writes are small.
+/// A terminal gets no control character but newlines and tabs, and all else gets the bytes as they are.
 pub struct Stdout;
 
 impl Write for Stdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        insist(|| io::stdout().write(bytes))
+        static IS_TERMINAL: LazyLock<bool> = LazyLock::new(|| io::stdout().is_terminal());
+        if !*IS_TERMINAL {
+            return insist(|| io::stdout().write(bytes));
+        }
+        let shown = escape::lines(String::from_utf8_lossy(bytes));
+        let mut rest = shown.as_bytes();
+        while !rest.is_empty() {
+            rest = &rest[insist(|| io::stdout().write(rest))?..];
+        }
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -38,8 +50,14 @@ fn insist<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
+/// Prints text for people, which may reach their terminal by way of a pipe.
 pub fn line(text: impl Display) -> anyhow::Result<()> {
-    Ok(writeln!(Stdout, "{text}")?)
+    Ok(writeln!(Stdout, "{}", escape::lines(text))?)
+}
+
+/// Likewise, on standard error.
+pub fn remark(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{}", escape::lines(text));
 }
 
 /// Prints a value as one line of JSON.
@@ -64,7 +82,10 @@ pub fn table<const N: usize>(
     heading: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> anyhow::Result<()> {
-    let rows: Vec<_> = [heading.map(String::from)].into_iter().chain(rows).collect();
+    let rows: Vec<_> = [heading.map(String::from)]
+        .into_iter()
+        .chain(rows.into_iter().map(|row| row.map(escape::one_line)))
+        .collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     let widths: [usize; N] = std::array::from_fn(width);
     rows.iter().try_for_each(|row| {

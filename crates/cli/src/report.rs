@@ -1,6 +1,6 @@
 //! How a job is shown: a progress bar while it runs, and a report for people or for scripts.
 
-use crate::{Exit, Global, output};
+use crate::{Exit, Global, escape, output};
 use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde::Serialize;
 use std::fmt;
@@ -121,11 +121,11 @@ impl JobReport {
 
     /// An error with the proper exit code, if the job has ended in any other state than `done`.
     pub fn outcome(&self) -> anyhow::Result<()> {
-        let job = &self.job;
+        let (job, argument) = (escape::one_line(&self.job), escape::arguments(&[&self.job]));
         match self.state {
             JobState::Running | JobState::Done => Ok(()),
             JobState::Failed => Err(Exit::Failed.because(format!(
-                "job {job} failed; `tablestack job retry {job}` reruns what failed or was skipped"
+                "job {job} failed; `tablestack job retry {argument}` reruns what failed or was skipped"
             ))),
             JobState::Cancelled => Err(Exit::Failed.because(format!("job {job} was cancelled"))),
             JobState::Invalid => {
@@ -139,7 +139,7 @@ impl JobReport {
 impl fmt::Display for JobReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let percent = |share: f64| format!("{:.1}%", share * 100.0);
-        writeln!(f, "job       {} ({})", self.job, self.state)?;
+        writeln!(f, "job       {} ({})", escape::one_line(&self.job), self.state)?;
         let (done, saved) = (HumanCount(self.done), HumanCount(self.tasks));
         match self.estimate() {
             Some(all) => write!(f, "tasks     {done} of about {} done, {saved} saved", HumanCount(all))?,
@@ -174,7 +174,7 @@ impl fmt::Display for JobReport {
             write!(f, "\ninvalid   {error}")?;
         }
         for Failure { task, error } in &self.failures {
-            write!(f, "\nfailed    {task}: {error}")?;
+            write!(f, "\nfailed    {}: {error}", escape::one_line(task))?;
         }
         match self.failed.saturating_sub(self.failures.len() as u64) {
             0 => Ok(()),
@@ -190,7 +190,7 @@ impl JobBar {
     pub fn new(job: &str) -> JobBar {
         let template = "{prefix} {wide_bar} {msg}";
         let style = ProgressStyle::with_template(template).unwrap_or_else(|_| ProgressStyle::default_bar());
-        JobBar(ProgressBar::no_length().with_style(style).with_prefix(job.to_owned()))
+        JobBar(ProgressBar::no_length().with_style(style).with_prefix(escape::one_line(job)))
     }
 
     pub fn show(&self, job: &Job) {

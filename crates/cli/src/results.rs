@@ -1,5 +1,6 @@
 //! Printing the answers to queries as they stream in.
 
+use crate::escape;
 use crate::output::Stdout;
 use serde_json::{Number, Value};
 use std::collections::HashSet;
@@ -59,7 +60,10 @@ impl Printer {
                 }
                 (self.columns, self.printed) = (Some(columns), 0);
             }
-            Piece::Row(row) => {
+            Piece::Row(mut row) => {
+                if self.format == Format::Table {
+                    row.iter_mut().flatten().for_each(|cell| *cell = escape::lines(&cell));
+                }
                 self.waiting.push(row);
                 if self.waiting.len() == ROWS_MEASURED {
                     self.print_waiting()?;

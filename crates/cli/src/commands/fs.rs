@@ -2,7 +2,7 @@
 
 use crate::local_file::{self, Target};
 use crate::output::{self, Stdout};
-use crate::{Global, block_on};
+use crate::{Global, block_on, escape};
 use anyhow::{Context, bail};
 use futures::TryStreamExt;
 use serde::Serialize;
@@ -216,6 +216,7 @@ impl Description {
             return output::json(self);
         }
         let Description { path, kind, size, inode, created_at, .. } = self;
+        let path = escape::one_line(path);
         output::line(format!(
             "path     {path}\nkind     {kind}\nsize     {size}\ninode    {inode}\ncreated  {created_at}"
         ))

@@ -1,7 +1,7 @@
 //! `tablestack job …`
 
 use crate::report::{self, JobReport};
-use crate::{Global, block_on, output};
+use crate::{Global, block_on, escape, output};
 use anyhow::{Context, bail};
 use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, JobState};
@@ -86,13 +86,15 @@ async fn retry(client: &Client, job: &Job) -> anyhow::Result<()> {
         bail!("job {} is {}, and only a failed job can be retried", job.name, job.state);
     }
     client.jobs().retry(job).await.with_context(|| format!("cannot retry {}", job.name))?;
-    eprintln!("job {0} is running again; `tablestack job wait {0}` follows it", job.name);
+    let (name, argument) = (&job.name, escape::arguments(&[&job.name]));
+    output::remark(format!("job {name} is running again; `tablestack job wait {argument}` follows it"));
     Ok(())
 }
 
 async fn remove(client: &Client, job: &Job) -> anyhow::Result<()> {
     if job.state == JobState::Running {
-        bail!("job {0} is running; wait for it, or stop it with `tablestack job cancel {0}`", job.name);
+        let (name, argument) = (&job.name, escape::arguments(&[&job.name]));
+        bail!("job {name} is running; wait for it, or stop it with `tablestack job cancel {argument}`");
     }
     client.jobs().remove(job.id).await.with_context(|| format!("cannot remove {}", job.name))
 }

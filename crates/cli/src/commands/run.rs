@@ -1,7 +1,7 @@
 //! `tablestack run`
 
 use super::submit;
-use crate::{Global, block_on, ctrl_c, job_file};
+use crate::{Global, block_on, ctrl_c, escape, job_file};
 use anyhow::bail;
 use std::io::{self, IsTerminal};
 
@@ -40,8 +40,9 @@ pub(super) fn submit_and_wait(
         match report {
             Some(report) if ctrl_c::check().is_ok() => report,
             _ => bail!(
-                "interrupted, but what was saved of job {name} goes on. `tablestack job cancel {name}` stops \
-                 it, and the same command with --name {name} resumes it"
+                "interrupted, but what was saved of job {name} goes on. `tablestack job cancel {}` stops \
+                 it, and the same command with --name {name} resumes it",
+                escape::arguments(&[&name])
             ),
         }
     })?;

@@ -60,8 +60,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 impl Console {
     /// Goes to another store if this one fails, unless that would print or do something twice.
     async fn run_once(&mut self, statements: &str) -> anyhow::Result<()> {
-        let mut words = statements.split(|letter: char| !letter.is_alphabetic());
-        let (started, only_reads) = (Instant::now(), !words.any(|word| word.eq_ignore_ascii_case("call")));
+        let (started, only_reads) = (Instant::now(), client::only_read(statements));
         loop {
             let mut printer = Printer::new(self.format);
             match self.run(statements, &mut printer).await? {
@@ -91,7 +90,7 @@ impl Console {
                 let (statements, mut printer) = (std::mem::take(&mut text), Printer::new(self.format));
                 tokio::select! {
                     outcome = self.run(&statements, &mut printer) => match outcome? {
-                        Err(error) if is_prompt => eprintln!("error: {error}"),
+                        Err(error) if is_prompt => output::remark(format!("error: {error}")),
                         outcome => outcome.map_err(with_exit)?,
                     },
                     _ = async { tokio::signal::ctrl_c().await }, if is_prompt => eprintln!("cancelled"),
@@ -103,9 +102,20 @@ impl Console {
         }
     }
 
-    /// The connection is kept only if its answer has been read to the end. The outer error is the output's, which no
-    /// other store would mend.
+    /// Leaves a store that is cut off from the others. The outer error is the output's, which no other store would mend.
     async fn run(&mut self, statements: &str, printer: &mut Printer) -> io::Result<Result<(), Error>> {
+        let outcome = self.run_here(statements, printer).await?;
+        if let (Err(error), Some(client), false) = (&outcome, &self.client, printer.has_printed())
+            && let Some(other) = client.elsewhere(error, &self.access, self.patience).await
+        {
+            (self.client, *printer) = (Some(other), Printer::new(self.format));
+            return self.run_here(statements, printer).await;
+        }
+        Ok(outcome)
+    }
+
+    /// The connection is kept only if its answer has been read to the end.
+    async fn run_here(&mut self, statements: &str, printer: &mut Printer) -> io::Result<Result<(), Error>> {
         let mut client = match self.send(statements).await {
             Ok(client) => client,
             Err(error) => return Ok(Err(error)),

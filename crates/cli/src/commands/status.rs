@@ -20,7 +20,7 @@ pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
     } else {
         print(&survey)?
     }
-    survey.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    survey.warnings().iter().for_each(|warning| output::remark(format!("warning: {warning}")));
     // Whoever may not read that list is not the one to act on it.
     let listed = revoked::read(&global.folder()?, &global.access()?.cluster).unwrap_or_default();
     for credential in listed.difference(&survey.map.revoked).filter(|_| !survey.partitions.is_empty()) {

@@ -1,7 +1,8 @@
 //! `tablestack submit`
 
 use crate::report::JobReport;
-use crate::{Global, block_on, job_file, output};
+use crate::{Global, block_on, escape, job_file, output};
+use std::io::Write;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use tablestack_client::Client;
@@ -61,9 +62,12 @@ pub(super) fn submit(args: &Args, input: job_file::Input, global: &Global) -> an
         if global.json {
             output::json(&report)?;
         } else if saved {
-            output::line(&job.name)?;
+            writeln!(output::Stdout, "{}", job.name)?;
             let tasks = output::counted(report.tasks, "task");
-            eprintln!("saved {tasks}; `tablestack job wait {}` follows the job", job.name);
+            eprintln!(
+                "saved {tasks}; `tablestack job wait {}` follows the job",
+                escape::arguments(&[&job.name])
+            );
         }
         if saved { Ok(()) } else { report.outcome() }
     })

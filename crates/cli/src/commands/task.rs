@@ -1,11 +1,11 @@
 //! `tablestack task …`
 
 use crate::output::counted;
-use crate::{Global, block_on, output};
+use crate::{Global, block_on, escape, output};
 use anyhow::Context;
 use serde::Serialize;
 use serde_json::json;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use tablestack_client::jobs::{Explained, TaskLog};
 use tablestack_protocol::exchange::SetAside;
 use tablestack_protocol::jobs::Digest;
@@ -75,7 +75,8 @@ fn log(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
         let client = global.client().await?;
         let job = client.jobs().get(job).await?;
         client.jobs().log(&job, task).await?.with_context(|| {
-            let advice = format!("`tablestack task explain {} {task}` says why", job.name);
+            let advice =
+                format!("`tablestack task explain {}` says why", escape::arguments(&[&job.name, task]));
             format!("task {task} has no log, since no program of its has ended; {advice}")
         })
     })?;
@@ -87,7 +88,10 @@ fn log(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
     }
     output::Stdout.write_all(&stdout)?;
     output::Stdout.flush()?;
-    io::stderr().write_all(&stderr)?;
+    match io::stderr().is_terminal() {
+        true => io::stderr().write_all(escape::lines(String::from_utf8_lossy(&stderr)).as_bytes())?,
+        false => io::stderr().write_all(&stderr)?,
+    }
     if exit_code != 0 {
         eprintln!("[attempt {attempt} ended with exit code {exit_code}]");
     }
@@ -130,12 +134,13 @@ impl Report {
     }
 
     fn print(self) -> anyhow::Result<()> {
+        let [id, job] = [self.id, self.job].map(escape::one_line);
         let facts = [
-            ("task", Some(format!("{} of job {}, on partition {}", self.id, self.job, self.partition_id))),
+            ("task", Some(format!("{id} of job {job}, on partition {}", self.partition_id))),
             ("state", Some(self.state.as_str().into())),
             ("slots", Some(self.slots.to_string())),
             ("attempts", Some(self.attempts.to_string())),
-            ("worker", self.worker.map(Into::into)),
+            ("worker", self.worker.map(escape::one_line)),
             ("ready", self.ready_at),
             ("leased", self.leased_at),
             ("started", self.started_at),
@@ -149,7 +154,7 @@ impl Report {
         let blockers = self
             .blocked_by
             .iter()
-            .map(|task| ("blocked by", format!("{} ({})", task.id, task.state.as_str())));
+            .map(|task| ("blocked by", format!("{} ({})", escape::one_line(&task.id), task.state.as_str())));
         facts.chain(blockers).try_for_each(|(label, fact)| output::line(format!("{label:12}{fact}")))
     }
 }

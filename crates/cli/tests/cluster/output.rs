@@ -1,15 +1,16 @@
-//! Exit code 0 means that a command has worked, and that its output is whole.
+//! Exit code 0 means that a command has worked, and that its output is whole. What others wrote cannot steer a terminal.
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Outcome};
 use futures::{StreamExt, TryStreamExt};
 use rustix::fs::{OFlags, fcntl_setfl};
 use serde_json::{Value, json};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::pin::pin;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use tablestack_protocol::Path;
 use tablestack_protocol::files::{FileError, FileOp};
 use tablestack_protocol::limits::PAGE_ROWS;
@@ -52,7 +53,7 @@ fn a_full_pipe_that_does_not_block_gets_each_row_once() {
 #[test]
 fn an_output_that_fails_is_not_taken_for_a_broken_connection() {
     let cluster = Cluster::start(&["--workers=0"]);
-    let full = std::fs::File::create("/dev/full").unwrap();
+    let full = File::create("/dev/full").unwrap();
     let query = "select repeat('x', 1000) from generate_series(1, 900)";
     let ended = cluster.command(&["sql", query]).stdout(full).stderr(Stdio::piped()).output().unwrap();
     assert_eq!(ended.status.code(), Some(1), "{}", String::from_utf8_lossy(&ended.stderr));
@@ -103,4 +104,67 @@ fn a_listing_is_whole_or_fails_when_its_directory_is_swapped() {
         assert!(matches!(error.named(), Some(FileError::Changed(_))), "{error}");
         Ok(())
     });
+}
+
+/// It clears the screen in two ways, and forges a line.
+const HOSTILE: &str = "a\x1b[2J\u{9b}2J\rb\nforged";
+
+fn assert_harmless(printed: &str) {
+    let is_obeyed = |letter: char| letter.is_control() && letter != '\n';
+    assert!(!printed.contains(is_obeyed) && printed.contains(r"a\u001b[2J\u009b2J"), "{printed:?}");
+}
+
+#[test]
+fn no_name_that_is_printed_for_people_can_steer_their_terminal() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    let task = json!({"id": HOSTILE, "sim": {"reads": ["/missing"]}});
+    cluster.with_job("run", HOSTILE, [task]).fails(1, "failed");
+    cluster.put(&format!("/{HOSTILE}"), b"");
+    for arguments in [
+        &["job", "list"][..],
+        &["job", "wait", "last"],
+        &["task", "explain", "last", HOSTILE],
+        &["fs", "stat", &format!("/{HOSTILE}")],
+        &["sql", "select id from tasks"],
+    ] {
+        let outcome = cluster.run(arguments);
+        let printed = outcome.text() + &outcome.stderr;
+        assert_harmless(&printed);
+        assert!(arguments[0] == "sql" || !printed.contains("\nforged"), "{printed:?}");
+    }
+
+    // Programs get the names as they are.
+    assert_eq!(cluster.run(&["job", "list", "--json"]).ok().json()[0]["job"], HOSTILE);
+    assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text(), format!("{HOSTILE}\n"));
+    let csv = cluster.run(&["sql", "--format=csv", "select id from tasks"]).ok().text();
+    assert_eq!(csv, format!("id\n\"{HOSTILE}\"\n"));
+}
+
+#[test]
+fn data_that_goes_straight_to_a_terminal_cannot_steer_it() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    let argv = ["sh", "-c", r#"printf %s "$0"; printf %s "$0" >&2"#, HOSTILE];
+    cluster.with_job("run", "job", [json!({"id": "a", "exec": {"argv": argv}})]).ok();
+    cluster.put(&format!("/{HOSTILE}"), b"");
+    cluster.run(&["mail", "send", "box", HOSTILE]).ok();
+    let csv = ["sql", "--format=csv", "select path from files"];
+    for arguments in [&["task", "log", "job", "a"][..], &["fs", "ls", "/"], &["mail", "receive", "box"], &csv]
+    {
+        let (command, mut terminal) = (cluster.command(arguments), Command::new("/usr/bin/python3"));
+        terminal.args(["-c", "import pty, sys; sys.exit(pty.spawn(sys.argv[1:]) != 0)"]);
+        terminal.arg(command.get_program()).args(command.get_args());
+        terminal.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        assert_harmless(&Outcome::of(&mut terminal, b"").ok().text().replace("\r\n", "\n"));
+    }
+}
+
+#[test]
+fn advice_that_is_pasted_into_a_shell_runs_no_code_of_a_name() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    let name = "it's; echo $(id) \\ \x03";
+    let failed = cluster.with_job("run", name, [json!({"id": "a", "sim": {"reads": ["/missing"]}})]);
+    let advice = failed.stderr.split('`').nth(1).unwrap();
+    let script = format!("tablestack() {{ printf '%s|' \"$@\"; }}; {advice}");
+    let pasted = Outcome::of(Command::new("bash").args(["-c", &script]), b"").ok();
+    assert_eq!(pasted.text(), format!("job|retry|{name}|"));
 }

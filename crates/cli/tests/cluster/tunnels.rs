@@ -2,12 +2,15 @@
 
 use crate::harness::{DEADLINE, eventually, noise};
 use crate::web::get;
+use futures::future::join_all;
 use std::fs;
 use std::net::Ipv4Addr;
+use std::process::Stdio;
 use tablestack_faults::cluster::node::Programs;
 use tablestack_faults::cluster::{CLIENTS, Cluster, Size};
 use tablestack_net::Access;
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 struct Scene {
@@ -60,6 +63,20 @@ impl Scene {
 
     fn cut_from(&self, store: usize) {
         self.outsiders().for_each(|host| self.cluster.network.cut(host, self.cluster.stores[store].host));
+    }
+
+    fn isolate_first_store(&self) {
+        let stores = &self.cluster.stores;
+        stores[1..].iter().for_each(|other| self.cluster.network.cut(stores[0].host, other.host));
+        eventually("the others lead, and it has no leader", || {
+            let status = self.runtime.block_on(self.cluster.status()).unwrap();
+            let is_settled = |partition: &serde_json::Value| {
+                let mut replicas = partition["replicas"].as_array().into_iter().flatten();
+                partition["leader"].is_string()
+                    && replicas.any(|it| it["node"] == *stores[0].name && it["leaderless"] == true)
+            };
+            status["partitions"].as_array().is_some_and(|all| !all.is_empty() && all.iter().all(is_settled))
+        });
     }
 
     fn metric(&self, store: usize, name: &str) -> u64 {
@@ -116,18 +133,44 @@ fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
 #[test]
 fn a_query_does_not_go_to_a_store_that_is_cut_off_from_the_others() {
     let scene = Scene::new();
-    let stores = &scene.cluster.stores;
-    stores[1..].iter().for_each(|other| scene.cluster.network.cut(stores[0].host, other.host));
-    eventually("the others lead, and it has no leader", || {
-        let status = scene.runtime.block_on(scene.cluster.status()).unwrap();
-        let is_settled = |partition: &serde_json::Value| {
-            let mut replicas = partition["replicas"].as_array().into_iter().flatten();
-            partition["leader"].is_string()
-                && replicas.any(|it| it["node"] == *stores[0].name && it["leaderless"] == true)
-        };
-        status["partitions"].as_array().is_some_and(|all| !all.is_empty() && all.iter().all(is_settled))
-    });
+    scene.isolate_first_store();
     for _ in 0..12 {
         scene.run("sql select(count(*))from/**/jobs");
     }
+}
+
+#[test]
+fn an_open_session_leaves_a_store_that_is_cut_off_unless_it_would_lose_something() {
+    let scene = Scene::new();
+    let _inside = scene.runtime.enter();
+    let others = &scene.cluster.stores[1..];
+    others.iter().for_each(|other| scene.cluster.network.refuse(CLIENTS, other.host));
+    // So each logs in at the first store. Its second statement fails if the first has left something there.
+    let sessions =
+        [("", true), ("begin; commit;", true), ("begin;", false), ("set statement_timeout = '50s';", false)];
+    let sessions = sessions.map(|(first, moves)| {
+        let mut command =
+            scene.cluster.command(&format!("--timeout={} sql --format=csv", DEADLINE.as_secs()));
+        let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut session = piped.spawn().unwrap();
+        scene.runtime.block_on(async {
+            let statements = format!("select 1 as one;\n{first} select 2 as two where false;\n");
+            session.stdin.as_mut().unwrap().write_all(statements.as_bytes()).await.unwrap();
+            let mut answer = [0; 10];
+            session.stdout.as_mut().unwrap().read_exact(&mut answer).await.unwrap();
+            assert_eq!(&answer, b"one\n1\ntwo\n");
+        });
+        (session, moves)
+    });
+    scene.cluster.network.heal();
+    scene.isolate_first_store();
+    scene.run("mail send box hello");
+
+    scene.runtime.block_on(join_all(sessions.map(async |(mut session, moves)| {
+        let query = b"select count(*) as boxes from mailboxes where mailbox = 'box';\n";
+        session.stdin.take().unwrap().write_all(query).await.unwrap();
+        let ended = session.wait_with_output().await.unwrap();
+        let (code, answer) = if moves { (0, &b"boxes\n1\n"[..]) } else { (3, &b""[..]) };
+        assert_eq!((ended.status.code(), &ended.stdout[..]), (Some(code), answer), "{ended:?}");
+    })));
 }

@@ -234,7 +234,7 @@ impl Acceptor {
             .build()
             .map_err(damaged)?;
         let builder = ServerConfig::builder_with_provider(provider(ALL_EXCHANGES))
-            .with_safe_default_protocol_versions();
+            .with_protocol_versions(&[&rustls::version::TLS13]);
         let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
         config.alpn_protocols = Service::ALL.map(Service::protocol).into();
@@ -338,6 +338,24 @@ mod tests {
     fn in_next_format(service: Service) -> Vec<u8> {
         let ours = String::from_utf8(service.protocol()).unwrap();
         ours.replace(&FORMAT_VERSION.to_string(), &(FORMAT_VERSION + 1).to_string()).into_bytes()
+    }
+
+    #[tokio::test]
+    async fn a_store_turns_away_tls_1_2() {
+        let access = Authority::generate().unwrap().issue(Role::Store, vec!["127.0.0.1:1".into()]).unwrap();
+        let acceptor = Acceptor::new(&access, Gate::new(&access)).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for version in [&rustls::version::TLS12, &rustls::version::TLS13] {
+            let Keys { roots, chain, key } = Keys::parse(&access).unwrap();
+            let builder = ClientConfig::builder_with_provider(provider(ALL_EXCHANGES));
+            let builder = builder.with_protocol_versions(&[version]).unwrap().with_root_certificates(roots);
+            let tls = Arc::new(builder.with_client_auth_cert(chain, key).unwrap()).into();
+            let connector = Connector { tls, access: access.clone().into() };
+            let address = listener.local_addr().unwrap().to_string();
+            let accept = async { acceptor.accept(listener.accept().await.unwrap().0).await };
+            let (_, accepted) = tokio::join!(connector.connect(&address), accept);
+            assert_eq!(accepted.is_ok(), version == &rustls::version::TLS13, "{version:?}");
+        }
     }
 
     #[tokio::test]

@@ -4,10 +4,11 @@ use bytes::{Buf, BytesMut};
 use pgwire::api::Type;
 use pgwire::error::PgWireError;
 use pgwire::messages::data::{DataRow, FieldDescription};
+use pgwire::messages::response::TransactionStatus;
 use pgwire::messages::simplequery::Query;
 use pgwire::messages::{DecodeContext, Message, PgWireBackendMessage as Told, ProtocolVersion};
 use std::io;
-use tablestack_wire::Refusal;
+use tablestack_wire::{Name, Refusal};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// The SQLSTATE of a statement that needs a partition which is down.
@@ -85,13 +86,29 @@ pub struct Client {
     failure: Option<Error>,
     is_open: bool,
     max_message_bytes: usize,
+    /// The address of its store, if it has logged in.
+    pub(crate) store: Option<Name>,
+    is_in_transaction: bool,
+    has_set: bool,
+    /// Whether the latest statements only read, and depend on nothing that earlier ones have left in this session.
+    pub(crate) could_run_elsewhere: bool,
 }
 
 impl Client {
     /// A session that needs no login.
     pub fn over(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Client {
         let (socket, buffer) = (Box::new(socket), BytesMut::new());
-        Client { socket, buffer, failure: None, is_open: true, max_message_bytes: usize::MAX }
+        Client {
+            socket,
+            buffer,
+            failure: None,
+            is_open: true,
+            max_message_bytes: usize::MAX,
+            store: None,
+            is_in_transaction: false,
+            has_set: false,
+            could_run_elsewhere: false,
+        }
     }
 
     /// A row that is larger than about this is not kept in memory, and ends the session.
@@ -101,6 +118,7 @@ impl Client {
 
     /// Sends one or more statements. Their answer must be read to its end with [`next`](Client::next).
     pub async fn send(&mut self, statements: &str) -> Result<(), Error> {
+        self.could_run_elsewhere = !self.is_in_transaction && !self.has_set && only_read(statements);
         write(&mut self.socket, Query::new(statements.replace('\0', " "))).await
     }
 
@@ -114,8 +132,14 @@ impl Client {
                 Told::DataRow(row) => {
                     Piece::Row(cells(row).ok_or_else(|| io::Error::other("a row is malformed"))?)
                 }
-                Told::CommandComplete(complete) => Piece::Complete(complete.tag),
-                Told::ReadyForQuery(_) => return self.failure.take().map_or(Ok(None), Err),
+                Told::CommandComplete(complete) => {
+                    self.has_set |= complete.tag == "SET";
+                    Piece::Complete(complete.tag)
+                }
+                Told::ReadyForQuery(ready) => {
+                    self.is_in_transaction = ready.status != TransactionStatus::Idle;
+                    return self.failure.take().map_or(Ok(None), Err);
+                }
                 Told::ErrorResponse(error) if error.fields.contains(&(b'S', "FATAL".into())) => {
                     self.is_open = false;
                     return Err(failure(&error.fields));
@@ -162,6 +186,11 @@ impl Client {
             }
         }
     }
+}
+
+/// Whether it is certain that running them twice does no harm.
+pub fn only_read(statements: &str) -> bool {
+    !statements.split(|letter: char| !letter.is_alphabetic()).any(|word| word.eq_ignore_ascii_case("call"))
 }
 
 pub(crate) async fn write(

@@ -40,6 +40,7 @@ pub struct Login {
 
 /// One store's answer to a client that wants to log in.
 struct Offer {
+    store: Name,
     host: String,
     login: Login,
     is_in_touch: bool,
@@ -99,11 +100,18 @@ impl Client {
     /// Logs in at whichever store answers first, and at one that is cut off from the others only if no other answers.
     pub async fn connect(access: &Access, patience: Duration) -> Result<Client, Error> {
         let stores = Stores::find(access, patience).await?;
-        patiently(patience, || async {
-            let Offer { host, login: Login { port, password, .. }, .. } = stores.first_offer().await?;
-            promptly(Client::log_in(&stores.connector, &format!("{host}:{port}"), &password)).await
-        })
-        .await
+        patiently(patience, || async { stores.accept(stores.first_offer().await?).await }).await
+    }
+
+    /// A session in which to run the latest statements again, if they have failed because this one's store is cut off
+    /// from the others.
+    pub async fn elsewhere(&self, failure: &Error, access: &Access, patience: Duration) -> Option<Client> {
+        let own = self.store.as_ref().filter(|_| self.could_run_elsewhere && failure.is_unavailable())?;
+        let stores = Stores::find(access, patience).await.ok()?;
+        if stores.ask_for_login(own).await.is_ok_and(|offer| offer.is_in_touch) {
+            return None;
+        }
+        stores.accept(stores.first_offer().await.ok().filter(|offer| offer.is_in_touch)?).await.ok()
     }
 
     async fn log_in(connector: &Connector, address: &str, password: &str) -> Result<Client, Error> {
@@ -182,6 +190,14 @@ impl Stores {
         best
     }
 
+    async fn accept(&self, offer: Offer) -> Result<Client, Error> {
+        let Offer { store, host, login: Login { port, password, .. }, .. } = offer;
+        let mut client =
+            promptly(Client::log_in(&self.connector, &format!("{host}:{port}"), &password)).await?;
+        client.store = Some(store);
+        Ok(client)
+    }
+
     async fn ask_for_login(&self, store: &str) -> Result<Offer, Error> {
         promptly(async {
             let connection = self.connector.connect_to(store, Service::SqlLogin).await;
@@ -200,7 +216,7 @@ impl Stores {
                 return Err(io::Error::other(format!("{store} has an old map")).into());
             }
             let is_in_touch = status.is_in_touch() && status.ailment.is_none();
-            Ok(Offer { host: Store::host_of(store).into(), login, is_in_touch })
+            Ok(Offer { store: store.into(), host: Store::host_of(store).into(), login, is_in_touch })
         })
         .await
     }

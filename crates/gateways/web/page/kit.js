@@ -20,6 +20,16 @@ export function records({ columns, rows }) {
 
 export const quote = (text) => `'${text.replaceAll("'", "''")}'`;
 
+/** A command for pasting into a shell. Others have chosen the names in it, so none may become code or a flag. */
+export function command(verb, ...names) {
+  const hex = (byte) => `\\x${byte.toString(16).padStart(2, "0")}`;
+  // Shells differ over a backslash between quotes, and a terminal obeys a control character that is pasted.
+  const piece = (letter) => ("'\\".includes(letter) ? `'\\${letter}'` : `'$'${Array.from(new TextEncoder().encode(letter), hex).join("")}''`);
+  const word = (name) => (/^[\w./:+,@-]+$/.test(name) ? name : `'${name.replace(/['\\\p{Cc}]/gu, piece)}'`);
+  const endOfFlags = names.some((name) => /^-./s.test(name)) ? ["--"] : [];
+  return make("code", ["tablestack", verb, ...endOfFlags, ...names.map(word)].join(" "));
+}
+
 /** `make("td.number", {title}, child, ...)`. A string always becomes text, and never markup. */
 export function make(selector, ...parts) {
   const [tag, ...classes] = selector.split(".");

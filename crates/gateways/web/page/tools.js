@@ -1,6 +1,6 @@
 // The panels that a person steers: failures and their logs, the file browser and the console.
 
-import { Panel, ask, bytes, clock, count, empty, make, moment, quote, records, total, whole } from "./kit.js";
+import { Panel, ask, bytes, clock, command, count, empty, make, moment, quote, records, total, whole } from "./kit.js";
 
 const FAILED_JOBS_READ = 3;
 const FAILURES_A_JOB = 20;
@@ -76,7 +76,7 @@ where ${only}state = 'failed' order by finished_at desc limit ${FAILURES_A_JOB}`
       !log?.stderr && make("pre", error),
       stream("stderr"),
       stream("stdout"),
-      log && !log.error && make("p.quiet", "For more: ", make("code", `tablestack task log ${job} ${id}`)));
+      log && !log.error && make("p.quiet", "For more: ", command("task log", job, id)));
   }
 }
 
@@ -104,7 +104,7 @@ order by path limit ${NAMES_A_PAGE}`);
     const [{ size, created_at, job, writer }] = rows;
     const facts = { Size: count(size, "byte"), Written: new Date(1000 * moment(created_at)).toLocaleString("en-GB"), Job: job, Task: writer };
     const row = ([name, value]) => value && make("tr", make("td.quiet", name), make("td.fill.clip", value));
-    this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", make("code", `tablestack fs get ${path} -`)));
+    this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", command("fs get", path, "-")));
   }
 
   /** Returns nothing if it failed, or something else has been asked for since. */

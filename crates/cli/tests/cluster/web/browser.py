@@ -163,6 +163,18 @@ def read_an_estimate():
     expect("#jobs", r"trickle\s+running\s+\d+ / about 50,000\s+about [^\n]+ left")
 
 
+def paste_its_commands():
+    def words(selector):
+        expect(selector, "^tablestack ")
+        script = f"""tablestack() {{ printf '%s\\0' "$@"; }}; {text(selector)}"""
+        return subprocess.check_output(["bash", "-c", script], text=True).split("\0")[:-1]
+
+    task = f"--{MARKUP}  $(echo ran) \\ \x03"
+    assert words("#failures .details code") == ["task", "log", "--", "a;echo ran", task]
+    click("#files .line", MARKUP)
+    assert words("#files .quiet code") == ["fs", "get", f"/{MARKUP};echo ran", "-"]
+
+
 options = webdriver.ChromeOptions()
 for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1440,1700"):
     options.add_argument(flag)

@@ -33,6 +33,16 @@ fn a_job_that_is_still_being_submitted_shows_its_likely_size() {
     browse(&cluster, &said, "read_an_estimate");
 }
 
+#[test]
+fn a_command_that_is_pasted_into_a_shell_runs_no_code_of_a_name() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    let task = json!({"id": format!("--{MARKUP}  $(echo ran) \\ \x03"), "exec": {"argv": ["false"]}});
+    cluster.with_job("run", "a;echo ran", [task]).fails(1, "failed");
+    cluster.put(&format!("/{MARKUP};echo ran"), b"hello");
+    browse(&cluster, &said, "paste_its_commands");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
