@@ -17,4 +17,3 @@ The tester as it is here compared 9,080 answers on new seeds, and 271 more queri
 There PostgreSQL 15 gives one row, but gives our two when `OFFSET 0` keeps it from rewriting the subquery.
 
 **Open.** The run of 50,000 has not been made: `SQL_SEED=7 SQL_QUERIES=50000 cargo test --workspace --test cluster generated_queries_of_the_views -- --nocapture`.
-About one query in 300 fails with a message of DataFusion's that gives no advice, as a sorted `UNION ALL` does that selects one column twice.

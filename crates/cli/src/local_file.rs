@@ -1,7 +1,9 @@
 //! Writing to a local path that the user has named, so that what a command reports as written outlasts a power cut.
 
-use rustix::fs::{PROC_SUPER_MAGIC, XattrFlags};
+use anyhow::Context;
+use rustix::fs::{OFlags, PROC_SUPER_MAGIC, XattrFlags};
 use rustix::io::Errno;
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::os::fd::AsFd;
@@ -55,9 +57,13 @@ impl Target {
     fn descriptor(link: &Path) -> io::Result<Target> {
         let is_own =
             link.parent().map(fs::canonicalize).transpose()? == Some(fs::canonicalize("/proc/self/fd")?);
-        Ok(match link.file_name().and_then(|name| name.to_str()) {
-            Some("1") if is_own => Target::StandardOutput,
-            Some("2") if is_own => Target::Stream(io::stderr().as_fd().try_clone_to_owned()?.into()),
+        Ok(match link.file_name().and_then(|name| name.to_str()?.parse().ok()) {
+            Some(1) if is_own => Target::StandardOutput,
+            Some(2) if is_own => Target::Stream(io::stderr().as_fd().try_clone_to_owned()?.into()),
+            Some(number) if is_own && link.is_file() => {
+                let this_process = pidfd_open(getpid(), PidfdFlags::empty())?;
+                Target::Stream(pidfd_getfd(this_process, number, PidfdGetfdFlags::empty())?.into())
+            }
             _ => Target::Stream(File::options().append(true).open(link)?),
         })
     }
@@ -115,4 +121,14 @@ pub fn sync(file: impl AsFd) -> io::Result<()> {
         Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
         synced => Ok(synced?),
     }
+}
+
+/// Refuses a standard stream that is open only for the other direction, as `nohup` leaves the input. Rust's own
+/// would take that for an empty input, or for a write that has worked.
+pub fn refuse_if_only(mode: OFlags, stream: impl AsFd) -> io::Result<()> {
+    if rustix::fs::fcntl_getfl(stream)? & OFlags::RWMODE == mode { Err(Errno::BADF.into()) } else { Ok(()) }
+}
+
+pub fn check_stdin() -> anyhow::Result<()> {
+    refuse_if_only(OFlags::WRONLY, io::stdin()).context("cannot read standard input")
 }

@@ -1,14 +1,15 @@
 //! Standard output. When its reader has left, as `head` does, the process ends quietly, with the code of one that
 //! `SIGPIPE` has killed. It has not done all that it was asked, and may have been about to fail.
 
-use crate::escape;
+use crate::{escape, local_file};
 use indicatif::HumanCount;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use rustix::fs::OFlags;
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 use tablestack_protocol::Time;
 
 const READER_HAS_LEFT: i32 = 141;
@@ -19,8 +20,7 @@ pub struct Stdout;
 
 impl Write for Stdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        static IS_TERMINAL: LazyLock<bool> = LazyLock::new(|| io::stdout().is_terminal());
-        if !*IS_TERMINAL {
+        if !is_terminal()? {
             return insist(|| io::stdout().write(bytes));
         }
         let shown = escape::lines(String::from_utf8_lossy(bytes));
@@ -34,6 +34,15 @@ impl Write for Stdout {
     fn flush(&mut self) -> io::Result<()> {
         insist(|| io::stdout().flush())
     }
+}
+
+/// Fails if it cannot be written at all.
+fn is_terminal() -> io::Result<bool> {
+    static KNOWN: OnceLock<bool> = OnceLock::new();
+    if KNOWN.get().is_none() {
+        local_file::refuse_if_only(OFlags::RDONLY, io::stdout())?;
+    }
+    Ok(*KNOWN.get_or_init(|| io::stdout().is_terminal()))
 }
 
 /// Whoever shares the output, as ssh and Node.js do, may have told it not to block. This waits all the same.

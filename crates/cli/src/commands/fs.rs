@@ -110,6 +110,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bool) -> anyhow::Result<()> {
     let unreadable = || format!("cannot read {}", local.display());
     let written = if local.as_os_str() == "-" {
+        local_file::check_stdin()?;
         files.write(path, tokio::io::stdin(), WriteOptions { replace, expected_size: None }).await
     } else {
         let source = tokio::fs::File::open(local).await.with_context(unreadable)?;

@@ -74,6 +74,7 @@ fn read_body(argument: String) -> anyhow::Result<Vec<u8>> {
         return Ok(argument.into());
     }
     let mut body = Vec::new();
+    local_file::check_stdin()?;
     if std::io::stdin().take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut body)? > MAX_MESSAGE_BYTES {
         bail!("a message may have at most {MAX_MESSAGE_BYTES} bytes; put a file, and send its path");
     }

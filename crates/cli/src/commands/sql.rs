@@ -1,7 +1,7 @@
 //! `tablestack sql`
 
 use crate::results::{Format, Printer};
-use crate::{Exit, Global, block_on, output};
+use crate::{Exit, Global, block_on, local_file, output};
 use anyhow::bail;
 use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
@@ -73,6 +73,7 @@ impl Console {
 
     /// At a terminal, an error or Ctrl-C ends only the statement.
     async fn read_statements(&mut self) -> anyhow::Result<()> {
+        local_file::check_stdin()?;
         let (is_prompt, mut lines) = (io::stdin().is_terminal(), BufReader::new(tokio::io::stdin()).lines());
         if is_prompt {
             eprintln!(

@@ -137,6 +137,31 @@ fn a_fetched_file_keeps_its_targets_mode_and_replaces_no_link() {
 }
 
 #[test]
+fn a_get_to_any_descriptor_moves_its_callers_offset() {
+    let cluster = Cluster::start(&SMALL);
+    cluster.put("/data", b"new\n");
+    cluster.script("{ echo first >&3; $T fs get /data /dev/fd/3; echo last >&3; } 3> all").ok();
+    assert_eq!(cluster.local("all"), "first\nnew\nlast\n");
+}
+
+#[test]
+fn a_stream_that_is_open_the_wrong_way_is_an_error() {
+    let cluster = Cluster::start(&SMALL);
+    cluster.put("/data", b"kept");
+    cluster.run(&["mail", "send", "box", "letter"]).ok();
+    for command in [
+        "mail receive box 1< /dev/null",
+        "fs put --force - /data 0> in",
+        "mail send box - 0> in",
+        "sql 0> in",
+    ] {
+        cluster.script(&format!("$T {command}")).fails(1, "Bad file descriptor");
+    }
+    assert_eq!(cluster.run(&["fs", "get", "/data", "-"]).ok().text(), "kept");
+    assert_eq!(cluster.run(&["mail", "receive", "box"]).ok().text(), "letter\n");
+}
+
+#[test]
 fn what_cannot_be_synced_is_neither_reported_as_fetched_nor_consumed() {
     let cluster = Cluster::start(&SMALL);
     cluster.put("/data", b"new");

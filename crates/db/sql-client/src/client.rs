@@ -75,8 +75,8 @@ pub enum ColumnKind {
     Other,
 }
 
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 
 /// To drop it is to cancel its query.
 pub struct Client {
@@ -96,7 +96,7 @@ pub struct Client {
 
 impl Client {
     /// A session that needs no login.
-    pub fn over(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Client {
+    pub fn over(socket: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static) -> Client {
         let (socket, buffer) = (Box::new(socket), BytesMut::new());
         Client {
             socket,

@@ -103,6 +103,13 @@ impl Error {
         Error::execution("the query engine failed on this statement; the store's log says where")
     }
 
+    /// DataFusion has found that its own rewriting went wrong. It moves nothing across an `OFFSET`.
+    fn unplanned(cause: &DataFusionError) -> Error {
+        let cause: String = cause.message().chars().take_while(|&letter| letter != '\n').take(100).collect();
+        let advice = "put a part of it, such as a UNION, into a subquery that ends with OFFSET 0";
+        Error::Refused(format!("the query engine cannot plan this query ({cause}); {advice}"))
+    }
+
     /// Arrow's offsets into a column's text have 32 bits, and it says that they overflow only by a panic.
     pub fn from_panic(payload: Box<dyn Any + Send>) -> Error {
         let formatted = payload.downcast_ref::<String>().map(String::as_str);
@@ -120,6 +127,10 @@ impl From<DataFusionError> for Error {
                 cause.downcast_ref().cloned().unwrap_or_else(|| Error::execution(cause))
             }
             DataFusionError::ResourcesExhausted(_) => Error::OutOfMemory,
+            root @ DataFusionError::Internal(_) => Error::unplanned(root),
+            root @ DataFusionError::Plan(why) if why.contains("does not satisfy order requirements") => {
+                Error::unplanned(root)
+            }
             root @ (DataFusionError::Plan(_)
             | DataFusionError::SchemaError(..)
             | DataFusionError::SQL(..)) => Error::Invalid(root.message().into()),

@@ -56,6 +56,8 @@ impl Engine {
         let mut optimization = PhysicalOptimizer::new().rules;
         // These match columns by their bare names, and so apply a condition to both sides of a join.
         optimization.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+        // This takes an aggregate with a `FILTER` for another one that is further down.
+        optimization.retain(|rule| rule.name() != "aggregate_statistics");
         optimization.insert(0, Arc::new(padding::MarkPadding));
         optimization.push(Arc::new(remote::PushDown));
         let state = SessionStateBuilder::new_with_default_features()
@@ -132,6 +134,8 @@ fn configuration() -> SessionConfig {
         .with_default_catalog_and_schema(DATABASE, PUBLIC);
     let options = config.options_mut();
     options.execution.time_zone = Some("+00:00".into());
+    // It fails a plan whose operators are less sure than the planner was that a `CASE` is never null.
+    options.execution.skip_physical_aggregate_schema_check = true;
     options.sql_parser.map_string_types_to_utf8view = false;
     options.sql_parser.enable_subquery_sort_elimination = false;
     options.explain.physical_plan_only = true;

@@ -102,13 +102,14 @@ fn rewrite(
     })
 }
 
-/// DataFusion takes a subquery for never null if its column is, though it may have no row at all.
+/// DataFusion takes a subquery for never null if its column is, though it may have no row at all. A column
+/// that can be null now may turn out never to be, once it has been simplified, so every subquery is padded.
 fn admit_null(subquery: &Subquery) -> Result<Option<Expr>> {
-    let [column] = &subquery.subquery.schema().fields()[..] else { return Ok(None) };
-    let mut rows = LogicalPlan::clone(&subquery.subquery);
-    if !column.is_nullable() {
-        rows = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?.build()?;
+    if subquery.subquery.schema().fields().len() != 1 {
+        return Ok(None);
     }
+    let rows = LogicalPlan::clone(&subquery.subquery);
+    let rows = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?.build()?;
     // What it lists as outer references were those of a `LATERAL` inside it.
     Ok(Some(Expr::ScalarSubquery(Subquery {
         outer_ref_columns: Vec::new(),

@@ -169,6 +169,7 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select count(*) from tasks a join tasks b on (a.id, a.slots) = (b.id, b.slots)",
         "select n / 2 from (select 1 as n) a join (select 1.0 as n) b using (n)",
         "select id, slots from tasks group by id, rollup (slots)",
+        "select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

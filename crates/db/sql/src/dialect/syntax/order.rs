@@ -4,7 +4,7 @@
 //! expression only among the tables'. DataFusion prefers the result's in both, and does not name a cast after its column.
 
 use super::build::{refuse, signed_number};
-use crate::dialect::headings::heading;
+use crate::dialect::headings::{heading, name_of, with_suffix};
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
@@ -15,13 +15,35 @@ pub fn mend(query: &mut Query) -> Result<()> {
     };
     for OrderByExpr { expr: key, .. } in keys {
         check_key(key)?;
-        let SetExpr::Select(select) = &*query.body else { continue };
+        let SetExpr::Select(select) = &mut *query.body else { continue };
+        if let Some(position) = signed_number(key).and_then(|number| number.parse().ok()) {
+            name_column(position, select);
+        }
         match bare_name(key) {
             Some(name) => cast_named(&name, select).into_iter().for_each(|cast| *key = cast.clone()),
             None => qualify_hidden(key, select)?,
         }
     }
     Ok(())
+}
+
+/// DataFusion cannot sort by the position of an expression of aggregates that has no name.
+fn name_column(position: usize, select: &mut Select) {
+    let Some(item) = position.checked_sub(1).and_then(|at| select.projection.get_mut(at)) else { return };
+    if let SelectItem::UnnamedExpr(expr) = item
+        && has_call(expr)
+    {
+        let alias = Ident::with_quote('"', with_suffix(&name_of(expr), position - 1));
+        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+    }
+}
+
+fn has_call(expression: &Expr) -> bool {
+    let stop_at_call = |part: &Expr| match part {
+        Expr::Function(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(expression, stop_at_call).is_break()
 }
 
 /// `DISTINCT ON` reads its keys as `ORDER BY` does. DataFusion would take a position for a constant.

@@ -134,3 +134,11 @@ select job from tasks where exists (select tasks.* from tasks join logs using (j
 select g, (select max(g) from generate_series(1, 3) g) from generate_series(1, 2) g
 select count(*) filter (where exists (select 1 from files f where f.job = j.job)), count(*) filter (where exists (select 1 from leases f where f.job = j.job)) from jobs j
 select job in (select job from files), job in (select job from leases), count(*) from jobs group by job in (select job from files), 2
+-- A subquery that has no row is null, though its column never is.
+select (select coalesce(min(job), 'z'::text) from jobs having count(*) = 0) is null
+select job from jobs where (select coalesce(min(job), 'z'::text) from jobs having count(*) = 0) is null
+select job, (select coalesce(min(l.job), 'z'::text) from leases l where l.job = j.job having count(*) = 99) from jobs j
+-- Aggregates of aggregates, of comparisons with subqueries, and in a subquery's order.
+select count(*) filter (where n = 0), count(*) from (select count(*) as n from jobs) x
+select count(*), min(case when t.job > all (select job from jobs where t.slots = 1) then 3 end) from tasks t
+select job from jobs where tasks in (select (sum(tasks) + 0)::bigint from jobs group by job order by 1 limit 1)
