@@ -1,5 +1,7 @@
 # Rejoining: every start is suspect
 
+> Since then, a store that stays away is [excused](bugs/one-store-missing.md), and the others recover without it.
+
 **Problem.** Raft assumes that a disk keeps what was synced. Ours may come back empty, or as an old copy,
 and the store cannot tell. Let a write be on A and B only, roll B back and cut A off: plain Raft elects C
 with B's vote, and the write is gone. `raft` adds a trap of its own. A heartbeat commits by index with no

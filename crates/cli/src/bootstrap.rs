@@ -7,11 +7,12 @@ use crate::issuer::{AUTHORITY_FILE, ISSUED_FILE, Issuer};
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use tablestack_net::{Access, Authority, Role, private};
-use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_protocol::{Name, NodeId};
 use tablestack_store::Settings;
 
 pub const STORE_FILE: &str = "store.toml";
@@ -42,6 +43,9 @@ pub struct StoreFile {
     places: Vec<Location>,
     /// The stores' credential. It lists the initial stores, in the order of their numbers.
     pub access: Access,
+    /// The new addresses of stores whose old ones are gone, by their names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    moved: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,7 +58,7 @@ impl StoreFile {
     pub fn load(path: &Path) -> anyhow::Result<StoreFile> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         // The parser's full report quotes the file, and so might quote the key.
-        let file: StoreFile = toml::from_slice(&bytes).map_err(|error| {
+        let mut file: StoreFile = toml::from_slice(&bytes).map_err(|error| {
             let (path, why) = (path.display(), error.message());
             anyhow!("{path} is not a store's file ({why}); use the {STORE_FILE} that `tablestack init` wrote")
         })?;
@@ -63,7 +67,20 @@ impl StoreFile {
             file.access.stores.len() == count,
             "{path} must list {count} stores; others join with --join"
         );
+        for (name, address) in &file.moved {
+            let node = store_number(name).map_err(|why| anyhow!("{path} has moved {name}; {why}"))?;
+            crate::commands::init::address(address)
+                .map_err(|why| anyhow!("{path} has moved {name}; {why}"))?;
+            if let Some(listed) = file.access.stores.get_mut((node.0 as usize).wrapping_sub(1)) {
+                listed.clone_from(address);
+            }
+        }
         Ok(file)
+    }
+
+    pub fn moved(&self) -> BTreeMap<NodeId, Name> {
+        let moved = self.moved.iter();
+        moved.filter_map(|(name, address)| Some((store_number(name).ok()?, address.into()))).collect()
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
@@ -106,6 +123,12 @@ pub fn store_name(number: u32) -> String {
     Store::name_of(NodeId(number)).into()
 }
 
+/// Parses a store's name or number.
+pub fn store_number(text: &str) -> Result<NodeId, String> {
+    let number = text.strip_prefix("store-").unwrap_or(text).parse();
+    number.map(NodeId).map_err(|_| "expected a store, such as store-4".into())
+}
+
 /// A new cluster, of which nothing is written yet.
 pub struct NewCluster {
     authority: Authority,
@@ -137,6 +160,7 @@ impl NewCluster {
             partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
             bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.saturating_mul(bulk_each).max(2)),
             access: authority.issue(Role::Store, stores)?,
+            moved: BTreeMap::new(),
         };
         Ok(NewCluster { authority, store_file })
     }

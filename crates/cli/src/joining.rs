@@ -6,6 +6,7 @@
 use crate::bootstrap::StoreFile;
 use crate::commands::store::Args;
 use crate::global::connect;
+use crate::survey::explaining;
 use crate::{Exit, Global, block_on};
 use tablestack_protocol::admin::AddStore;
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Store};
@@ -18,10 +19,11 @@ pub fn identify(
     file: &StoreFile,
     global: &Global,
 ) -> anyhow::Result<(NodeId, Option<ClusterMap>)> {
-    if let Some(address) = &args.join {
+    let (named, member) = (args.node.map(NodeId), tablestack_store::member_in(&args.data)?);
+    let moved_to = member.and_then(|node| file.moved().remove(&node));
+    if let Some(address) = args.join.as_deref().filter(|&address| moved_to.as_deref() != Some(address)) {
         tablestack_store::check_joining(&args.data, address, &file.map())?;
     }
-    let (named, member) = (args.node.map(NodeId), tablestack_store::member_in(&args.data)?);
     let is_initial_store = named.is_some_and(|node| node.0 as usize <= file.access.stores.len());
     match named.or(member) {
         Some(node) if is_initial_store || member.is_some() || args.bootstrap => Ok((node, None)),
@@ -46,10 +48,10 @@ async fn ask_cluster(args: &Args, file: &StoreFile, global: &Global) -> anyhow::
     if find(&map).is_none() {
         if let Some(address) = &args.join {
             let store = Store::new(NodeId::default(), address, args.zone.as_deref().unwrap_or_default());
-            let node = client.call(PartitionId::MAP, AddStore(store)).await?;
+            let node = explaining(&access, client.call(PartitionId::MAP, AddStore(store))).await?;
             tracing::info!("joined the cluster as store {node}");
         }
-        map = client.read(PartitionId::MAP, GetMap).await?;
+        map = explaining(&access, client.read(PartitionId::MAP, GetMap)).await?;
     }
     let unknown = || Exit::Usage.because(StoreError::NoSuchNode(NodeId(args.node.unwrap_or(0))).to_string());
     Ok((find(&map).ok_or_else(unknown)?, map))

@@ -96,7 +96,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let file = StoreFile::load(&args.config).or_exit(Exit::Usage)?;
     let (node, news) = joining::identify(&args, &file, global)?;
     let known_as = args.join.as_ref().or_else(|| file.access.stores.get((node.0 as usize).checked_sub(1)?));
-    let listen = args.listen.clone().or_else(|| beyond_loopback(known_as?));
+    let moved_to = file.moved().remove(&node);
+    let listen = args
+        .listen
+        .clone()
+        .or_else(|| beyond_loopback(moved_to.as_deref().or(known_as.map(String::as_str))?));
     let revoked = revoked::read(args.config.parent().unwrap_or(Path::new("")), &file.access.cluster);
     let revoked = revoked.inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
     let settings = Settings { listen, revoked, ..args.tuning.settings(&file, node.0, &args.data) };
@@ -158,6 +162,7 @@ impl Tuning {
             application: &OS,
             access: file.access.clone(),
             map: file.map(),
+            moved: file.moved(),
             node: NodeId(node),
             data: data.into(),
             listen: None,

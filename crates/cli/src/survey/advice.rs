@@ -67,8 +67,26 @@ impl Survey {
         }
         let lines = reasons.iter().map(|(why, ids)| format!("\n  partition {}: {why}", ids.join(", ")));
         lines
+            .chain(self.remedy())
             .chain(self.map.bootstrap_folders.is_empty().then(|| format!("\n{NEVER_BOOTSTRAPPED}")))
             .collect()
+    }
+
+    /// What to do about the stores that partitions wait for, the least harmful first.
+    fn remedy(&self) -> Option<String> {
+        let awaited = self.partitions.iter().flat_map(|partition| match &partition.stuck {
+            Some(Stuck::AwaitsStores { stores, .. }) => &stores[..],
+            _ => &[],
+        });
+        let awaited = Vec::from_iter(BTreeSet::from_iter(awaited.map(String::as_str)));
+        let (first, names) = (awaited.first()?, awaited.join(" "));
+        Some(format!(
+            "\nStart what is down. If a store's disk is gone, start it with an empty folder: that loses nothing, as long \
+             as most of each partition's folders are intact, and no old copies.\
+             \nIf its address is gone too, add `[moved]` and below that `{first} = \"HOST:PORT\"` to the end of every \
+             store's file, and restart them all.\
+             \nOnly if that cannot be done, see `tablestack node abandon {names}`, which can lose data and cancels all jobs"
+        ))
     }
 
     /// A line for each replica that is catching up.
@@ -140,7 +158,7 @@ impl fmt::Display for Stuck {
                     let recovering = recovering.join(" and ");
                     write!(out, ", without which {recovering} cannot vote after a restart")?;
                 }
-                write!(out, ". Start what is down, or see `tablestack node abandon {}`", stores.join(" "))
+                Ok(())
             }
         }
     }

@@ -18,6 +18,7 @@ use tablestack_protocol::cluster::{
     StoreStatus,
 };
 use tablestack_protocol::exchange::SetAside;
+use tablestack_protocol::excuses::Excuse;
 use tablestack_protocol::frames::{Ask, Request, Response, Tell};
 use tablestack_protocol::{PartitionId, Stamp, codec};
 
@@ -114,6 +115,16 @@ pub enum Stuck {
     AwaitsStores { stores: Vec<String>, recovering: Vec<String> },
 }
 
+/// A voter that its partition may have to wait for.
+struct Voter<'a> {
+    name: String,
+    answers: bool,
+    /// It is not excused.
+    counts: bool,
+    /// What its store says of it, if its log matters.
+    replica: Option<&'a ReplicaStatus>,
+}
+
 /// Each store's answer, by its address.
 type Answers = BTreeMap<String, anyhow::Result<StoreStatus>>;
 
@@ -175,6 +186,27 @@ impl Survey {
     }
 }
 
+/// Does `work`, and meanwhile says what the partitions that have no leader wait for.
+pub async fn explaining<T>(access: &Access, work: impl Future<Output = T>) -> T {
+    let explain = async {
+        let mut told = String::new();
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if let Ok(survey) = Survey::take(access, PATIENCE).await
+                && survey.partitions.iter().any(|partition| partition.stuck.is_some())
+                && survey.summary() != told
+            {
+                told = survey.summary();
+                eprintln!("waiting, since {told}");
+            }
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        never = explain => never,
+    }
+}
+
 /// Versions order only the maps of one history. The one that counts is that of which most stores serve.
 fn set_other_histories_apart(answers: &mut Answers) {
     let all = || answers.values().flatten();
@@ -233,7 +265,8 @@ impl PartitionView {
         let claimant = heard().filter(|(_, it)| it.role == ReplicaRole::Leader).max_by_key(|(_, it)| it.term);
         let backers = claimant.map_or(0, |(leader, its)| {
             let votes = |it: &ReplicaStatus| matches!(it.role, ReplicaRole::Leader | ReplicaRole::Follower);
-            heard().filter(|(_, it)| votes(it) && it.term == its.term && it.leader == Some(leader)).count()
+            let counted = heard().filter(|(node, _)| !partition.excused.contains_key(node));
+            counted.filter(|(_, it)| votes(it) && it.term == its.term && it.leader == Some(leader)).count()
         });
         let is_behind = |node| {
             let witnesses = [claimant.map(|(_, leader)| leader), replica(node)];
@@ -247,8 +280,12 @@ impl PartitionView {
             all if backers > all / 2 => Health::Degraded,
             _ => Health::Unavailable,
         };
-        let voters =
-            partition.replicas.iter().map(|&node| (name(node), store(node).is_some(), replica(node)));
+        let voters = partition.needed_for(Excuse::Recoveries).map(|node| Voter {
+            name: name(node),
+            answers: store(node).is_some(),
+            counts: !partition.is_excused(node, Excuse::Commits),
+            replica: replica(node).filter(|_| !partition.is_excused(node, Excuse::Elections)),
+        });
         let stuck =
             Stuck::of(partition, &voters.collect::<Vec<_>>()).filter(|_| health == Health::Unavailable);
         let stuck = is_out_of_step.then(|| Stuck::out_of_step(map)).or(stuck);
@@ -258,6 +295,7 @@ impl PartitionView {
             role: match (store(node), replica(node)) {
                 (None, _) => "unreachable",
                 _ if partition.learner() == Some(node) => "learner",
+                _ if partition.excused.contains_key(&node) => "excused",
                 (_, replica) => replica.map_or("starting", role_name),
             },
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
@@ -295,25 +333,25 @@ impl Stuck {
         Stuck::OutOfStep { stores: joined.map(|(_, store)| store.name.to_string()).collect() }
     }
 
-    /// Takes each voter's name, whether its store answers, and what that says of it.
-    fn of(partition: &Partition, voters: &[(String, bool, Option<&ReplicaStatus>)]) -> Option<Stuck> {
-        let those = |holds: fn(bool, Option<&ReplicaStatus>) -> bool| -> Vec<String> {
-            let those = voters.iter().filter(|&&(_, answers, replica)| holds(answers, replica));
-            Vec::from_iter(those.map(|(name, ..)| name.clone()).collect::<BTreeSet<_>>())
+    fn of(partition: &Partition, voters: &[Voter]) -> Option<Stuck> {
+        let those = |holds: fn(&Voter) -> bool| -> Vec<String> {
+            let those = voters.iter().filter(|voter| holds(voter));
+            Vec::from_iter(those.map(|voter| voter.name.clone()).collect::<BTreeSet<_>>())
         };
-        let incomplete = those(|_, replica| replica.is_some_and(|it| it.incomplete));
-        let recovering = those(|_, replica| replica.is_some_and(|it| it.role == ReplicaRole::Recovering));
-        let silent = those(|answers, _| !answers);
+        let incomplete = those(|voter| voter.replica.is_some_and(|it| it.incomplete));
+        let recovering =
+            those(|voter| voter.counts && voter.replica.is_some_and(|it| it.role == ReplicaRole::Recovering));
+        let silent = those(|voter| !voter.answers);
         if partition.could_have_saved_on(incomplete.len()) && !partition.accepts_loss {
             return Some(Stuck::LogsLost { stores: incomplete });
         }
-        let diverged = those(|_, replica| replica.is_some_and(|it| it.diverged));
-        let may_have_tables = those(|_, replica| replica.is_none_or(|it| !it.diverged && !it.incomplete));
+        let diverged = those(|voter| voter.replica.is_some_and(|it| it.diverged));
+        let may_have_tables = those(|voter| voter.replica.is_none_or(|it| !it.diverged && !it.incomplete));
         if !diverged.is_empty() && may_have_tables.is_empty() {
             return Some(Stuck::Diverged { stores: diverged });
         }
-        let voting = voters.len() - silent.len() - recovering.len();
-        (!silent.is_empty() && voting <= voters.len() / 2)
+        let voting = those(|voter| voter.counts && voter.answers).len() - recovering.len();
+        (!silent.is_empty() && voting <= partition.replicas.len() / 2)
             .then_some(Stuck::AwaitsStores { stores: silent, recovering })
     }
 }
@@ -389,7 +427,12 @@ mod tests {
         };
         for has_lost_its_log in [false, true] {
             let replicas = [status(has_lost_its_log, false), status(false, true), status(false, true)];
-            let voters = [0, 1, 2].map(|place| (place.to_string(), true, Some(&replicas[place])));
+            let voters = [0, 1, 2].map(|place| Voter {
+                name: place.to_string(),
+                answers: true,
+                counts: true,
+                replica: Some(&replicas[place]),
+            });
             let stuck = has_lost_its_log.then(|| Stuck::Diverged { stores: vec!["1".into(), "2".into()] });
             assert!(Stuck::of(&map.partitions[&partition], &voters) == stuck);
         }

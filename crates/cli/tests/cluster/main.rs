@@ -1,5 +1,6 @@
 //! Tests on real processes. They share one binary, and [`harness`] gives each a cluster of its own.
 
+mod absences;
 mod bootstrap;
 mod catching_up;
 mod damage;

@@ -30,6 +30,8 @@ pub struct Config {
     pub greeting_timeout: Duration,
     /// A store that has been silent this long is given no new replica.
     pub silent_after: Duration,
+    /// A voter on a silent store is [excused](tablestack_wire::excuses) once its leader has not heard it for this long.
+    pub excuse_after: Duration,
     /// A store that has been silent this long has its replicas rebuilt elsewhere.
     pub dead_after: Duration,
     /// A store whose disk has not finished a write for this long answers no roll call, and so counts as silent.
@@ -124,6 +126,7 @@ impl Default for Config {
             listen: Duration::from_millis(400),
             greeting_timeout: Duration::from_secs(2),
             silent_after: Duration::from_secs(3),
+            excuse_after: Duration::from_secs(10),
             dead_after: Duration::from_secs(300),
             hung_after: Duration::from_secs(15),
             entries_in_flight: 2,

@@ -34,6 +34,10 @@ impl Lives {
         self.0.get(&node) > other.0.get(&node)
     }
 
+    pub fn lacks_any_of(&self, other: &Lives) -> bool {
+        other.0.keys().any(|&node| other.has_later(node, self))
+    }
+
     /// Returns whether there was news.
     pub fn learn(&mut self, other: &Lives) -> bool {
         let mut is_news = false;

@@ -13,6 +13,8 @@
 //! must respond, the primary among them, and recovering replicas do not respond. Here they do, so that a partition can
 //! come back after all its replicas have restarted.
 //!
+//! A voter that has been [excused](tablestack_wire::excuses) was promised nothing that the others lack, and is not asked.
+//!
 //! Only responses from the replica's own configuration of voters count. A store that knows a later one sends its map
 //! instead, also if it has no replica any more, and recovery starts over among the new voters. Recovering replicas may
 //! all have forgotten a later configuration, so a recovery that needs their word waits for the
@@ -34,6 +36,7 @@ use crate::peer::{Evidence, RecoveryResponse};
 use std::collections::BTreeMap;
 use tablestack_wire::NodeId;
 use tablestack_wire::cluster::{ClusterMap, Partition};
+use tablestack_wire::excuses::Excuse;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -98,10 +101,12 @@ impl Recovery {
 
     /// Ends the round, if all the other voters have answered.
     pub fn weigh(&mut self, cx: &Context, members: &Partition, own: Evidence) -> Progress {
-        // Had these voters been replaced, one in any majority of them would have heard of it.
-        let trusted = self.answers.values().filter(|(_, log)| !log.recovering).count();
-        let needs_recovering = trusted <= members.replicas.len() / 2;
-        if self.answers.len() + 1 < members.replicas.len() || needs_recovering && !cx.has_greeted {
+        // Had these voters been replaced, one in any majority of them would have heard of it, and is not excused.
+        let is_trusted = |node: &NodeId| self.answers.get(node).is_some_and(|(_, log)| !log.recovering);
+        let trusted = members.needed_for(Excuse::Commits).filter(is_trusted).count();
+        let needs_recovering = trusted + members.excused.len() <= members.replicas.len() / 2;
+        let mut asked = members.needed_for(Excuse::Recoveries).filter(|&node| node != cx.node);
+        if asked.any(|node| !self.answers.contains_key(&node)) || needs_recovering && !cx.has_greeted {
             return Progress::Idle;
         }
         let answers = std::mem::take(&mut self.answers);
@@ -115,8 +120,9 @@ impl Recovery {
         if answers.values().filter(|(_, log)| log.has_saved_lives).count() < members.replicas.len() / 2 {
             return Progress::Idle;
         }
-        let others = answers.iter().map(|(&node, &(_, log))| (node, log));
-        let logs: Vec<_> = others.clone().chain([(cx.node, own)]).collect();
+        let matters = |&(node, _): &(NodeId, Evidence)| !members.is_excused(node, Excuse::Elections);
+        let others = answers.iter().map(|(&node, &(_, log))| (node, log)).filter(matters);
+        let logs: Vec<_> = others.clone().chain(Some((cx.node, own)).filter(matters)).collect();
         if members.could_have_saved_on(count_lost(&cx.map, &logs)) && !members.accepts_loss {
             let may_be_new = own.bootstrap.is_some() && cx.map.bootstrap_folders.is_empty();
             let is_news = !may_be_new && !std::mem::replace(&mut self.has_found_loss, true);

@@ -156,9 +156,10 @@ fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
     if map.is_removed(settings.node) {
         return Err(StoreError::Removed(settings.node));
     }
-    // An operator may have edited the initial stores' addresses, and those must hold without a majority.
-    for (node, initial_store) in &settings.map.stores {
-        map.stores.entry(*node).and_modify(|store| store.move_to(&initial_store.address));
+    // An operator may have edited the stores' addresses, and those must hold without a majority.
+    let initial = settings.map.stores.iter().map(|(node, store)| (node, &store.address));
+    for (node, address) in initial.chain(&settings.moved) {
+        map.stores.entry(*node).and_modify(|store| store.move_to(address));
     }
     Ok(map)
 }

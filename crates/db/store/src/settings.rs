@@ -1,13 +1,13 @@
 //! What an operator decides about a store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_engine::Application;
 use tablestack_net::{Access, Credential};
 use tablestack_replica::Config;
-use tablestack_wire::NodeId;
 use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::{Name, NodeId};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -19,6 +19,8 @@ pub struct Settings {
     pub revoked: BTreeSet<Credential>,
     /// The bootstrap map. The data folder has any later one.
     pub map: ClusterMap,
+    /// Addresses that stores have now, whatever any map says.
+    pub moved: BTreeMap<NodeId, Name>,
     pub node: NodeId,
     pub data: PathBuf,
     /// Where to listen, if not at the store's address in the map.

@@ -3,8 +3,9 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
+use crate::excuses::Excuse;
 use crate::roles::Credential;
-use crate::{Name, NodeId, PartitionId, ids};
+use crate::{Name, NodeId, PartitionId, Since, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -91,7 +92,7 @@ pub struct Partition {
     pub kind: PartitionKind,
     /// The voters. The first is the preferred leader.
     pub replicas: Vec<NodeId>,
-    /// The number of the configuration, which counts the changes to the set of voters.
+    /// The number of the configuration, which counts the changes to the set of voters and to their excuses.
     pub configuration: u64,
     /// Whether a leader has [reported](crate::membership::MoveReport) on this configuration.
     pub settled: bool,
@@ -102,6 +103,9 @@ pub struct Partition {
     pub unsafe_recoveries: u32,
     /// It has had an unsafe recovery and has not settled since, so its replicas go on with whatever they have.
     pub accepts_loss: bool,
+    /// The voters that have stayed away, and are not [counted on](crate::excuses) until they are back.
+    #[serde(with = "Since::<9>")]
+    pub excused: BTreeMap<NodeId, Excuse>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +185,7 @@ impl Partition {
             too_full: BTreeSet::new(),
             unsafe_recoveries: 0,
             accepts_loss: false,
+            excused: BTreeMap::new(),
         }
     }
 
@@ -200,6 +205,14 @@ impl Partition {
 
     pub fn is_at_rest(&self) -> bool {
         self.settled && self.moving.is_none()
+    }
+
+    /// Whether the configurations since `old` have done more than give or take back an excuse.
+    pub fn has_moved_since(&self, old: &Partition) -> bool {
+        let is_of_excuse = self.excused != old.excused
+            && self.replicas.len() == old.replicas.len()
+            && self.configuration == old.configuration + 1;
+        self.configuration != old.configuration && !is_of_excuse
     }
 
     /// Whether this many voters could be the only ones that have some committed write.
@@ -262,11 +275,8 @@ impl ClusterMap {
 
     /// The partitions of a kind that have a majority of their stores up, or all of them if none has.
     pub fn fit_for_new_work(&self, kind: PartitionKind) -> Vec<PartitionId> {
-        let is_up = |node: &&NodeId| self.stores.get(node).is_some_and(|store| store.health == Health::Up);
-        let has_majority = |id: &PartitionId| {
-            let voters = &self.partitions[id].replicas;
-            2 * voters.iter().filter(is_up).count() > voters.len()
-        };
+        let is_up = |node| self.stores.get(&node).is_some_and(|store| store.health == Health::Up);
+        let has_majority = |id: &PartitionId| self.partitions[id].can_commit_with(is_up);
         let fit: Vec<_> = self.of_kind(kind).filter(has_majority).collect();
         if fit.is_empty() { self.of_kind(kind).collect() } else { fit }
     }
@@ -441,7 +451,7 @@ pub enum ReplicaRole {
     Leader,
     Follower,
     Candidate,
-    /// Started, but not yet shown to have everything that it once acknowledged. It does not vote. One that has diverged
-    /// is also shown as recovering.
+    /// Started, but not yet shown to have everything that it once acknowledged. It does not vote. One that has diverged,
+    /// or is [excused](crate::excuses), is also shown as recovering.
     Recovering,
 }

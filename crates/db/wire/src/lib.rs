@@ -17,6 +17,7 @@ pub mod cluster;
 pub mod codec;
 pub mod content;
 pub mod cost;
+pub mod excuses;
 pub mod format;
 pub mod frames;
 pub mod histogram;

@@ -2,7 +2,7 @@
 
 use crate::cluster::{ClusterMap, Health, Partition, StoreState};
 use crate::limits::MAX_UNSAFE_RECOVERIES;
-use crate::{Misuse, Name, NodeId, PartitionId, Refusal, ensure, refusals};
+use crate::{Misuse, Name, NodeId, PartitionId, Refusal, Since, ensure, refusals};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -21,13 +21,19 @@ pub struct TendMap {
 
 /// A leader's word that a majority of its partition's voters have a configuration on their disks, and
 /// have committed an entry since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveReport {
     pub partition: PartitionId,
     pub configuration: u64,
     pub leader: NodeId,
     /// The learner, if it has caught up.
     pub caught_up: Option<NodeId>,
+    /// A voter that the leader has not heard for long, and can do without.
+    #[serde(with = "Since::<9>")]
+    pub absent: Option<NodeId>,
+    /// An [excused](crate::excuses) voter that the leader hears again, and that has the configuration.
+    #[serde(with = "Since::<9>")]
+    pub returned: Option<NodeId>,
 }
 
 /// An unsafe recovery skips this many configurations, to outrank any that the lost stores may have made meanwhile.
@@ -42,9 +48,12 @@ const UNSAFE_RECOVERY: u64 = 1 << 44;
 impl ClusterMap {
     /// The version that this map takes, as the successor of `old`.
     pub fn version_after(&self, old: &ClusterMap) -> u64 {
-        let voters = |map: &ClusterMap| map.partitions.get(&PartitionId::MAP).map(|it| it.configuration);
+        let has_moved = match [self, old].map(|map| map.partitions.get(&PartitionId::MAP)) {
+            [Some(new), Some(old)] => new.has_moved_since(old),
+            [new, old] => new != old,
+        };
         let has_removed = old.members().any(|(node, _)| self.is_removed(node));
-        let step = match voters(self) != voters(old) {
+        let step = match has_moved {
             _ if has_removed => STORE_REMOVED,
             true => MAP_MOVED,
             false => 1,
@@ -65,6 +74,8 @@ impl ClusterMap {
             let voters: BTreeSet<_> = partition.replicas.iter().collect();
             voters.len() == partition.replicas.len().max(1)
                 && nodes.all(|node| next.stores.contains_key(&node))
+                && partition.excused.keys().all(|node| voters.contains(node))
+                && partition.can_commit_with(|_| true)
                 && partition.unsafe_recoveries <= MAX_UNSAFE_RECOVERIES
                 && partition.configuration < u64::MAX / 2
         };
@@ -102,6 +113,7 @@ impl ClusterMap {
             if partition.replicas.len() < voters {
                 partition.moving = None;
             }
+            partition.excused.clear();
             partition.configuration += CONFIGURATIONS_SKIPPED;
             partition.unsafe_recoveries += 1;
             partition.settled = false;

@@ -31,7 +31,7 @@ fn is_bulk(partition: &Partition) -> bool {
 }
 
 impl ClusterMap {
-    /// Takes the next step of a partition's move, if the report allows it. Returns whether it did.
+    /// Takes the next step of a partition's move, or else of an [excuse](crate::excuses), if the report allows it. Returns whether it did.
     pub fn advance(&mut self, report: MoveReport) -> bool {
         let Some(mut partition) = self.partitions.get(&report.partition).cloned() else { return false };
         if partition.configuration != report.configuration {
@@ -54,12 +54,18 @@ impl ClusterMap {
                 // A leader that is to be dropped transfers its leadership first, so that nobody has to wait for an
                 // election.
                 if dropped != report.leader {
-                    partition.replicas.retain(|&node| node != dropped);
                     partition.moving = None;
-                    partition.begin_configuration();
+                    partition.drop_voter(dropped);
                 }
             }
             _ => {}
+        }
+        if let Some(node) = report.returned.filter(|_| partition.settled) {
+            partition.recall(node);
+        }
+        // A store that only this leader cannot hear may be needed by the next.
+        if let Some(node) = report.absent.filter(|&node| partition.settled && !self.is_up(node)) {
+            partition.excuse(node);
         }
         self.partitions.insert(report.partition, partition.clone()) != Some(partition)
     }
@@ -118,13 +124,11 @@ impl ClusterMap {
             partition.begin_configuration();
         }
         // A removed store never answers again, and a recovering replica would wait for its recovery response.
-        if let Some(rank) = partition.replicas.iter().position(|&node| is_removed(node))
+        if let Some(&removed) = partition.replicas.iter().find(|&&node| is_removed(node))
             && partition.is_at_rest()
-            && partition.replicas.iter().filter(|&&node| self.is_up(node)).count()
-                > partition.replicas.len() / 2
+            && partition.can_commit_with(|node| self.is_up(node))
         {
-            partition.replicas.remove(rank);
-            partition.begin_configuration();
+            partition.drop_voter(removed);
         }
         self.partitions.insert(id, partition);
     }
@@ -191,8 +195,14 @@ impl ClusterMap {
 }
 
 impl Partition {
-    fn begin_configuration(&mut self) {
+    pub(crate) fn begin_configuration(&mut self) {
         (self.configuration, self.settled) = (self.configuration + 1, false);
+    }
+
+    fn drop_voter(&mut self, dropped: NodeId) {
+        self.replicas.retain(|&node| node != dropped);
+        self.excused.remove(&dropped);
+        self.begin_configuration();
     }
 
     /// Its replicas, once the move that is under way has ended.
@@ -285,9 +295,8 @@ impl<'a> Planner<'a> {
     fn begin(&mut self, partition: &Partition, planned: Move) -> Option<Move> {
         let is_busy =
             |moves: &BTreeMap<_, usize>, node| moves.get(&node).is_some_and(|&n| n >= MOVES_AT_A_STORE);
-        let living = partition.replicas.iter().filter(|&&node| self.map.is_up(node)).count();
         // A partition without a majority has no leader, and its move would only keep other moves waiting.
-        if living <= partition.replicas.len() / 2
+        if !partition.can_commit_with(|node| self.map.is_up(node))
             || is_busy(&self.receiving, planned.to)
             || is_busy(&self.sending, self.sender(partition))
         {

@@ -32,6 +32,7 @@ fn report(map: &mut ClusterMap) {
             configuration: before.configuration,
             leader,
             caught_up: before.learner(),
+            ..MoveReport::default()
         });
     }
 }
@@ -150,7 +151,13 @@ fn a_report_on_another_configuration_changes_nothing() {
     join(&mut map, "ad");
     map.plan();
     let (&partition, row) = map.partitions.iter().find(|(_, it)| it.moving.is_some()).unwrap();
-    let late = MoveReport { partition, configuration: 0, leader: NodeId(4), caught_up: row.learner() };
+    let late = MoveReport {
+        partition,
+        configuration: 0,
+        leader: NodeId(4),
+        caught_up: row.learner(),
+        ..MoveReport::default()
+    };
     assert!(map.advance(late));
     assert!(!map.advance(late));
 }
@@ -161,7 +168,13 @@ fn a_report_on_a_move_that_was_given_up_does_not_advance_the_next() {
     join(&mut map, "ad");
     map.plan();
     let (&partition, row) = map.partitions.iter().find(|(_, it)| it.moving.is_some()).unwrap();
-    let late = MoveReport { partition, configuration: 0, leader: NodeId(1), caught_up: row.learner() };
+    let late = MoveReport {
+        partition,
+        configuration: 0,
+        leader: NodeId(1),
+        caught_up: row.learner(),
+        ..MoveReport::default()
+    };
     for health in [Health::Dead, Health::Up] {
         edit(&mut map, 4).health = health;
         map.plan();

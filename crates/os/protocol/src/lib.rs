@@ -35,6 +35,6 @@ pub use ids::{Inode, JobId, LeaseId, SessionId, TaskNumber, TaskRef, WorkerId};
 pub use path::Path;
 pub use tablestack_wire::{
     Clock, Epoch, FORMAT_VERSION, Format, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since, Stamp,
-    Time, UploadId, builtin, cluster, codec, content, cost, ensure, frames, histogram, membership, placement,
-    procedure, refusal, refusals, roles, streams,
+    Time, UploadId, builtin, cluster, codec, content, cost, ensure, excuses, frames, histogram, membership,
+    placement, procedure, refusal, refusals, roles, streams,
 };

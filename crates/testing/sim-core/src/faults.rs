@@ -54,6 +54,8 @@ pub enum Fault {
     BootstrapAgain,
     /// Like `RollBackWitness`, but B has been replaced while it was frozen, and it is the frozen process that comes back.
     WakeReplacedStore,
+    /// As soon as some excuse takes a step, a disk goes back to before that, and another store is cut off.
+    HarmAtStepOfExcuse,
 }
 
 /// An application's long-lived client processes, numbered from 0. There is at least one.
@@ -119,7 +121,15 @@ pub fn draw_lanes(climate: Climate, replicas: usize, random: &mut SmallRng) -> V
 
 impl Fault {
     pub fn harms_disks(self) -> bool {
-        matches!(self, HarmDisk | RollBackWitness | RollBackWitnessFar | BootstrapAgain | WakeReplacedStore)
+        matches!(
+            self,
+            HarmDisk
+                | RollBackWitness
+                | RollBackWitnessFar
+                | BootstrapAgain
+                | WakeReplacedStore
+                | HarmAtStepOfExcuse
+        )
     }
 }
 
@@ -232,6 +242,7 @@ impl<W: Workers> Faults<'_, W> {
             }
             BootstrapAgain => self.bootstrap_again(time, random).await,
             WakeReplacedStore => self.wake_replaced_store(&stores, time, random).await,
+            HarmAtStepOfExcuse => self.harm_at_step_of_excuse(&stores, time, random).await,
         }
     }
 
@@ -393,6 +404,24 @@ impl<W: Workers> Faults<'_, W> {
         lock(&self.harmed).insert(twin);
         self.cut(&self.around(Endpoint::Store(other), true), time / 3 * 2).await;
         self.crash(twin, true, Duration::ZERO).await;
+    }
+
+    async fn harm_at_step_of_excuse(&self, stores: &[NodeId], time: Duration, random: &mut SmallRng) {
+        let excuses =
+            || Vec::from_iter(self.sim.world().learn_map().partitions.values().map(|it| it.excused.clone()));
+        let (harmed, other) = (pick(random, stores), pick(random, stores));
+        let copy = self.sim.world().store(harmed).disk.clone();
+        for _ in 0..random.random_range(1..=4) {
+            let before = excuses();
+            while self.sim.is_stormy() && excuses() == before {
+                sleep(Duration::from_millis(5)).await;
+            }
+        }
+        sleep(a_while(random, Duration::from_millis(50))).await;
+        let Some(left) = STORM.checked_sub(self.sim.now()) else { return };
+        self.harm_disk(harmed, random.random::<bool>().then_some(copy), random);
+        self.sim.world().restart(harmed);
+        self.cut(&self.around(Endpoint::Store(other), true), time.min(left)).await;
     }
 
     async fn roll_back_witness(

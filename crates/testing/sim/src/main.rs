@@ -70,6 +70,9 @@ struct Arguments {
     /// Has the lost stores go on with empty disks, and later gives one its old disk back
     #[arg(long, requires = "unsafe_recovery")]
     undone: bool,
+    /// Also keeps stores away, excuses them within a second, and harms disks at each step of that
+    #[arg(long, conflicts_with_all = ["unsafe_recovery", "overload", "stutter", "lone_stutter", "retired"])]
+    absences: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -108,6 +111,7 @@ fn main() -> ExitCode {
         retired,
         twins,
         undone,
+        absences,
         threads,
     } = Arguments::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
@@ -126,6 +130,7 @@ fn main() -> ExitCode {
     let draw = |seed| if duels { draw(seed).with_duels() } else { draw(seed) };
     let draw = |seed| if races { draw(seed).with_races() } else { draw(seed) };
     let draw = |seed| if uneven { draw(seed).with_uneven() } else { draw(seed) };
+    let draw = |seed| if absences { draw(seed).with_absences() } else { draw(seed) };
     let draw = |seed| if old_disks { draw(seed).with_old_disks() } else { draw(seed) };
     let draw = |seed| if retired { draw(seed).with_retired() } else { draw(seed) };
     let draw = |seed| if twins { draw(seed).with_twins() } else { draw(seed) };

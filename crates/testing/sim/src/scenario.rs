@@ -63,6 +63,8 @@ pub struct Scenario {
     pub twins: bool,
     /// Whether an unsafe recovery abandons no store, and a disk from before it comes back.
     pub undone: bool,
+    /// Whether a store that is away is excused within a second or so.
+    pub absences: bool,
 }
 
 impl Scenario {
@@ -89,6 +91,7 @@ impl Scenario {
             retired: false,
             twins: false,
             undone: false,
+            absences: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -195,6 +198,17 @@ impl Scenario {
         Scenario { old_disks: true, climate: Climate::Storm, replicas, stores, ..self }
     }
 
+    /// One lane keeps stores away, so that the faults of the others hit every step of an excuse.
+    pub fn with_absences(mut self) -> Scenario {
+        self.lanes.push(vec![Fault::KillStore, Fault::PauseStore, Fault::IsolateStore]);
+        self.lanes.push(vec![Fault::RollBackWitness, Fault::HarmAtStepOfExcuse]);
+        let (replicas, stores) = (self.replicas.max(3), self.stores.max(3));
+        let soon = self.config.election;
+        let config = Config { silent_after: soon, excuse_after: soon, ..self.config };
+        let longest_fault = self.longest_fault.max(LONGEST_FAULT / 2);
+        Scenario { absences: true, climate: Climate::Storm, replicas, stores, config, longest_fault, ..self }
+    }
+
     /// A woken process passes for recovered until it is told, so no other fault may harm a disk meanwhile.
     pub fn with_twins(mut self) -> Scenario {
         self.lanes.iter_mut().for_each(|lane| lane.retain(|fault| !fault.harms_disks()));
@@ -216,6 +230,7 @@ impl Scenario {
             (self.config.crowd == 1, " --gathering"),
             (self.uneven, " --uneven"),
             (self.giants, " --giants"),
+            (self.absences, " --absences"),
             (self.old_disks, " --old-disks"),
             (self.retired, " --retired"),
             (self.twins, " --twins"),

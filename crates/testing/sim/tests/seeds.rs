@@ -35,6 +35,12 @@ fn no_copy_of_a_disk_and_no_second_bootstrap_breaks_a_promise() {
 }
 
 #[test]
+fn excusing_the_stores_that_stay_away_breaks_no_promise() {
+    sweep(8, Scenario::with_absences);
+    sweep(8, |scenario| scenario.with_moves().with_absences());
+}
+
+#[test]
 fn retired_stores_serve_no_client_that_could_know() {
     sweep(16, Scenario::with_retired);
 }

@@ -26,7 +26,7 @@ If any of them can be started again, even on an empty folder, try that first.";
 #[derive(clap::Args)]
 pub struct Args {
     /// By name, such as store-4, or by number. Name none if stores have only lost their logs
-    #[arg(value_name = "STORE", value_parser = super::store)]
+    #[arg(value_name = "STORE", value_parser = crate::bootstrap::store_number)]
     pub stores: Vec<NodeId>,
     /// Do it. Without this, it only says what would happen
     #[arg(long)]

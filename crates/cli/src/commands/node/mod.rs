@@ -2,7 +2,8 @@
 
 mod abandon;
 
-use crate::survey::Survey;
+use crate::bootstrap::store_number;
+use crate::survey::{Survey, explaining};
 use crate::{Exit, Global, block_on, output};
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
@@ -44,7 +45,7 @@ pub enum Verb {
 #[derive(clap::Args)]
 pub struct Stores {
     /// By name, such as store-4, or by number
-    #[arg(required = true, value_name = "STORE", value_parser = store)]
+    #[arg(required = true, value_name = "STORE", value_parser = store_number)]
     pub stores: Vec<NodeId>,
 }
 
@@ -52,14 +53,16 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         match args.verb {
             Verb::List => list(&Survey::take(&global.access()?, global.timeout).await?, global),
-            Verb::Drain(Stores { stores }) => drain(&global.client().await?, &stores).await,
+            Verb::Drain(Stores { stores }) => {
+                explaining(&global.access()?, drain(&global.client().await?, &stores)).await
+            }
             Verb::Undrain(Stores { stores }) => {
                 set(&global.client().await?, &stores, StoreState::Active).await
             }
             Verb::Remove { stores, accept_data_loss } => {
-                remove(global, stores.stores, accept_data_loss).await
+                explaining(&global.access()?, remove(global, stores.stores, accept_data_loss)).await
             }
-            Verb::Settle => settle(&global.client().await?).await,
+            Verb::Settle => explaining(&global.access()?, settle(&global.client().await?)).await,
             Verb::Abandon(args) => abandon::run(args, global).await,
         }
     })
@@ -154,7 +157,7 @@ async fn settle(client: &Client) -> anyhow::Result<()> {
     await_none(client, "partitions and stores not yet at rest", |map| {
         let is_sound = |partition: &Partition| {
             let up = partition.replicas.iter().filter(|&node| map.stores[node].condition() == "up");
-            partition.is_at_rest() && up.count() == usize::from(map.copies)
+            partition.is_at_rest() && partition.excused.is_empty() && up.count() == usize::from(map.copies)
         };
         // One that has just joined is silent until it has started, and is then given its share.
         let silent = map.members().filter(|(_, store)| store.health == Health::Silent);
@@ -184,9 +187,4 @@ async fn await_none(client: &Client, what: &str, count: impl Fn(&ClusterMap) -> 
         }
         tokio::time::sleep(POLL).await;
     }
-}
-
-fn store(text: &str) -> Result<NodeId, String> {
-    let number = text.strip_prefix("store-").unwrap_or(text).parse();
-    number.map(NodeId).map_err(|_| "expected a store, such as store-4".into())
 }

@@ -6,6 +6,7 @@
 use super::{SystemMessage, Txn};
 use std::sync::Arc;
 use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::excuses::Excuse;
 
 impl Txn {
     /// Runs the planner on a changed copy of the map, and makes the result the next version.
@@ -36,9 +37,22 @@ impl Txn {
             self.log_event("revoked", credential.to_string(), "");
         }
         for (id, partition) in &new.partitions {
-            if old.partitions.get(id).is_none_or(|before| before.configuration != partition.configuration) {
+            let before = old.partitions.get(id);
+            if before.is_none_or(|before| partition.has_moved_since(before)) {
                 let names: Vec<_> = partition.replicas.iter().map(|node| &*new.stores[node].name).collect();
                 self.log_event("replicas_moved", format!("partition {id}"), names.join(", "));
+            }
+            let Some(before) = before else { continue };
+            for &node in &partition.replicas {
+                let has_become = |from, excused| {
+                    partition.is_excused(node, from) == excused && before.is_excused(node, from) != excused
+                };
+                let kind = match (has_become(Excuse::Recoveries, true), has_become(Excuse::Commits, false)) {
+                    (true, _) => "voter_excused",
+                    (_, true) => "voter_returned",
+                    _ => continue,
+                };
+                self.log_event(kind, format!("partition {id}"), new.stores[&node].name.clone());
             }
         }
     }

@@ -4,11 +4,14 @@
 //! A configuration has settled when a majority of its voters have it on their disks, and have acknowledged
 //! an entry that this leader logged in it. They then hold all that was ever committed, and they vote in
 //! no earlier configuration, so the one before can neither elect nor commit again.
+//!
+//! The same reports tell of voters to [excuse](tablestack_wire::excuses), and of those that have returned.
 
 use super::followers::Followers;
 use crate::context::Context;
 use crate::log::Raft;
 use crate::peer::Says;
+use tablestack_wire::excuses::Excuse;
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::{NodeId, PartitionId};
 
@@ -26,15 +29,26 @@ impl Configuration {
 
     pub fn poll(&mut self, cx: &mut Context, raft: &Raft, followers: &Followers) {
         let (log, members) = (&raft.raft_log, &raft.store().members);
+        // The leader counts too, since nothing is committed that its own disk lacks.
+        let has_it =
+            |node| node == cx.node || followers.has(cx, node, members.configuration, self.first_index);
         if !self.settled && log.committed >= self.first_index {
-            let has_it = followers.fit(cx).filter(|(_, it)| {
-                let is_whole = !it.standing.incomplete && it.acknowledged >= self.first_index;
-                is_whole && it.standing.configuration == members.configuration
-            });
-            // The leader counts too, since nothing is committed that its own disk lacks.
-            self.settled = 1 + has_it.count() > members.replicas.len() / 2;
+            self.settled = members.can_commit_with(has_it);
         }
-        if self.settled && cx.beat && !members.is_at_rest() {
+        if !self.settled || !cx.beat {
+            return;
+        }
+        // It need not have caught up: like any voter, it counts only for the entries that it has.
+        let is_back =
+            |&node: &NodeId| node == cx.node || followers.has_returned(cx, node, members.configuration);
+        let returned = members.excused.keys().copied().find(is_back);
+        let absent = members.needed_for(Excuse::Recoveries).find(|&node| {
+            let has_begun = members.is_excused(node, Excuse::Commits);
+            let patience = if has_begun { cx.config.election } else { cx.config.excuse_after };
+            followers.silence_of(cx, node) >= patience
+                && members.can_commit_with(|other| other != node && has_it(other))
+        });
+        if !members.is_at_rest() || returned.is_some() || absent.is_some() {
             // A learner that is still in an earlier configuration may yet be dropped, by a map that its store has not
             // saved.
             let is_ready = |&learner: &NodeId| {
@@ -43,7 +57,8 @@ impl Configuration {
             };
             let caught_up = members.learner().filter(is_ready);
             let (partition, configuration, leader) = (self.partition, members.configuration, cx.node);
-            cx.send_to_map(Says::Moved(MoveReport { partition, configuration, leader, caught_up }));
+            let report = MoveReport { partition, configuration, leader, caught_up, absent, returned };
+            cx.send_to_map(Says::Moved(report));
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Acknowledgements stop here, and Raft is *credited* with only as much of each as may count. A recovering replica's
 //! acknowledgement never counts beyond what is committed already. No acknowledgement counts beyond what the leader's
-//! own disk has, so every committed entry is on the blob log of the store that answers for it.
+//! own disk has, so every committed entry is on the blob log of the store that answers for it. And while a voter is
+//! [excused](tablestack_wire::excuses), none counts beyond what a majority has without that one.
 //!
 //! This is also where a follower that lags is sent old entries from the disk.
 
@@ -15,6 +16,7 @@ use raft::{Progress, ProgressState};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tablestack_engine::Room;
+use tablestack_wire::excuses::Excuse;
 use tablestack_wire::{NodeId, PartitionId};
 
 /// Raft limits the messages in flight to a follower. The limit in bytes is usually reached first.
@@ -39,8 +41,10 @@ pub(super) struct Follower {
     /// The follower's incarnation, which all the other fields describe.
     incarnation: Option<u64>,
     trusted: bool,
-    /// Whether it is a voter, and not a learner.
+    /// Whether it is a voter that is not excused, and not a learner.
     votes: bool,
+    /// Whether its last response in this configuration showed every life that this leader knew of.
+    knows_lives: bool,
     /// What the follower last reported of itself.
     pub standing: Standing,
     heard_at: Duration,
@@ -114,8 +118,9 @@ impl Followers {
         self.all.retain(|&node, _| members.is_on(node));
         for node in members.replicas.iter().copied().chain(members.learner()).filter(|&node| node != cx.node)
         {
-            self.all.entry(node).or_insert_with(|| Follower::new(cx, None)).votes =
-                members.learner() != Some(node);
+            let follower = self.all.entry(node).or_insert_with(|| Follower::new(cx, None));
+            follower.knows_lives = false;
+            follower.votes = members.needed_for(Excuse::Commits).any(|voter| voter == node);
         }
     }
 
@@ -133,6 +138,7 @@ impl Followers {
             *follower = Follower { votes: follower.votes, ..Follower::new(cx, Some(incarnation)) };
             *progress(raft, from) = Progress::new(raft.raft_log.last_index() + 1, APPENDS_IN_FLIGHT);
         }
+        follower.knows_lives = !response.lives.lacks_any_of(&raft.store().state.lives);
         let progress = progress(raft, from);
         progress.recent_active = true;
         (follower.heard_at, follower.standing) = (cx.now, response.sender);
@@ -146,7 +152,7 @@ impl Followers {
         if response.sender.installing {
             follower.installing_until = cx.now + cx.config.election;
         }
-        if response.sender.recovering {
+        if response.sender.recovering || !follower.votes {
             response.context.clear();
         }
         let acknowledges = response.kind == Kind::AppendResponse && !response.reject;
@@ -157,10 +163,11 @@ impl Followers {
     }
 
     pub fn credit(&mut self, raft: &mut Raft) {
+        let most = self.most_to_commit(raft);
         for (&node, follower) in &self.all {
-            let log = &raft.raft_log;
+            let committed = raft.raft_log.committed;
             let index =
-                follower.acknowledged.min(if follower.trusted { log.persisted } else { log.committed });
+                follower.acknowledged.min(if follower.trusted { most.max(committed) } else { committed });
             if index > progress(raft, node).matched {
                 let (msg_type, from, term) = (MessageType::MsgAppendResponse, node.0.into(), raft.term);
                 let _ = raft.step(Message { msg_type, from, term, index, ..Default::default() });
@@ -168,9 +175,25 @@ impl Followers {
         }
     }
 
-    /// Keeps recovering followers out of Raft's CheckQuorum: a leader that only they can hear has lost its majority.
-    pub fn discount_recovering(&self, raft: &mut Raft) {
-        for (&node, _) in self.all.iter().filter(|(_, follower)| !follower.trusted) {
+    /// Raft would count an excused voter, which may even be this leader.
+    fn most_to_commit(&self, raft: &Raft) -> u64 {
+        let (members, persisted) = (&raft.store().members, raft.raft_log.persisted);
+        if members.excused.is_empty() {
+            return persisted;
+        }
+        let has = |node| match self.all.get(&node) {
+            Some(follower) if follower.trusted => follower.acknowledged.min(persisted),
+            Some(_) => 0,
+            None => persisted,
+        };
+        let ends = members.needed_for(Excuse::Commits).map(has);
+        ends.filter(|&end| members.can_commit_with(|node| has(node) >= end)).max().unwrap_or(0)
+    }
+
+    /// Keeps followers that are recovering or excused out of Raft's CheckQuorum: a leader that only they can hear has
+    /// lost its majority.
+    pub fn discount_uncounted(&self, raft: &mut Raft) {
+        for (&node, _) in self.all.iter().filter(|(_, follower)| !follower.trusted || !follower.votes) {
             progress(raft, node).recent_active = false;
         }
     }
@@ -188,6 +211,24 @@ impl Followers {
     pub(super) fn fit(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &Follower)> {
         let fit = self.all.iter().filter(|(_, it)| it.votes && it.trusted && it.is_alive(cx));
         fit.map(|(&node, follower)| (node, follower))
+    }
+
+    pub(super) fn silence_of(&self, cx: &Context, node: NodeId) -> Duration {
+        self.all.get(&node).map_or(Duration::ZERO, |follower| cx.since(follower.heard_at))
+    }
+
+    /// Whether a follower has recovered, has been heard from lately, and has a configuration and an entry on its disk.
+    pub(super) fn has(&self, cx: &Context, node: NodeId, configuration: u64, index: u64) -> bool {
+        self.all.get(&node).is_some_and(|it| {
+            let is_whole = it.trusted && !it.standing.incomplete && it.acknowledged >= index;
+            is_whole && it.is_alive(cx) && it.standing.configuration == configuration
+        })
+    }
+
+    /// Whether an excused follower is heard again, has a configuration, and knows of the lives that began without it.
+    pub(super) fn has_returned(&self, cx: &Context, node: NodeId, configuration: u64) -> bool {
+        let is_back = |it: &Follower| it.is_alive(cx) && it.knows_lives;
+        self.all.get(&node).is_some_and(|it| is_back(it) && it.standing.configuration == configuration)
     }
 
     /// The worst shortage on this store or on a follower that has been heard from lately.

@@ -21,7 +21,7 @@ const ABSENT_CALLED_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub(crate) struct PlacementController {
     silence: BTreeMap<NodeId, Duration>,
-    /// What initial stores have said of their own addresses, which an operator may have edited.
+    /// What stores have said of their own addresses, which an operator may have edited.
     addresses: BTreeMap<NodeId, Name>,
     reports: BTreeMap<PartitionId, MoveReport>,
     declined: BTreeMap<NodeId, BTreeSet<PartitionId>>,

@@ -96,7 +96,11 @@ impl Replica {
         let this_term = message.term == self.raft.term;
         let (ours, theirs) = (self.members().configuration, message.sender.configuration);
         match message.kind {
-            Kind::RequestPreVote | Kind::RequestVote | Kind::PreVote | Kind::Vote if theirs != ours => false,
+            Kind::RequestPreVote | Kind::RequestVote | Kind::PreVote | Kind::Vote
+                if theirs != ours || !self.elects(from) =>
+            {
+                false
+            }
             // An earlier incarnation may have had the leader's configuration, so this one must not recover without it.
             Kind::Append | Kind::Heartbeat if theirs > ours && self.recovery.is_recovering() => false,
             Kind::RequestPreVote | Kind::RequestVote => {

@@ -12,6 +12,7 @@ use crate::peer::{Evidence, RecoveryResponse, Says};
 use crate::recovery::Progress;
 use raft::eraftpb::{Message, MessageType};
 use std::time::Duration;
+use tablestack_wire::excuses::Excuse;
 use tablestack_wire::{NodeId, PartitionId};
 
 pub(super) struct Timer {
@@ -86,7 +87,7 @@ impl Replica {
         }
         if let Some(leader) = &self.leader {
             if cx.beat {
-                leader.followers.discount_recovering(&mut self.raft);
+                leader.followers.discount_uncounted(&mut self.raft);
                 self.raft.tick();
                 if leader.is_quiesced(cx) {
                     self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
@@ -113,7 +114,7 @@ impl Replica {
 
     fn may_stand(&self, cx: &Context) -> bool {
         let log = &self.raft.raft_log;
-        self.is_voter(cx.node)
+        self.elects(cx.node)
             && !cx.leaving
             && !self.writes.hold_ballot()
             && self.recovery.may_elect(self.last_position())
@@ -180,7 +181,7 @@ impl Replica {
 
     fn request_recovery(&self, cx: &mut Context) {
         let me = cx.node;
-        for &peer in self.members().replicas.iter().filter(|&&voter| voter != me) {
+        for peer in self.members().needed_for(Excuse::Recoveries).filter(|&voter| voter != me) {
             if let Some(round) = self.recovery.question_for(peer) {
                 cx.send(peer, self.partition, Says::RecoveryRequest { round, lives: self.lives().clone() });
             }
@@ -213,7 +214,8 @@ impl Replica {
         incarnation: u64,
         response: RecoveryResponse,
     ) {
-        let from_voter = self.is_voter(from) && response.configuration == self.members().configuration;
+        let is_asked = self.members().needed_for(Excuse::Recoveries).any(|voter| voter == from);
+        let from_voter = is_asked && response.configuration == self.members().configuration;
         if response.to_incarnation != cx.incarnation(self.partition)
             || !from_voter
             || !self.recovery.is_under_way()

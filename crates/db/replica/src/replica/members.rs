@@ -11,6 +11,7 @@ use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tablestack_wire::NodeId;
 use tablestack_wire::cluster::Partition;
+use tablestack_wire::excuses::Excuse;
 
 impl Replica {
     pub(super) fn members(&self) -> &Partition {
@@ -19,6 +20,11 @@ impl Replica {
 
     pub(super) fn is_voter(&self, node: NodeId) -> bool {
         self.members().replicas.contains(&node)
+    }
+
+    /// Whether a replica takes part in elections.
+    pub(super) fn elects(&self, node: NodeId) -> bool {
+        self.members().needed_for(Excuse::Elections).any(|voter| voter == node)
     }
 
     pub fn adopt(&mut self, cx: &mut Context, new: &Partition) {
@@ -31,6 +37,7 @@ impl Replica {
             // Acknowledgements from before a configuration that another leader settled may be of entries
             // that have been overwritten since.
             let leads_on = new.configuration == old.configuration + 1
+                && !new.is_excused(cx.node, Excuse::Elections)
                 && self.leader.as_ref().is_some_and(|leader| leader.has_settled());
             // A diverged leader logs only the entry that opens its term, and settling a configuration takes another.
             if self.raft.state != StateRole::Follower && (!leads_on || self.is_diverged()) {

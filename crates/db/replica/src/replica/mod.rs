@@ -214,10 +214,11 @@ impl Replica {
     }
 
     pub fn status(&self) -> ReplicaStatus {
+        let is_excused = self.members().excused.keys().any(|node| u64::from(node.0) == self.raft.id);
         let role = match self.raft.state {
             _ if self.is_diverged() => ReplicaRole::Recovering,
             StateRole::Leader => ReplicaRole::Leader,
-            _ if self.recovery.is_under_way() || self.incomplete => ReplicaRole::Recovering,
+            _ if self.recovery.is_under_way() || self.incomplete || is_excused => ReplicaRole::Recovering,
             StateRole::Follower => ReplicaRole::Follower,
             StateRole::Candidate | StateRole::PreCandidate => ReplicaRole::Candidate,
         };

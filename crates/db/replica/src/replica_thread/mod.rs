@@ -162,7 +162,8 @@ impl ReplicaThread {
                 self.gossip.roll_called_at = now;
                 news.iter().for_each(|map| self.gossip.offer(cx, map));
                 if !self.any_disk_hangs {
-                    let address = cx.bootstrap.stores.get(&cx.node).map(|store| store.address.clone());
+                    let store = cx.bootstrap.stores.get(&cx.node).or(cx.map.stores.get(&cx.node));
+                    let address = store.map(|store| store.address.clone());
                     cx.send(from, PartitionId::MAP, Says::Present(address));
                 }
             }

@@ -32,7 +32,7 @@ view! {
         /// Live: the entries that it has committed.
         committed: Integer = row.leader()?.status.as_ref()?.committed,
         /// How many of its replicas vote.
-        voters: Integer = row.in_map.replicas.len(),
+        voters: Integer = row.in_map.replicas.len() - row.in_map.excused.len(),
         /// Whether those are fewer than the cluster keeps, as they are after an unsafe recovery until there are
         /// stores for more.
         lacks_copies: Boolean = row.lacks_copies,
@@ -65,7 +65,7 @@ view! {
         missing: Integer = row.committed.saturating_sub(row.status.as_ref()?.committed),
         /// Live: `memory` or `disk`, if its store has so little that the partition refuses new work.
         short_of: Text = row.short_of?.as_str(),
-        /// False while it is being copied to this store.
+        /// False while it is being copied to this store, or is excused because its store stayed away.
         voter: Boolean = row.is_voter,
         /// Whether the row is outside the snapshot, because partition 0 has no majority.
         stale: Boolean = row.stale,
@@ -171,7 +171,7 @@ async fn partitions(wanted: &Wanted) -> Result<Vec<Partition>> {
             status: status_on(store).cloned(),
             short_of: statuses.get(store).and_then(|status| status.short_of),
             committed: committed.unwrap_or(0),
-            is_voter: learner != Some(*store),
+            is_voter: learner != Some(*store) && !partition.excused.contains_key(store),
             stale,
         });
         let lacks_copies = map.lacks_copies(partition);

@@ -1,5 +1,6 @@
 //! Scenario tests of a few stores in one thread, where each test decides what is lost and when.
 
+mod absences;
 mod admission;
 mod assignments;
 mod audit;

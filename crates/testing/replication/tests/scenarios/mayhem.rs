@@ -20,17 +20,29 @@ fn nothing_saved_is_lost_and_nothing_stale_is_read() {
 
 fn tell(random: &mut SmallRng) {
     let stores = *[3, 5].choose(random).unwrap();
-    let mut cluster = Cluster::with(stores, cramped());
+    let cluster = Cluster::with(stores, cramped());
     let mut nodes = cluster.nodes();
     nodes.shuffle(random);
     let mut copies = nodes[..stores / 2].iter().map(|&node| (node, vec![Disks::new()])).collect();
+    endure(cluster, &nodes, random, |cluster, random, node| {
+        if random.random_ratio(1, 60) {
+            meddle(cluster, random, node, &mut copies);
+        }
+    });
+}
+
+/// Writes and reads on all `nodes` while `meddle` has a turn at each step, and then checks every answer.
+pub fn endure(
+    mut cluster: Cluster,
+    nodes: &[NodeId],
+    random: &mut SmallRng,
+    mut meddle: impl FnMut(&mut Cluster, &mut SmallRng, NodeId),
+) {
     let (mut posts, mut looks, mut late) = (Vec::new(), Vec::new(), Vec::new());
 
     for step in 0..6_000 {
         let node = *nodes.choose(random).unwrap();
-        if random.random_ratio(1, 60) {
-            meddle(&mut cluster, random, node, &mut copies);
-        }
+        meddle(&mut cluster, random, node);
         if cluster.store(node).replica_thread.is_some() {
             match random.random_range(0..20) {
                 0..4 => posts.push((step.to_string(), cluster.post(node, &step.to_string()))),
@@ -96,7 +108,7 @@ fn meddle(
     }
 }
 
-fn mend(cluster: &mut Cluster) {
+pub fn mend(cluster: &mut Cluster) {
     cluster.heal();
     for node in cluster.nodes() {
         let store = cluster.store(node);

@@ -24,8 +24,9 @@ pub async fn await_rest(sim: &Sim) {
 fn unrest(world: &mut World) -> Option<String> {
     let map = world.learn_map();
     let mut partitions = map.partitions.iter();
-    let restless =
-        partitions.find(|(_, it)| !it.is_at_rest() || it.replicas.len() != usize::from(map.copies));
+    let restless = partitions.find(|(_, it)| {
+        !it.is_at_rest() || !it.excused.is_empty() || it.replicas.len() != usize::from(map.copies)
+    });
     let is_behind = |node| {
         world.stores[&node]
             .replica_thread()

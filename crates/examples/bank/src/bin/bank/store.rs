@@ -45,6 +45,7 @@ fn settings(folder: &Path, node: NodeId) -> anyhow::Result<Settings> {
     let access = Access::load(&folder.join(STORE_ACCESS))?;
     let stores = (1..).zip(&access.stores).map(|(number, address)| Store::new(NodeId(number), address, ""));
     Ok(Settings {
+        moved: Default::default(),
         application: &APPLICATION,
         map: ClusterMap::bootstrap(stores.collect(), REPLICAS, WORK_PARTITIONS, 0),
         access,
