@@ -4,6 +4,7 @@ use crate::damage::{ONE_BULK_PARTITION, SCRUB_NEVER, SCRUB_OFTEN, Spot};
 use crate::harness::*;
 use crate::recovery::{blob_log_bytes, rebuild_from};
 use serde_json::json;
+use tablestack_protocol::codec::checksum;
 
 /// The bulk partition of a cluster with one of each kind.
 const BULK: usize = 2;
@@ -69,7 +70,7 @@ fn deleted_files_give_their_disk_back_though_small_ones_lie_between_them() {
 }
 
 /// Four stores, three of which have `/file`. Nothing reads it unless the test does.
-fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
+pub fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
     let flags = ["--stores=4", "--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER, flag];
     let (cluster, bytes) = (Cluster::start(&flags), noise(1, 2 << 20));
     cluster.put("/file", &bytes);
@@ -169,4 +170,29 @@ fn a_new_file_that_is_lost_everywhere_in_a_power_cut_stops_nothing_else() {
     cluster.run(&["fs", "get", "/0", "-"]).fails(1, "is damaged");
     cluster.wipe("store-1");
     cluster.heal();
+}
+
+/// These bytes have the CRC-32 of as many zeros.
+fn like_zeros(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = noise(seed, len - 4);
+    let difference = checksum(&bytes) ^ checksum(&vec![0; len - 4]);
+    bytes.extend(difference.to_le_bytes());
+    assert_eq!(checksum(&bytes), checksum(&vec![0; len]));
+    bytes
+}
+
+#[test]
+fn a_hole_does_not_pass_for_bytes_that_have_the_crc_of_zeros() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER]);
+    let files = [like_zeros(1, 50_000), like_zeros(2, 1 << 20), vec![0; 50_000], vec![0; 1 << 20]];
+    files.iter().enumerate().for_each(|(number, bytes)| cluster.put(&format!("/{number}"), bytes));
+    await_checkpoints(&cluster, 1);
+    await_checkpoints(&cluster, BULK);
+    let spots = [0, 1].map(|number| Spot::find(&cluster, "store-1", "segment", &files[number]));
+    cluster.kill(&["store-1"]);
+    assert!(spots.iter().all(Spot::damage));
+    cluster.heal();
+    assert!(spots.iter().all(Spot::is_intact));
+    rebuild_from(&cluster, "store-1");
+    (0..).zip(files).for_each(|(number, bytes)| assert!(cluster.get(&format!("/{number}")) == bytes));
 }

@@ -21,7 +21,7 @@ use tablestack_wire::content::{
 };
 use tablestack_wire::limits::{BLOCK_BYTES, CALL_BYTES, MAX_STRIPES, PAGE_ROWS, TICK, UPLOAD_TICKS};
 use tablestack_wire::procedure::Call;
-use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, codec, ensure};
+use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, content, ensure};
 
 /// Each stripe costs every reader a lookup, so an upload gets one more only for this many more blocks.
 const BLOCKS_A_STRIPE: u64 = 4;
@@ -43,7 +43,7 @@ impl Blob {
         let offset = self.0.len();
         self.0.resize(offset + len, 0);
         fill(&mut self.0[offset..]);
-        let checksum = codec::checksum(&self.0[offset..]);
+        let checksum = content::checksum(&self.0[offset..]);
         NewContent::InBlob { offset: offset as u32, len: len as u32, checksum }
     }
 
@@ -116,7 +116,7 @@ impl Uploads {
         let unsafe_recoveries = &Mutex::new(BTreeMap::new());
         let put = |(block, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
-            let (size, checksum) = (bytes.len() as u64, codec::checksum(&bytes));
+            let (size, checksum) = (bytes.len() as u64, content::checksum(&bytes));
             let call = PutBlock { upload, block: block as u64, checksum };
             let (stripe, throttle) = (stripes[block % stripes.len()], self.driver.throttle());
             let _counted = throttle.unsaved.count(stripe, bytes.len());

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::time::Duration;
 use tablestack_wire::cluster::GetMap;
-use tablestack_wire::content::Extent;
+use tablestack_wire::content::{Extent, has_checksum};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::limits::MAX_BLOB_CONTENT_BYTES;
 use tablestack_wire::{NodeId, PartitionId, Refusal, codec};
@@ -181,7 +181,7 @@ fn size(extents: &[Extent]) -> usize {
 fn verified(answer: &Bytes, extents: &[Extent]) -> Option<Vec<Bytes>> {
     let pieces: Vec<&[u8]> = codec::decode(answer).ok()?;
     let intact = |(piece, extent): (&&[u8], &Extent)| {
-        piece.len() == extent.len as usize && codec::checksum(piece) == extent.checksum
+        piece.len() == extent.len as usize && has_checksum(piece, extent.checksum)
     };
     (pieces.len() == extents.len() && pieces.iter().zip(extents).all(intact))
         .then(|| pieces.into_iter().map(|piece| answer.slice_ref(piece)).collect())

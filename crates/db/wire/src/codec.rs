@@ -135,6 +135,14 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc32fast::hash(bytes)
 }
 
+/// The [`checksum`] of so many zeros, without going through them.
+pub fn checksum_of_zeros(len: usize) -> u32 {
+    // Combining appends zeros to the register, which begins as all ones and is inverted at the end.
+    let mut register = crc32fast::Hasher::new_with_initial(!0);
+    register.combine(&crc32fast::Hasher::new_with_initial_len(0, len as u64));
+    !register.finalize()
+}
+
 /// A value that stays encoded while it passes through those who need not look inside. Its bytes begin with their
 /// format, so a row can hold it across any upgrade.
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@
 //! partitions.
 
 use crate::limits::BLOCK_BYTES;
-use crate::{PartitionId, Time, UploadId};
+use crate::{PartitionId, Time, UploadId, codec};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_schema::Row;
@@ -38,7 +38,7 @@ pub struct Extent {
     pub address: Address,
     /// Its size in bytes.
     pub len: u32,
-    /// The CRC-32 of its bytes.
+    /// The CRC-32 of its bytes, inverted if it would mistake them for zeros.
     pub checksum: u32,
 }
 
@@ -58,6 +58,19 @@ pub struct Striped {
     pub size: u64,
     /// Block `n` is on `stripes[n % stripes.len()]`.
     pub stripes: Vec<PartitionId>,
+}
+
+/// The checksum of a value. What a disk lacks reads as zeros, so only zeros may have the checksum of zeros.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    let crc = codec::checksum(bytes);
+    let is_mistakable = crc == codec::checksum_of_zeros(bytes.len()) && bytes.iter().any(|&byte| byte != 0);
+    if is_mistakable { !crc } else { crc }
+}
+
+/// Whether a value has this [`checksum`]. In format 8 that was its CRC-32 in every case.
+pub fn has_checksum(bytes: &[u8], expected: u32) -> bool {
+    let crc = codec::checksum(bytes);
+    crc == expected || !crc == expected && checksum(bytes) == expected
 }
 
 impl Extent {
@@ -133,4 +146,22 @@ pub struct LocateBlocks {
     pub upload: UploadId,
     pub from: u64,
     pub limit: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_zeros_have_the_checksum_of_zeros_and_values_of_format_8_keep_theirs() {
+        for len in [5, 100, 4096, 70_001, BLOCK_BYTES] {
+            let (zeros, mut bytes) = (vec![0; len], vec![7; len - 4]);
+            assert_eq!(checksum(&bytes), codec::checksum(&bytes));
+            bytes.extend((codec::checksum(&bytes) ^ codec::checksum(&zeros[4..])).to_le_bytes());
+            let crc = codec::checksum(&bytes);
+            assert_eq!((crc, crc), (codec::checksum(&zeros), checksum(&zeros)));
+            assert!(has_checksum(&bytes, checksum(&bytes)) && !has_checksum(&zeros, checksum(&bytes)));
+            assert!(has_checksum(&bytes, crc) && has_checksum(&zeros, crc));
+        }
+    }
 }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use tablestack_wire::cost::Class;
 use tablestack_wire::procedure::{Call, Invocation, Subscriber};
-use tablestack_wire::{Refusal, codec, limits};
+use tablestack_wire::{Refusal, content, limits};
 
 /// An entry must fit in a frame, or no follower could ever be sent it.
 const MAX_ENTRY_BYTES: usize = limits::MAX_FRAME_BYTES - (1 << 20);
@@ -50,7 +50,7 @@ impl Queued {
 
     pub fn logged(&self) -> LoggedCall<'_> {
         let len = self.blob.len() as u32;
-        let blob = (len > 0).then(|| (len, codec::checksum(&self.blob)));
+        let blob = (len > 0).then(|| (len, content::checksum(&self.blob)));
         LoggedCall { invocation: &self.invocation, blob }
     }
 

@@ -7,7 +7,7 @@ use std::iter;
 use std::ops::Range;
 use tablestack_engine::Database;
 use tablestack_replica::Entry;
-use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::content::{Address, Extent, has_checksum};
 use tablestack_wire::{PartitionId, codec};
 
 /// How many rows a replica thread is asked for at a time.
@@ -57,7 +57,8 @@ fn copy(node: &Node, partition: PartitionId, files: &Partition, run: &[Extent]) 
         Err(miss) => return Ok(Err(miss)),
     };
     let pieces: Vec<&[u8]> = codec::decode(&answer).unwrap_or_default();
-    if !pieces.iter().map(|piece| codec::checksum(piece)).eq(run.iter().map(|extent| extent.checksum)) {
+    let is_intact = |(piece, extent): (&&[u8], &Extent)| has_checksum(piece, extent.checksum);
+    if pieces.len() != run.len() || !pieces.iter().zip(run).all(is_intact) {
         return Ok(Err(Miss::Unanswered));
     }
     files.blob_log.write_gently(run[0].address, &pieces.concat()).map(Ok)

@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{io, thread};
 use tablestack_net::private;
 use tablestack_replica::{Entry, LogState, Write};
-use tablestack_wire::content::Address;
+use tablestack_wire::content::{Address, checksum};
 use tablestack_wire::{PartitionId, codec};
 
 /// One batch's blobs for one blob log count as large from this total size on.
@@ -330,7 +330,7 @@ fn group(partition: PartitionId) -> u64 {
 
 fn pack(entry: &Entry, blob_log_is_synced: bool) -> Record {
     let blobs = match blob_log_is_synced {
-        true => Blobs::OnBlobLog { checksum: codec::checksum(&entry.blobs) },
+        true => Blobs::OnBlobLog { checksum: checksum(&entry.blobs) },
         false => Blobs::Here(&entry.blobs),
     };
     let context = codec::encode(&blobs);

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use tablestack_engine::{Application, Database};
 use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Mark, Start, Write};
+use tablestack_wire::PartitionId;
 use tablestack_wire::cluster::{ClusterMap, FolderId, PartitionKind};
-use tablestack_wire::content::Address;
-use tablestack_wire::{PartitionId, codec};
+use tablestack_wire::content::{Address, has_checksum};
 
 /// How much of a log is in memory at once while it is checked.
 const CHECK_BYTES: usize = 4 << 20;
@@ -148,7 +148,7 @@ impl ReplicaThreadDisk {
             }
             if let Some((span, checksum)) = apart {
                 entry.blobs = self.partitions[&read.partition].blob_log.read(span)?.into();
-                if codec::checksum(&entry.blobs) != checksum {
+                if !has_checksum(&entry.blobs, checksum) {
                     mend(&mut entry)?;
                 }
             }
@@ -215,7 +215,7 @@ impl ReplicaThreadDisk {
             for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
                 if let Some((span, checksum)) = logged.apart {
                     let is_released = span.address < released;
-                    if is_released || codec::checksum(&blob_log.read(span)?) == checksum {
+                    if is_released || has_checksum(&blob_log.read(span)?, checksum) {
                         continue;
                     }
                     // This replica must not help to commit an entry whose bytes it lacks. But once one is committed, its

@@ -3,8 +3,7 @@
 use super::{BlobLog, Span};
 use crate::error::Result;
 use std::iter;
-use tablestack_wire::codec;
-use tablestack_wire::content::Extent;
+use tablestack_wire::content::{Extent, has_checksum};
 
 /// A run takes no more extents once it is this long.
 const RUN_BYTES: u32 = 1 << 20;
@@ -32,7 +31,7 @@ impl Span {
     pub fn has_intact(self, bytes: &[u8], extent: Extent) -> bool {
         let start = (extent.address.offset - self.address.offset) as usize;
         let piece = bytes.get(start..start + extent.len as usize);
-        piece.is_some_and(|piece| codec::checksum(piece) == extent.checksum)
+        piece.is_some_and(|piece| has_checksum(piece, extent.checksum))
     }
 }
 

@@ -13,7 +13,7 @@ use crate::node::{Node, Outbox};
 use bytes::Bytes;
 use std::sync::Arc;
 use tablestack_net::Role;
-use tablestack_wire::content::Extent;
+use tablestack_wire::content::{Extent, has_checksum};
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::limits::MAX_FETCH_BYTES;
 use tablestack_wire::procedure::Answer;
@@ -108,7 +108,7 @@ fn refuse(node: &Node, partition: PartitionId, extent: Extent, for_store: bool) 
 /// The encoded answer, or else the first extent that cannot be read or does not match its checksum.
 fn gather(extents: &[Extent], read: impl Fn(Span) -> Option<Vec<u8>>) -> Result<Bytes, Extent> {
     let checked = |&extent: &Extent| {
-        let bytes = read(extent.into()).filter(|bytes| codec::checksum(bytes) == extent.checksum);
+        let bytes = read(extent.into()).filter(|bytes| has_checksum(bytes, extent.checksum));
         bytes.map(Bytes::from).ok_or(extent)
     };
     Ok(codec::encode(&extents.iter().map(checked).collect::<Result<Vec<Bytes>, _>>()?))

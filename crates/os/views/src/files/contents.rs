@@ -62,7 +62,7 @@ view! {
         block: Integer = row.number,
         /// In bytes.
         size: Integer = row.extent.len,
-        /// The CRC-32 of its bytes.
+        /// The CRC-32 of its bytes, inverted if it would mistake them for zeros.
         checksum: Integer = row.extent.checksum,
         /// The partition whose replicas have its bytes.
         partition_id: Integer = row.partition.0,

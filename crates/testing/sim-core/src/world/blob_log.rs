@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tablestack_wire::codec;
-use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::content::{Address, Extent, has_checksum};
 
 /// Its pieces never overlap.
 #[derive(Clone, Default)]
@@ -41,7 +40,7 @@ impl BlobLog {
     }
 
     pub fn read_intact(&self, extent: Extent) -> Option<Bytes> {
-        Some(self.read(extent.address, extent.len)).filter(|bytes| codec::checksum(bytes) == extent.checksum)
+        Some(self.read(extent.address, extent.len)).filter(|bytes| has_checksum(bytes, extent.checksum))
     }
 
     /// Gives back all that is `below`, and in none of the extents, which come in order.
