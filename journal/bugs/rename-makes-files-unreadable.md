@@ -1,18 +1,21 @@
-# A move can make a path too long to be read
+# A move could make a path too long to be read
 
 **How it showed.** `rename-makes-files-unreadable.py`: an acknowledged `fs mv` of a directory gave a file below it a path of 4,531
-bytes. `fs get` refuses that, and fsspec's `find` raises. No byte is lost, and a move to a shorter path brings the file back.
+bytes. `fs get` refused that, and fsspec's `find` raised. No byte was lost, and a move to a shorter path brought the file back.
 
-**Cause.** A rename checks only the two paths that it is given. Nothing knows the longest path below a directory.
+**Cause.** A rename checks only the two paths that it is given, since nothing knows the longest path below a directory. Yet every path was held to 4,096 bytes.
 
-**Open.** Three designs were worked through, and none was built.
+**Fix.** The limit is for new names. What exists has [a path of any length](../../crates/os/protocol/src/path.rs), by which the command line, fsspec and the mount
+read, list, move and delete it. Such a call is weighed by its bytes and parts like any other, so the bounds on a call bound it. This also reaches what was buried before the upgrade.
+
+To refuse the move instead was worked through, and rejected:
 
 - *A bound in each directory's row.* A move would have to write all the ancestors of its target, and so take the busiest rows from every
-  partition. And no bound can shrink when something leaves, so moves to and fro raise it until a small tree may not be moved.
+  partition. No bound can shrink when something leaves, so moves to and fro raise it until a small tree may not be moved. And older directories have none.
 - *A walk before each move that lengthens a path.* A move would no longer cost the same whatever the directory holds, a task's commit
   cannot walk, and names can be made meanwhile.
-- *Longer paths in reads.* Repeated moves make paths of any length, so every reader, SQL included, would need memory without a bound.
 
-The first, with the second to lower a bound that has grown too high, should work.
+**Test.** `files::what_moves_have_buried_can_be_read_listed_moved_and_deleted`, `mount::what_a_move_has_buried_is_within_reach`, and one in `python/tests/test_files.py`.
 
-**Test.** [`checks/known/rename-makes-files-unreadable.py`](../../checks/known/rename-makes-files-unreadable.py) shows it.
+**Cost.** The protocol takes longer paths in transactions. A path is borrowed a level at a time, so the first lookup of one that is many thousands deep is slow.
+As before, a task that names such a path is refused, and SQL shows it as null.

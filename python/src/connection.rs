@@ -1,6 +1,6 @@
 //! The connection to a cluster, from which all else is made.
 
-use crate::errors::{self, Raise, path};
+use crate::errors::{self, Raise, existing_path, path};
 use crate::files::{Reader, Stat, Transaction, Writer, stat};
 use crate::job::Job;
 use crate::mail::Mailbox;
@@ -84,11 +84,11 @@ impl Connection {
     }
 
     fn stat(&self, python: Python<'_>, at: &str) -> PyResult<Stat> {
-        Ok(stat(&self.home.wait(python, self.client.files().stat(&path(at)?))?))
+        Ok(stat(&self.home.wait(python, self.client.files().stat(&existing_path(at)?))?))
     }
 
     fn entries(&self, python: Python<'_>, at: &str) -> PyResult<Vec<(String, Stat)>> {
-        let at = path(at)?;
+        let at = existing_path(at)?;
         self.home.wait(python, async {
             let entries = self.client.files().list(&at).await?;
             entries.map_ok(|entry| (entry.name.to_string(), stat(&entry.node))).try_collect::<Vec<_>>().await
@@ -100,17 +100,17 @@ impl Connection {
     }
 
     fn transaction(&self, near: &str) -> PyResult<Transaction> {
-        let near = path(near)?;
+        let near = existing_path(near)?;
         let steps = self.home.enter(|| self.client.files().begin(&near));
         Ok(Transaction { home: self.home, steps: Arc::new(steps) })
     }
 
     fn remove_directory(&self, python: Python<'_>, at: &str) -> PyResult<()> {
-        self.home.wait(python, self.client.files().remove_empty_directory(&path(at)?))
+        self.home.wait(python, self.client.files().remove_empty_directory(&existing_path(at)?))
     }
 
     fn open(&self, python: Python<'_>, at: &str) -> PyResult<Reader> {
-        let at = path(at)?;
+        let at = existing_path(at)?;
         let node = self.home.wait(python, self.client.files().stat(&at))?;
         let stat = stat(&node);
         let content =

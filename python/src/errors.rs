@@ -98,3 +98,8 @@ fn os_error(number: Errno, message: String) -> PyErr {
 pub fn path(text: &str) -> Result<Path, PyErr> {
     text.parse().map_err(|error| PyValueError::new_err(format!("{text:?}: {error}")))
 }
+
+/// The path of something that exists, which moves may have made longer than a new one can be.
+pub fn existing_path(text: &str) -> Result<Path, PyErr> {
+    Path::of_any_length(text).map_err(|error| PyValueError::new_err(format!("{text:?}: {error}")))
+}

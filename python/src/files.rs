@@ -1,6 +1,6 @@
 //! Open files, and transactions on files.
 
-use crate::errors::path;
+use crate::errors::{existing_path, path};
 use crate::runtime::Home;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -121,17 +121,17 @@ impl Transaction {
     }
 
     fn expect(&self, at: &str, inode: u64) -> PyResult<()> {
-        self.steps.add(FileOp::Expect { path: path(at)?, inode: Inode(inode) });
+        self.steps.add(FileOp::Expect { path: existing_path(at)?, inode: Inode(inode) });
         Ok(())
     }
 
     fn rename(&self, source: &str, target: &str) -> PyResult<()> {
-        self.steps.add(FileOp::Rename { from: path(source)?, to: path(target)?, replace: true });
+        self.steps.add(FileOp::Rename { from: existing_path(source)?, to: path(target)?, replace: true });
         Ok(())
     }
 
     fn delete(&self, at: &str, recursive: bool) -> PyResult<()> {
-        self.steps.add(FileOp::Delete { path: path(at)?, recursive });
+        self.steps.add(FileOp::Delete { path: existing_path(at)?, recursive });
         Ok(())
     }
 

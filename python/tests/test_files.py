@@ -149,3 +149,18 @@ def test_errors_are_those_of_any_file_system(files, name):
     files.rm(f"/{name}/file")
     files.rmdir(f"/{name}")
     assert not files.exists(f"/{name}")
+
+
+def test_what_a_move_has_buried_can_be_found_read_moved_and_removed(files, name):
+    long = ("/" + "x" * 250) * 9
+    for each in ["moved", "removed"]:
+        files.pipe_file(f"/{name}/run{long}/{each}", each.encode())
+    files.mv(f"/{name}/run", f"/{name}/archive{long}")
+    deep = f"/{name}/archive{long}{long}"
+    assert files.find(f"/{name}") == [f"{deep}/moved", f"{deep}/removed"]
+    assert files.cat_file(f"{deep}/removed") == b"removed"
+    files.rm(f"{deep}/removed")
+    files.mv(f"{deep}/moved", f"/{name}/near")
+    files.rmdir(deep)
+    assert files.cat(f"/{name}/near") == b"moved"
+    assert files.find(f"/{name}") == [f"/{name}/near"]

@@ -37,6 +37,7 @@ enum Verb {
     },
     /// Copy a file out of the cluster
     Get {
+        #[arg(value_parser = Path::of_any_length)]
         path: Path,
         /// `-` for standard output
         local: PathBuf,
@@ -49,14 +50,17 @@ enum Verb {
     },
     /// List a directory, in bytewise order
     Ls {
-        #[arg(default_value = "/")]
+        #[arg(default_value = "/", value_parser = Path::of_any_length)]
         path: Path,
         /// Show each name's kind, size and time too
         #[arg(long, short)]
         long: bool,
     },
     /// Describe a file or directory
-    Stat { path: Path },
+    Stat {
+        #[arg(value_parser = Path::of_any_length)]
+        path: Path,
+    },
     /// Make a directory, and its missing parents
     Mkdir {
         path: Path,
@@ -66,6 +70,7 @@ enum Verb {
     },
     /// Move a file or directory, atomically, and make the missing parents of its new path
     Mv {
+        #[arg(value_parser = Path::of_any_length)]
         from: Path,
         to: Path,
         /// Let a file replace another
@@ -74,6 +79,7 @@ enum Verb {
     },
     /// Delete a file or directory, atomically
     Rm {
+        #[arg(value_parser = Path::of_any_length)]
         path: Path,
         /// Delete a directory, with all that it holds
         #[arg(long, short)]

@@ -40,6 +40,33 @@ fn files_of_every_size_come_back_whole_and_in_ranges() {
 }
 
 #[test]
+fn what_moves_have_buried_can_be_read_listed_moved_and_deleted() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let long = format!("/{}", "x".repeat(250)).repeat(15);
+    for name in ["kept", "moved", "removed"] {
+        cluster.put(&format!("/t0{long}/{name}"), name.as_bytes());
+    }
+    let mut deep = long.clone();
+    for n in 0..5 {
+        cluster.run(&["fs", "mv", &format!("/t{n}"), &format!("/t{}{long}", n + 1)]).ok();
+        deep += &long;
+    }
+    let deep = format!("/t5{deep}");
+    let [kept, moved, removed] = ["kept", "moved", "removed"].map(|name| format!("{deep}/{name}"));
+    assert_eq!(cluster.run(&["fs", "get", &kept, "-"]).ok().stdout, b"kept");
+    assert_eq!(cluster.run(&["fs", "stat", &kept, "--json"]).ok().json()["size"], 4);
+    cluster.run(&["fs", "mv", &moved, "/near"]).ok();
+    assert_eq!(cluster.run(&["fs", "get", "/near", "-"]).ok().stdout, b"moved");
+    cluster.run(&["fs", "rm", &removed]).ok();
+    cluster.run(&["fs", "get", &removed, "-"]).fails(1, "no such file");
+
+    for arguments in [&["put", "-", &removed][..], &["mkdir", &removed], &["mv", "/near", &removed]] {
+        cluster.run_with_input(&[&["fs"], arguments].concat(), b"new").fails(2, "at most 4096 bytes");
+    }
+    assert_eq!(cluster.run(&["fs", "ls", &deep]).ok().stdout, b"kept\n");
+}
+
+#[test]
 fn a_refused_command_says_why_and_changes_nothing() {
     let cluster = Cluster::start(&["--workers=0"]);
     cluster.put("/a/b/file", b"first");

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::path::any_length;
 use tablestack_protocol::{Path, Refusal, refusals};
 use tokio::time::{Instant, sleep};
 
@@ -24,9 +25,9 @@ refusals! {
     /// Why no replica has the bytes of a file that was opened.
     pub enum Unreadable as Declined {
         #[error("{0} was deleted or replaced while it was being read")]
-        Changed(Path),
+        Changed(#[serde(deserialize_with = "any_length")] Path),
         #[error("{0} is damaged: no replica has all its bytes intact")]
-        Damaged(Path),
+        Damaged(#[serde(deserialize_with = "any_length")] Path),
     }
 }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::limits::MAX_PATH_BYTES;
+use tablestack_protocol::limits::CALL_BYTES;
 use tablestack_protocol::{Inode, Name, Path, Time};
 
 pub struct Entry {
@@ -67,12 +67,24 @@ impl ChildName {
     }
 
     pub fn path(&self) -> Result<Path> {
-        let (mut path, mut parent) = (format!("/{}", self.name), self.parent.clone());
-        while parent.number != INodeNo::ROOT && path.len() <= MAX_PATH_BYTES {
+        let (mut names, mut bytes, mut parent) = (vec![self.name.clone()], 0, self.parent.clone());
+        // The bound ends the walk if what is known here of other machines' moves makes a loop.
+        while parent.number != INodeNo::ROOT {
             let above = parent.place().ok_or(Errno::ENOENT)?;
-            (path, parent) = (format!("/{}{path}", above.name), above.parent);
+            bytes += 1 + above.name.len();
+            if bytes > CALL_BYTES {
+                return Err(Errno::ENAMETOOLONG.into());
+            }
+            names.push(above.name);
+            parent = above.parent;
         }
-        path.parse().map_err(|_| Errno::ENAMETOOLONG.into())
+        let path: String = names.iter().rev().flat_map(|name| ["/", name]).collect();
+        Path::of_any_length(&path).map_err(|_| Errno::ENAMETOOLONG.into())
+    }
+
+    /// The path, for a name that is to be made.
+    pub fn new_path(&self) -> Result<Path> {
+        self.path()?.as_str().parse().map_err(|_| Errno::ENAMETOOLONG.into())
     }
 
     fn key(&self) -> (INodeNo, Name) {

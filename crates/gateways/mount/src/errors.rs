@@ -32,7 +32,7 @@ impl Failure {
     pub fn within(self, directory: &Path) -> Failure {
         match self.refusal() {
             Some(FileError::NotFound(path) | FileError::NotADirectory(path))
-                if path.parse().is_ok_and(|path: Path| path.contains(directory)) =>
+                if Path::of_any_length(&path).is_ok_and(|path| path.contains(directory)) =>
             {
                 Errno::ESTALE.into()
             }

@@ -127,7 +127,7 @@ impl Volume {
         let is_directory = moved.iter().any(|entry| entry.file().is_err());
         let _doomed = self.prepare_to_lose(&doomed).await?;
         let _paths = self.paths.write().await;
-        let (source, target) = (from.path()?, to.path()?);
+        let (source, target) = (from.path()?, to.new_path()?);
         let looks = vec![
             FileOp::Stat { path: source.clone() },
             FileOp::Peek { directory: to.parent.identity, name: to.name.clone() },
@@ -169,7 +169,7 @@ impl Volume {
 
     async fn make(&self, place: &ChildName, op: impl FnOnce(Path) -> FileOp) -> Result<Arc<Entry>> {
         let _paths = self.paths.read().await;
-        let path = place.path()?;
+        let path = place.new_path()?;
         let ops = vec![op(path.clone()), FileOp::Stat { path: path.clone() }];
         let node = self.transact(&[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
         Ok(self.entries.lock().add(place, node.inode, self.kind_of(&path, &node, Some(Instant::now()))))

@@ -2,6 +2,7 @@
 
 use crate::content::{Content, NewContent};
 use crate::ids::stable_hash;
+use crate::path::any_length;
 use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, TaskRef, Time, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -75,32 +76,73 @@ impl Node {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FileOp<C = NewContent> {
     /// With `replace`, a file of that name is replaced; a directory never is.
-    Write { path: Path, content: C, replace: bool },
+    Write {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        content: C,
+        replace: bool,
+    },
     /// With `existing_ok`, a directory of that name is left as it is.
     MakeDirectory { path: Path, existing_ok: bool },
     /// With `replace`, a file may take the place of another file.
-    Rename { from: Path, to: Path, replace: bool },
+    Rename {
+        #[serde(deserialize_with = "any_length")]
+        from: Path,
+        to: Path,
+        replace: bool,
+    },
     /// A directory goes only with `recursive`.
-    Delete { path: Path, recursive: bool },
+    Delete {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        recursive: bool,
+    },
     /// Adds the path's node to the answer, and fails if there is none.
-    Stat { path: Path },
+    Stat {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+    },
     /// Adds the node of one name in a directory, or `None`, to the answer.
     Peek { directory: Inode, name: Name },
     /// Fails unless the path still names this node. A file that is written anew is another node.
-    Expect { path: Path, inode: Inode },
+    Expect {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        inode: Inode,
+    },
     /// Sets the time of a file or directory: with `None`, to the present.
-    SetTime { path: Path, at: Option<Time> },
+    SetTime {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        at: Option<Time>,
+    },
     /// Watches a directory, unless somebody does already, and adds its node to the answer. Whoever next adds
     /// a name to it ends the watch, and notices nothing.
-    Watch { path: Path },
+    Watch {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+    },
     /// Deletes a directory, unless its `watch` has ended. A directory that was listed as empty during the watch is then
     /// still empty.
-    DeleteWatched { path: Path, watch: u64 },
+    DeleteWatched {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        watch: u64,
+    },
     /// Leaves a number on this version of a file, by which a writer that gets no answer can recognize it.
-    Sign { path: Path, signature: u64 },
+    Sign {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        signature: u64,
+    },
     /// Fails unless the path names a version of the file whose [first](Node::first_version) this is. It also fails from
     /// `until` on, so that a call which its sender has given up cannot undo what was saved since.
-    ExpectFile { path: Path, first: Inode, until: Time },
+    ExpectFile {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        first: Inode,
+        until: Time,
+    },
 }
 
 impl<C> FileOp<C> {

@@ -1,12 +1,15 @@
 //! Absolute paths in the cluster's one namespace.
 
 use crate::limits::{MAX_PART_BYTES, MAX_PATH_BYTES};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use std::fmt;
 use std::str::FromStr;
 
 /// A valid path: `/`, or `/` before each of its parts. There are no links, so a path that is a prefix
 /// of another names its ancestor.
+///
+/// The path of a new name has at most [`MAX_PATH_BYTES`], and so has any that is parsed. But a move cannot know what lies
+/// below its directory, so what exists may have a path [of any length](Path::of_any_length).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Path(String);
@@ -30,11 +33,20 @@ impl Path {
         Path("/".into())
     }
 
+    /// The path of something that exists.
+    pub fn of_any_length(text: &str) -> Result<Path, BadPath> {
+        Path::check_parts(text).map(|()| Path(text.into()))
+    }
+
     pub fn check(text: &str) -> Result<(), BadPath> {
-        let rest = text.strip_prefix('/').ok_or(BadPath::Relative)?;
-        if text.len() > MAX_PATH_BYTES {
+        if text.starts_with('/') && text.len() > MAX_PATH_BYTES {
             return Err(BadPath::TooLong);
         }
+        Path::check_parts(text)
+    }
+
+    fn check_parts(text: &str) -> Result<(), BadPath> {
+        let rest = text.strip_prefix('/').ok_or(BadPath::Relative)?;
         // Nearly every path is short and has none of these pairs, which one vectorized pass can tell.
         let pairs = text.bytes().zip(rest.bytes());
         let is_odd =
@@ -66,6 +78,13 @@ impl Path {
         let rest = other.0.strip_prefix(self.0.trim_end_matches('/'));
         rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
+}
+
+/// Decodes a field that holds the path of something that exists.
+pub fn any_length<'a, D: Deserializer<'a>>(from: D) -> Result<Path, D::Error> {
+    let text = String::deserialize(from)?;
+    Path::check_parts(&text).map_err(de::Error::custom)?;
+    Ok(Path(text))
 }
 
 /// The parent (empty for a child of the root) and last part of a path. The root has neither.

@@ -89,6 +89,11 @@ fn names_and_times_behave() {
 }
 
 #[test]
+fn what_a_move_has_buried_is_within_reach() {
+    play("buried");
+}
+
+#[test]
 fn what_is_not_supported_has_its_errno() {
     play("unsupported");
 }

@@ -139,6 +139,28 @@ def names_and_times():
     assert modified("empty") == past
 
 
+def buried():
+    long = "/".join(["x" * 250] * 9)
+    (HERE / "run" / long).mkdir(parents=True)
+    (HERE / "archive" / long).mkdir(parents=True)
+    for name in ["kept", "moved", "removed"]:
+        (HERE / "run" / long / name).write_text(name)
+    (HERE / "run").rename(HERE / "archive" / long / "run")
+
+    # Linux takes no such path in one piece.
+    os.chdir(THERE / "archive" / long)
+    os.chdir(f"run/{long}")
+    with open("kept", "a") as file:
+        file.write(" and added to")
+    assert Path("kept").read_text() == "kept and added to"
+    os.rename("moved", THERE / "near")
+    assert (THERE / "near").read_text() == "moved"
+    os.remove("removed")
+    fails(errno.ENAMETOOLONG, Path("new").touch)
+    fails(errno.ENAMETOOLONG, os.rename, "kept", "new")
+    assert os.listdir() == ["kept"]
+
+
 def unsupported():
     file, other = HERE / "file", HERE / "other"
     file.write_text("text")
