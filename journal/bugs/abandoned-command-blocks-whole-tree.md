@@ -10,4 +10,4 @@
 
 **Cost.** While a stream is stalled, the lent names are read once a second. They have a new field in format 8.
 
-**Open.** `abandoned-command-blocks-its-partition` shows what remains. If the command runs on another partition than the name's home, readers on that one partition still wait behind it: a partition has one request for a name, with its greatest need. A parked call should also expire, which takes a refusal that tells the client to begin again.
+Readers on the command's own partition were [mended later](abandoned-command-blocks-its-partition.md).

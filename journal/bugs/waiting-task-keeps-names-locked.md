@@ -10,4 +10,4 @@
 
 **Cost.** While a stream is stalled, the parked transactions are read once a second.
 
-**Open.** A transaction still keeps its rows if it waits for a healthy home, which waits for a holder that is down. A commit keeps the intents that it has been granted.
+Waits by way of a healthy partition, and intents, were [mended later](indirect-wait-keeps-names-locked.md).

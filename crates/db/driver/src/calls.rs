@@ -101,18 +101,30 @@ impl Driver {
     ) -> Result<Bytes> {
         let is_sure =
             class == Class::Lookup || partition == PartitionId::MAP || catch_up_with_epoch(self).await;
-        let mut errand = Errand::new(self, partition).of_class(class);
+        let (mut errand, mut has_expired) = (Errand::new(self, partition).of_class(class), false);
         loop {
             let id = if is_sure { self.new_call_id() } else { self.new_call_id().unsure() };
             let ask = envelope.clone().around(partition, Invocation::new(Some(id), &call));
-            match errand.run(ask).await {
-                Err(Error::Refused(Refusal::Parked)) => match self.await_answer(partition, id).await {
-                    // A lookup's answer is not kept for long, but a lookup is safe to repeat.
-                    Err(Error::OutcomeUnknown { cause, .. }) if class == Class::Lookup => {
-                        errand.pause(cause).await?
+            let answer = match errand.run(ask).await {
+                Err(Error::Refused(Refusal::Parked)) => {
+                    let patience = if has_expired { errand.time_left() } else { self.timeout() };
+                    match self.await_answer(partition, id, patience).await {
+                        // A lookup's answer is not kept for long, but a lookup is safe to repeat.
+                        Err(Error::OutcomeUnknown { cause, .. }) if class == Class::Lookup => {
+                            errand.pause(cause).await?;
+                            continue;
+                        }
+                        answer => answer,
                     }
-                    answer => return answer,
-                },
+                }
+                answer => answer,
+            };
+            match answer {
+                Err(Error::Refused(refusal @ Refusal::Expired)) => {
+                    has_expired = true;
+                    errand.end_doubt();
+                    errand.pause(refusal).await?
+                }
                 // No try can have been acted on, so this is still a new call, and may have a new id.
                 Err(Error::Refused(refusal @ Refusal::Forgotten)) => errand.pause(refusal).await?,
                 answer => return answer,
@@ -137,8 +149,8 @@ impl Driver {
         Ok(())
     }
 
-    async fn await_answer(&self, partition: PartitionId, id: CallId) -> Result<Bytes> {
-        let cause = match timeout(self.timeout(), self.wait_for(partition, AwaitAnswer { id })).await {
+    async fn await_answer(&self, partition: PartitionId, id: CallId, patience: Duration) -> Result<Bytes> {
+        let cause = match timeout(patience, self.wait_for(partition, AwaitAnswer { id })).await {
             Ok(Ok(answer)) => return Ok(answer?),
             Ok(Err(Error::Unavailable { cause, .. })) => cause,
             Ok(Err(error)) => error.to_string(),

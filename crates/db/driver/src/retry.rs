@@ -261,6 +261,15 @@ impl<'a> Errand<'a> {
         }
     }
 
+    /// The partition has said that no try so far has taken effect, or ever will.
+    pub fn end_doubt(&mut self) {
+        self.in_doubt = false;
+    }
+
+    pub fn time_left(&self) -> Duration {
+        self.driver.timeout().saturating_sub(self.started.elapsed())
+    }
+
     fn out_of_time(&self) -> bool {
         self.started.elapsed() >= self.driver.timeout()
     }

@@ -12,7 +12,8 @@ impl Files {
             check!(has_one_copy, "{key:?} is lent exclusively, and has a copy");
         }
         for ((key, _), request) in self.lock_requests.iter().filter(|(_, request)| request.waiting) {
-            let is_coming = self.home(key) == here || self.names.loans().contains(key);
+            let is_coming =
+                self.home(key) == here || self.names.loans().contains(key) || self.held_up.contains(key);
             let has_come = self.at_hand(here, key, request.need).is_some();
             check!(is_coming && !has_come, "nothing will wake the lock request on {key:?}");
         }
@@ -42,6 +43,7 @@ impl Files {
             ("names", self.names.entries().len()),
             ("lent names", self.lent.len()),
             ("loans", self.names.loans().len()),
+            ("held-up names", self.held_up.len() + self.held_up_askers.len()),
             ("read locks", self.names.read_locks().len()),
             ("parked transactions", self.parked.len()),
             ("lock requests", self.lock_requests.len()),

@@ -46,11 +46,8 @@ impl Service for Files {
             Occasion::Tick => {
                 self.return_idle_loans(txn);
                 self.return_idle_read_locks(txn);
-                if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS)
-                    && txn.other_work_partitions().any(|it| txn.is_stalled(it))
-                {
-                    self.review_recalls(txn);
-                    self.let_go_while_stalled(txn);
+                if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS) {
+                    self.review_stalls(txn);
                 }
             }
             Occasion::Resume => self.resume(txn),
@@ -74,6 +71,20 @@ impl Service for Files {
 }
 
 impl Files {
+    /// Keeps a partition that seems down from stalling more than what needs it.
+    fn review_stalls(&mut self, txn: &mut Txn) {
+        let is_stalled = txn.other_work_partitions().any(|it| txn.is_stalled(it));
+        if !is_stalled && self.held_up.is_empty() && self.held_up_askers.is_empty() {
+            return;
+        }
+        self.review_recalls(txn);
+        self.let_go_while_stalled(txn);
+        if txn.format().has::<9>() {
+            self.tell_what_is_held_up(txn);
+            self.expire_calls(txn);
+        }
+    }
+
     /// Goes on with the transactions whose last missing row has arrived, oldest first.
     fn resume(&mut self, txn: &mut Txn) {
         let mut complete = self.take_prepared(txn);

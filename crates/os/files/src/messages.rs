@@ -61,6 +61,15 @@ pub enum FileMessage {
     ContinuePurge(Inode),
     /// Answers an unsafe recovery: the sender has given back all that it had borrowed from the receiver.
     Recounted,
+
+    /// The name that the receiver has asked for waits for a partition that seems down.
+    HeldUp {
+        key: Key,
+        name_exists: bool,
+    },
+    NoLongerHeldUp(Key),
+    /// Asks a name's home to recall the sender's shared loan for this transaction, and so to show that it is up.
+    Upgrade(Key, TxnTimestamp),
 }
 
 impl FileMessage {

@@ -3,8 +3,9 @@
 //! A full store still takes lookups and deletions, so what those can hold is bounded: the weight of the calls
 //! that are parked, and the loans that they leave behind.
 
-use crate::tables::{Files, Key, ParkedCalls, Purpose, TxnTimestamp, in_directory};
+use crate::tables::{Files, Key, Parked, ParkedCalls, Purpose, TxnTimestamp, in_directory};
 use crate::transaction::Stop;
+use std::time::Duration;
 use tablestack_engine::{Query, Run, System, Txn};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
@@ -13,6 +14,13 @@ use tablestack_protocol::limits::{LIGHT_WEIGHT, PAGE_ROWS, PARKED_CHANGES_WEIGHT
 use tablestack_protocol::procedure::CallId;
 use tablestack_protocol::procedures::weight_of_ops;
 use tablestack_protocol::{Inode, PartitionId, Refusal, ensure};
+
+const CALL_EXPIRES_AFTER: Duration = Duration::from_secs(10);
+/// A call that has linked an upload cannot be made anew. So it stays for as long as its caller could learn its answer.
+const UPLOAD_EXPIRES_AFTER: Duration = Duration::from_secs(320);
+/// An expired call leaves its requests for loans behind. With so many, no more calls expire, so that their weight goes on
+/// keeping new ones out.
+const MAX_UNANSWERED_LOANS: usize = 64 << 10;
 
 impl Run<Files> for Transact {
     fn run(self, files: &mut Files, txn: &mut Txn) -> Result<Vec<Option<Node>>, Refusal> {
@@ -53,17 +61,42 @@ impl Files {
     pub(crate) fn refuse_calls_with_blocks_on(&mut self, txn: &mut Txn, bulk: PartitionId) {
         let is_there =
             |content: &Content| matches!(content, Content::Large(it) if it.stripes.contains(&bulk));
-        let harmed = self.parked.iter().filter_map(|(timestamp, parked)| match &parked.purpose {
-            Purpose::Call { id, ops } if ops.iter().filter_map(FileOp::content).any(is_there) => {
-                Some((*timestamp, *id, ops.clone()))
-            }
-            _ => None,
+        let harmed = self.calls_that(|_, _, ops| ops.iter().filter_map(FileOp::content).any(is_there));
+        self.refuse_calls(txn, harmed, Refusal::UploadExpired);
+    }
+
+    /// Refuses the calls that have waited long for a partition that seems down. A caller that still waits makes its call
+    /// anew. So what was given up takes no room, and does not take effect much later.
+    pub(crate) fn expire_calls(&mut self, txn: &mut Txn) {
+        let expired = self.calls_that(|timestamp, parked, ops| {
+            let has_upload = ops.iter().any(|op| matches!(op.content(), Some(Content::Large(_))));
+            let patience = if has_upload { UPLOAD_EXPIRES_AFTER } else { CALL_EXPIRES_AFTER };
+            txn.now().since(timestamp.parked_at) > patience && self.waits_for_outage(txn, timestamp, parked)
         });
-        for (timestamp, id, ops) in harmed.collect::<Vec<_>>() {
+        let unanswered = self.names.loans().iter().filter(|(_, loan)| loan.held().is_none());
+        if !expired.is_empty() && unanswered.count() < txn.allowed(MAX_UNANSWERED_LOANS) {
+            self.refuse_calls(txn, expired, Refusal::Expired);
+        }
+    }
+
+    fn calls_that(
+        &self,
+        pick: impl Fn(TxnTimestamp, &Parked, &[FileOp<Content>]) -> bool,
+    ) -> Vec<TxnTimestamp> {
+        let picked = self.parked.iter().filter(|(timestamp, parked)| {
+            matches!(&parked.purpose, Purpose::Call { ops, .. } if pick(*timestamp, parked, ops))
+        });
+        picked.map(|row| row.0).collect()
+    }
+
+    fn refuse_calls(&mut self, txn: &mut Txn, calls: Vec<TxnTimestamp>, refusal: Refusal) {
+        for timestamp in calls {
+            let purpose = self.parked.get(&timestamp).map(|parked| parked.purpose.clone());
+            let Some(Purpose::Call { id, ops }) = purpose else { continue };
             *self.parked_calls.like(&ops) -= weight_of_ops(&ops);
             self.unpark(txn, Some(timestamp));
             txn.free(ops.iter().filter_map(FileOp::content));
-            txn.answer::<Transact>(id, false, Err(Refusal::UploadExpired));
+            txn.answer::<Transact>(id, only_look(&ops), Err(refusal.clone()));
         }
     }
 

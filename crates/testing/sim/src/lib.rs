@@ -9,6 +9,8 @@ mod checks;
 #[cfg(test)]
 mod formats;
 mod operator;
+#[cfg(test)]
+mod outages;
 mod overload;
 pub mod promise;
 mod retired;

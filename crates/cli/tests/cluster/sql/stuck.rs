@@ -3,7 +3,10 @@
 use super::cookbook::follow_recipes;
 use crate::driving::FOR_EVER;
 use crate::harness::{Cluster, eventually};
+use futures::stream;
 use std::thread;
+use tablestack_client::Client;
+use tablestack_client::content::Uploads;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileOp, Transact};
@@ -13,29 +16,29 @@ use tablestack_protocol::{JobId, PartitionId, Path, TaskNumber};
 
 /// Each of these has a store to itself.
 const HOME: PartitionId = PartitionId(1);
-const HOLDER: PartitionId = PartitionId(2);
+const WRITER: PartitionId = PartitionId(2);
 const WAITER: PartitionId = PartitionId(3);
 const DOWN: PartitionId = PartitionId(4);
-const TARGET: &str = "/reference/old";
+const GENOME: &str = "/reference/genome";
 
 const ANSWERS: [(&str, &str); 5] = [
     (
         "What does each task wait for?",
         "align|ready|names|0|0\nnext|ready|slots|0|0\npublish|waiting|tasks|1|0\nreport|waiting|messages|0|2",
     ),
-    ("Which name does this task wait for, and which partition has it?", "start|genome|read|[2]|t|1|"),
-    ("Who holds this name, and who wants it?", "[2]|t|2|write|f|call|||"),
-    ("What does that holder wait for?", "old|write|1"),
+    ("Which name does this task wait for, and which partition has it?", "start|genome|read|[4]|t|1|"),
+    ("Who holds this name, and who wants it?", "[4]|t|2|write|t|call|||"),
+    ("What does a partition wait for?", "genome|write|1"),
     ("Which stream is behind?", "1|4|"),
 ];
 
-/// A rename has taken `/reference/genome` from its home, and waits for its target, which is lent to a partition that
-/// is down. A task wants to read that file.
+/// A partition that is down has the only copy of the name `/reference/genome`. A client wants to replace that file, and a
+/// task to read it.
 #[test]
 fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
     let cluster = Cluster::start(&["--stores=5", "--replicas=1", "--bulk-partitions=2", "--workers=0"]);
     let job = cluster.with_client(async |client| {
-        client.call(HOME, touch("/reference/genome")).await?;
+        client.call(HOME, touch(GENOME)).await?;
         client.call(DOWN, touch("/archive/other")).await?;
         // This brings the name `/archive` home from the partition that made it.
         client.call(HOME, Transact { ops: vec![FileOp::Stat { path: path("/archive") }] }).await?;
@@ -43,37 +46,33 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
     });
     let down = cluster.leader(DOWN.0.into());
     // A loan goes back when it is idle, so it is made again if the kill comes too late.
-    eventually("the target is lent to a partition that is down", || {
+    eventually("the name is lent to a partition that is down", || {
         cluster.heal();
-        let write = FileOp::Write { path: path(TARGET), content: NewContent::Empty, replace: true };
+        let write = FileOp::Write { path: path(GENOME), content: NewContent::Empty, replace: true };
         cluster.with_client(async |client| {
             client.call(DOWN, Transact { ops: vec![write] }).await?;
             cluster.kill(&[&down]);
             Ok(())
         });
-        cluster.session().query("select holders from sys.lent_names where partition_id = 1 and name = 'old'")
+        cluster
+            .session()
+            .query("select holders from sys.lent_names where partition_id = 1 and name = 'genome'")
             == "[4]"
     });
 
     thread::scope(|scope| {
         let _heal = HealOnDrop(&cluster);
-        scope.spawn(|| cluster.with_client(async |client| Ok(client.call(HOLDER, rename()).await?)));
+        scope.spawn(|| cluster.with_client(async |client| replace_genome(&client).await));
         let mut session = cluster.session();
         let locks = "select name, waiting from sys.lock_requests where partition_id = 2 and need = 'write' order by 1";
-        session.await_rows(locks, "genome|f\nold|t");
+        session.await_rows(locks, "genome|t");
 
         let _worker = cluster.start_worker(&["--slots=2"]);
-        submit(
-            &cluster,
-            job,
-            0,
-            "align",
-            Spec { reads: ["/reference/genome"].into_iter().collect(), ..nap() },
-        );
+        submit(&cluster, job, 0, "align", Spec { reads: [GENOME].into_iter().collect(), ..nap() });
         session.await_rows("select name from sys.lock_requests where partition_id = 3 and waiting", "genome");
         session.await_rows(
-            "select requests <> '[]' from sys.lent_names where partition_id = 1 and name = 'genome'",
-            "t",
+            "select asker from sys.held_up_askers where partition_id = 1 and name = 'genome' order by 1",
+            "2\n3",
         );
         submit(&cluster, job, 1, "first", nap());
         submit(&cluster, job, 2, "save", writing("/archive/new"));
@@ -95,7 +94,7 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
     });
 }
 
-/// Lets the rename end, also when the test has failed.
+/// Lets the write end, also when the test has failed.
 struct HealOnDrop<'a>(&'a Cluster);
 
 impl Drop for HealOnDrop<'_> {
@@ -112,10 +111,14 @@ fn touch(file: &str) -> Transact {
     Transact { ops: vec![FileOp::Write { path: path(file), content: NewContent::Empty, replace: false }] }
 }
 
-fn rename() -> Transact {
-    Transact {
-        ops: vec![FileOp::Rename { from: path("/reference/genome"), to: path(TARGET), replace: true }],
-    }
+/// A call with an upload stays parked for minutes. Another would expire, and be made anew, while a recipe looks for it.
+async fn replace_genome(client: &Client) -> anyhow::Result<()> {
+    let uploads = Uploads::new(client, WRITER);
+    let content = uploads.write(stream::iter([Ok(vec![1; 1 << 17].into())]), Some(1 << 17), 1).await?;
+    client
+        .call(WRITER, Transact { ops: vec![FileOp::Write { path: path(GENOME), content, replace: true }] })
+        .await?;
+    Ok(())
 }
 
 fn nap() -> Spec {

@@ -71,7 +71,7 @@ impl Files {
     ) {
         let mut lender = home;
         match self.names.loans().get(key) {
-            Some(Loan { state: LoanState::Held(held), .. }) => {
+            Some(Loan { lender: held_of, state: LoanState::Held(held) }) => {
                 let outranked = held
                     .recalled
                     .is_some_and(|timestamp| demand.is_none_or(|ours| timestamp < ours.timestamp));
@@ -80,10 +80,18 @@ impl Files {
                 if !outranked && !too_weak {
                     return;
                 }
+                // If its lender is down, a directory that went back would be lost to all the readers here.
+                if let Some(ours) = demand.filter(|_| held.recalled.is_none() && held.is_shared_directory())
+                    && txn.format().has::<9>()
+                {
+                    return txn.send(*held_of, &FileMessage::Upgrade(key.clone(), ours.timestamp));
+                }
                 self.give_back(txn, key);
             }
             Some(&Loan { lender: asked_of, state: LoanState::Asked(asked) }) => {
-                if demand.is_none_or(|ours| ours.timestamp >= asked.timestamp && ours.need <= asked.need) {
+                // To ask for too much is harmless, unless the name is held up.
+                let suits = |need| need == asked.need || need < asked.need && !self.held_up.contains(key);
+                if demand.is_none_or(|ours| ours.timestamp >= asked.timestamp && suits(ours.need)) {
                     return;
                 }
                 lender = asked_of;

@@ -5,8 +5,8 @@
 //! holder, and a younger request waits. Unlike in the paper, the wounded transaction is not restarted: it has written
 //! nothing yet, so it only gives up that row and asks for it again.
 //!
-//! There is one exception. While a recall waits for a holder that seems down, no writer can have the row anyway. Readers
-//! then *overtake*, and are recalled in their turn once that holder is heard again.
+//! There is one exception. While a recall of the row or of a read lock waits for a holder that seems down, no writer can
+//! have the row anyway. Readers then *overtake*, and are recalled in their turn once that holder is heard again.
 
 use super::purge::destroy;
 use crate::messages::FileMessage;
@@ -16,18 +16,20 @@ use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
 
 impl Lent {
-    /// Whether a shared row has been recalled from a holder that seems down.
-    fn is_held_up(&self, system: &System) -> bool {
-        let holds_up = |holder: &PartitionId| system.is_stalled(*holder) && !self.overtakers.contains(holder);
-        !self.exclusive && self.recalled.is_some() && self.holders.iter().any(holds_up)
-    }
-
     fn conflicts_with(&self, exclusive: bool) -> bool {
         !self.holders.is_empty() && (self.exclusive || exclusive)
     }
 }
 
 impl Files {
+    /// Whether a shared row, or a read lock that covers it, has been recalled from a holder that seems down.
+    fn may_be_overtaken(&self, system: &System, key: &Key, lent: &Lent) -> bool {
+        let holds_up = |holder: &PartitionId| system.is_stalled(*holder) && !lent.overtakers.contains(holder);
+        !lent.exclusive
+            && (lent.recalled.is_some() && lent.holders.iter().any(holds_up)
+                || self.is_read_lock_held_up(system, key))
+    }
+
     /// Whether anybody holds or awaits a name that is at home here.
     pub(super) fn is_contested(&self, key: &Key) -> bool {
         self.lent.contains(key) || self.demand(key).is_some()
@@ -89,7 +91,10 @@ impl Files {
     }
 
     pub(crate) fn settle_lending(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
-        if self.lent.get(key).is_some_and(|lent| !lent.overtakers.is_empty() && !lent.is_held_up(txn))
+        if self
+            .lent
+            .get(key)
+            .is_some_and(|lent| !lent.overtakers.is_empty() && !self.may_be_overtaken(txn, key, lent))
             && let Some(lent) = self.lent.get_mut(key)
         {
             lent.overtakers.clear();
@@ -101,12 +106,18 @@ impl Files {
 
     /// Finds the requests that came before their row's recall was seen to be held up.
     pub(crate) fn review_recalls(&mut self, txn: &Txn) {
-        let held_up = self.lent.iter().filter(|(_, lent)| !lent.requests.is_empty() && lent.is_held_up(txn));
-        self.unsettled.extend(held_up.map(|(key, _)| key.clone()));
+        let held_up = self
+            .lent
+            .iter()
+            .filter(|(key, lent)| !lent.requests.is_empty() && self.may_be_overtaken(txn, key, lent));
+        let keys: Vec<_> = held_up.map(|(key, _)| key.clone()).collect();
+        self.unsettled.extend(keys);
     }
 
     fn let_readers_overtake(&mut self, txn: &mut Txn, key: &Key) {
-        let Some(lent) = self.lent.get(key).filter(|lent| lent.is_held_up(txn)) else { return };
+        let Some(lent) = self.lent.get(key).filter(|lent| self.may_be_overtaken(txn, key, lent)) else {
+            return;
+        };
         let node = self.names.entries().get(key).cloned();
         let readers = lent.requests.iter().filter(|(_, demand)| !demand.need.is_exclusive(node.is_some()));
         for reader in readers.map(|&(reader, _)| reader).collect::<Vec<_>>() {
@@ -173,7 +184,18 @@ impl Files {
     }
 
     fn recall(&mut self, txn: &mut Txn, key: &Key, timestamp: TxnTimestamp) {
+        if self.is_read_lock_held_up(txn, key) {
+            return;
+        }
         let Some(lent) = self.lent.get_mut(key).or_broken("a name that is recalled is lent") else { return };
+        // An intent ends without a recall. But only a message that goes unconfirmed shows that its holder is down.
+        if lent.is_intent && txn.format().has::<9>() {
+            for &holder in &lent.holders {
+                if txn.silence(holder).is_zero() {
+                    txn.send(holder, &FileMessage::Recall(key.clone(), timestamp));
+                }
+            }
+        }
         if !lent.is_intent && lent.recalled.is_none_or(|earlier| timestamp < earlier) {
             lent.recalled = Some(timestamp);
             for holder in lent.holders.clone() {

@@ -7,11 +7,13 @@
 //! A loan is too costly for a name that one task uses once. To read the file, that task gets a [copy](copies) instead,
 //! and a [read lock](read_locks) on the whole directory keeps the copy valid. To change the name, its commit has an
 //! [intent](intents) at the home. If either fails, the task borrows. Names that many tasks are about to read are lent
-//! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge).
+//! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge). A partition that is down
+//! may [hold names up](held_up).
 
 mod ahead;
 mod borrow;
 mod copies;
+mod held_up;
 mod intents;
 mod lend;
 mod purge;
@@ -55,6 +57,10 @@ impl Handle<Files> for FileMessage {
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
             FileMessage::Recounted => files.end_recount(txn, from),
+
+            FileMessage::HeldUp { key, name_exists } => files.on_held_up(from, key, name_exists),
+            FileMessage::NoLongerHeldUp(key) => files.on_no_longer_held_up(key),
+            FileMessage::Upgrade(key, timestamp) => txn.send(from, &FileMessage::Recall(key, timestamp)),
         }
     }
 }
@@ -68,7 +74,8 @@ impl Files {
             let (home, demand) = (self.home(&key), self.demand(&key));
             let is_at_home = home == txn.here();
             self.settle_lending(txn, &key, demand.filter(|_| is_at_home));
-            self.settle_borrowing(txn, &key, home, demand.filter(|_| !is_at_home));
+            let on_lender = self.demand_on_lender(&key, demand).filter(|_| !is_at_home);
+            self.settle_borrowing(txn, &key, home, on_lender);
         }
     }
 }

@@ -20,6 +20,7 @@ impl Files {
         self.give_up_loans(txn, |_| true);
         self.give_up_intents(txn, |_| true);
         self.drop_read_locks(|_| true);
+        self.forget_what_is_held_up(txn, |_| true);
         self.revise_lent(|lent| lent.requests.clear());
     }
 
@@ -38,6 +39,7 @@ impl Files {
         self.give_up_loans(txn, |loan| loan.lender == other);
         self.give_up_intents(txn, |home| home == other);
         self.drop_read_locks(|home| home == other);
+        self.forget_what_is_held_up(txn, |partition| partition == other);
         self.stop_all_looking();
         // Some answers may never come. A directory that stays busy has another roll call.
         self.roll_calls = Default::default();

@@ -93,6 +93,15 @@ impl Held {
     }
 }
 
+/// What a home has said of a name that waits for a partition that seems down.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub struct HeldUp {
+    /// The partition that said so.
+    pub home: PartitionId,
+    /// Whether the home has a file or directory of that name.
+    pub name_exists: bool,
+}
+
 /// The home's side of a directory's read locks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
 pub struct Readers {

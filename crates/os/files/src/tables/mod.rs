@@ -10,7 +10,7 @@ mod waiting;
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
 pub(crate) use loans::IDLE_DIRECTORY_TICKS;
-pub use loans::{Held, Lent, Loan, LoanState, ReadLock, Readers};
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use waiting::ParkedCalls;
@@ -52,6 +52,14 @@ pub struct Files {
     /// The directories that are about to spread, with the partitions that have yet to answer their roll call.
     #[table(name = "roll_calls", key(directory), value(awaited))]
     pub roll_calls: Tree<Inode, Vec<PartitionId>>,
+    /// The names whose homes have said that they wait for a partition that seems down.
+    #[table(name = "held_up_names", key(..))]
+    #[since(9)]
+    pub held_up: Tree<Key, HeldUp>,
+    /// The partitions that have been told so of a name whose home the partition is, and whether that name exists.
+    #[table(key(.., asker), value(name_exists))]
+    #[since(9)]
+    pub held_up_askers: Tree<(Key, PartitionId), bool>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
@@ -156,9 +164,12 @@ impl Files {
     }
 
     pub(crate) fn demand(&self, key: &Key) -> Option<Demand> {
-        let demands =
-            self.lock_requests_on(key).map(|(timestamp, request)| Demand { timestamp, need: request.need });
-        demands.reduce(|oldest, other| Demand { need: oldest.need.max(other.need), ..oldest })
+        Demand::of(self.lock_requests_on(key))
+    }
+
+    /// Whether this transaction has a lock request on the row, and the row has yet to arrive.
+    pub(crate) fn is_waiting_for(&self, key: &Key, timestamp: TxnTimestamp) -> bool {
+        self.lock_requests.get(&(key.clone(), timestamp)).is_some_and(|request| request.waiting)
     }
 
     /// Has this entry look again at every name in a directory that has a lock request.

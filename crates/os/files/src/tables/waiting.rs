@@ -1,6 +1,6 @@
 //! The rows of transactions that wait for names, and what their owners are told when the wait ends.
 
-use super::key::{Key, Need, TxnTimestamp};
+use super::key::{Demand, Key, Need, TxnTimestamp};
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Node};
@@ -90,6 +90,14 @@ pub struct LockRequest {
     pub need: Need,
     /// Whether the row has yet to arrive.
     pub waiting: bool,
+}
+
+impl Demand {
+    /// Sums up lock requests, which come oldest first.
+    pub(crate) fn of(requests: impl Iterator<Item = (TxnTimestamp, LockRequest)>) -> Option<Demand> {
+        let demands = requests.map(|(timestamp, request)| Demand { timestamp, need: request.need });
+        demands.reduce(|oldest, other| Demand { need: oldest.need.max(other.need), ..oldest })
+    }
 }
 
 /// The weight of the clients' transactions that are parked.

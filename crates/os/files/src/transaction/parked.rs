@@ -137,34 +137,38 @@ impl Files {
         }
     }
 
-    /// Drops the granted lock requests of transactions that wait for a partition that seems down. They keep their
-    /// timestamps, and request again whatever their next plan misses.
-    pub(crate) fn let_go_while_stalled(&mut self, txn: &Txn) {
-        let is_waiting = |key: &Key, timestamp| {
-            self.lock_requests.get(&(key.clone(), timestamp)).is_some_and(|request| request.waiting)
+    /// Drops the granted lock requests and intents of transactions that wait for a partition that seems down. They keep
+    /// their timestamps, and request again whatever their next plan misses.
+    pub(crate) fn let_go_while_stalled(&mut self, txn: &mut Txn) {
+        let can_let_go = |parked: &Parked| {
+            let has_rows = parked.keys.len() > parked.missing as usize;
+            match txn.format().has::<9>() {
+                true => has_rows || parked.intents.iter().any(|intent| intent.held().is_some()),
+                false => has_rows && parked.lasting >= parked.keys.len(),
+            }
         };
-        let mut stalled = Vec::new();
-        for &(timestamp, ref parked) in self.parked.iter() {
-            if parked.keys.len() == parked.missing as usize || parked.lasting < parked.keys.len() {
-                continue;
-            }
-            // A lookup's home is not on record. But a home that is up answers at once, and each input has only one.
-            let is_stalled = parked.looking > 0
-                || parked.intents.iter().any(|intent| intent.is_asked() && txn.is_stalled(intent.home))
-                || parked.keys.iter().any(|key| txn.is_stalled(self.home(key)) && is_waiting(key, timestamp));
-            if is_stalled {
-                let (kept, granted): (Vec<_>, Vec<_>) =
-                    parked.keys.iter().cloned().partition(|key| is_waiting(key, timestamp));
-                stalled.push((timestamp, kept, granted));
-            }
+        // A lookup's home is not on record. But a home that is up answers at once, and each input has only one.
+        let stalled = self.parked.iter().filter(|(timestamp, parked)| {
+            can_let_go(parked) && (parked.looking > 0 || self.waits_for_outage(txn, *timestamp, parked))
+        });
+        for timestamp in stalled.map(|row| row.0).collect::<Vec<_>>() {
+            self.let_go(txn, timestamp);
         }
-        for (timestamp, kept, granted) in stalled {
-            if let Some(parked) = self.parked.get_mut(&timestamp) {
-                (parked.lasting, parked.keys) = (kept.len(), kept);
-            }
-            let linger_from = (granted.len() >= LINGERING_FROM_LOCK_REQUESTS).then_some(txn.ticks());
-            self.give_up_lock_requests(timestamp, granted, linger_from);
+    }
+
+    fn let_go(&mut self, txn: &mut Txn, timestamp: TxnTimestamp) -> Option<()> {
+        let Parked { keys, lasting, .. } = self.parked.get(&timestamp)?;
+        let is_kept = |key: &Key| self.is_waiting_for(key, timestamp);
+        let lasting = keys.iter().take(*lasting).filter(|key| is_kept(key)).count();
+        let (kept, granted): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(is_kept);
+        let parked = self.parked.get_mut(&timestamp)?;
+        (parked.lasting, parked.keys) = (lasting, kept);
+        if txn.format().has::<9>() {
+            parked.intents.iter_mut().filter(|it| it.held().is_some()).for_each(|it| release(txn, it));
         }
+        let linger_from = (granted.len() >= LINGERING_FROM_LOCK_REQUESTS).then_some(txn.ticks());
+        self.give_up_lock_requests(timestamp, granted, linger_from);
+        Some(())
     }
 
     /// Grants the lock requests whose rows have arrived. Returns the transactions that now miss nothing.

@@ -3,13 +3,14 @@
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario, write};
 use tablestack_engine::Header;
+use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::exchange::{Effects, Report};
-use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::jobs::{OpenJob, StopJob};
 use tablestack_protocol::limits::TICK;
-use tablestack_protocol::procedure::Answer;
+use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
-use tablestack_protocol::{JobId, Refusal};
+use tablestack_protocol::{JobId, Refusal, codec};
 
 const ROOT: usize = 1;
 const HERE: usize = 2;
@@ -205,6 +206,169 @@ fn readers_overtake_a_writer_that_waits_for_a_partition_that_is_down() {
         transact(scenario, ROOT, stat("/moved/f")).unwrap();
         assert_eq!(transact(scenario, HERE, stat("/up")), Err(Refusal::Parked));
     }
+}
+
+/// Lets so many seconds pass on the partitions that are up.
+fn wait(scenario: &mut Scenario, up: &[usize], seconds: usize) {
+    for _ in 0..seconds {
+        for &at in up {
+            pass(scenario, at, 10);
+        }
+        scenario.drain(up);
+    }
+}
+
+/// The answer that a call has once the partitions that are up have talked, with no time passing.
+fn ask(scenario: &mut Scenario, up: &[usize], at: usize, op: FileOp) -> Answer {
+    let answer = transact(scenario, at, op);
+    let id = scenario.last_call();
+    scenario.drain(up);
+    scenario.databases.iter().for_each(|database| database.check().unwrap());
+    if answer == Err(Refusal::Parked) { answer_to(scenario, at, id) } else { answer }
+}
+
+fn answer_to(scenario: &Scenario, at: usize, id: CallId) -> Answer {
+    codec::decode(&scenario.databases[at].ask(&AwaitAnswer { id })?).unwrap()
+}
+
+fn rename(from: &str, to: &str) -> FileOp {
+    FileOp::Rename { from: from.parse().unwrap(), to: to.parse().unwrap(), replace: true }
+}
+
+#[test]
+fn readers_overtake_a_writer_on_their_own_partition() {
+    let scenario = &mut two_directories();
+    ask(scenario, ALL, DOWN, stat("/up")).unwrap();
+    transact(scenario, HERE, move_up()).unwrap_err();
+    let id = scenario.last_call();
+    wait(scenario, UP, 5);
+    for _ in 0..2 {
+        ask(scenario, UP, HERE, stat("/up/f")).unwrap();
+        wait(scenario, UP, 1);
+    }
+
+    wait(scenario, ALL, 2);
+    answer_to(scenario, HERE, id).unwrap();
+    for at in [ROOT, HERE, DOWN] {
+        assert!(ask(scenario, ALL, at, stat("/up")).unwrap_err().is(FileError::NotFound("/up".into())));
+        let files = &scenario.databases[at].os().files;
+        assert!(files.held_up.is_empty() && files.held_up_askers.is_empty());
+    }
+}
+
+#[test]
+fn readers_overtake_a_writer_that_waits_for_a_read_lock() {
+    for writer in [ROOT, HERE] {
+        let scenario = &mut two_directories();
+        let spec = Spec { reads: ["/up/f"].into_iter().collect(), ..Spec::default() };
+        let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
+        scenario.call(DOWN, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        Puppet::hire(scenario, DOWN, 1);
+        scenario.drain(ALL);
+        assert_eq!(scenario.databases[DOWN].os().files.names.read_locks().len(), 1);
+
+        transact(scenario, writer, rename("/up/f", "/up/g")).unwrap_err();
+        let id = scenario.last_call();
+        wait(scenario, UP, 5);
+        ask(scenario, UP, HERE, stat("/up/f")).unwrap();
+        assert_eq!(answer_to(scenario, writer, id), Err(Refusal::NotYet));
+
+        wait(scenario, ALL, 2);
+        answer_to(scenario, writer, id).unwrap();
+        assert!(ask(scenario, ALL, HERE, stat("/up/f")).unwrap_err().is(FileError::NotFound("/up/f".into())));
+    }
+}
+
+#[test]
+fn a_writer_gives_up_no_copy_of_a_directory_to_a_home_that_is_down() {
+    let (scenario, up) = (&mut two_directories(), &[MAP, HERE, DOWN]);
+    transact(scenario, HERE, rename("/down", "/moved")).unwrap_err();
+    let id = scenario.last_call();
+    wait(scenario, up, 5);
+    ask(scenario, up, HERE, stat("/down/f")).unwrap();
+    scenario.drain(ALL);
+    answer_to(scenario, HERE, id).unwrap();
+}
+
+#[test]
+fn a_call_that_waits_for_a_partition_that_is_down_expires_and_never_takes_effect() {
+    // The name's home is down, or its holder.
+    for (at, path) in [(HERE, "/down/f"), (HERE, "/up"), (ROOT, "/up")] {
+        let scenario = &mut two_directories();
+        ask(scenario, ALL, DOWN, stat("/up")).unwrap();
+        let call = Call::from(Transact { ops: vec![write("/up/new", false), rename(path, "/moved")] });
+        scenario.call(at, call.clone()).unwrap_err();
+        let id = scenario.last_call();
+        wait(scenario, UP, 9);
+        assert_eq!(answer_to(scenario, at, id), Err(Refusal::NotYet));
+        wait(scenario, UP, 3);
+        assert_eq!((answer_to(scenario, at, id), parked(scenario, at)), (Err(Refusal::Expired), 0));
+
+        wait(scenario, ALL, 2);
+        let database = &mut scenario.databases[at];
+        database.begin(Header { ticks: 0, ..*database.header() });
+        assert_eq!(database.call(&call.encode(Some(id)), None), Err(Refusal::Expired), "a late copy of it");
+        database.finish();
+        ask(scenario, ALL, at, stat(path)).unwrap();
+        ask(scenario, ALL, at, write("/up/new", false)).unwrap();
+        ask(scenario, ALL, at, rename(path, "/moved")).unwrap();
+    }
+}
+
+#[test]
+fn a_transaction_that_waits_for_a_holder_that_is_down_lets_go_of_its_other_names() {
+    for (at, reader) in [(HERE, ROOT), (ROOT, HERE)] {
+        let scenario = &mut two_directories();
+        ask(scenario, ALL, DOWN, write("/up/old", false)).unwrap();
+        // At its home, a name gets a lock request only if it is away.
+        ask(scenario, ALL, reader, stat("/up/f")).unwrap();
+        transact(scenario, at, rename("/up/f", "/up/old")).unwrap_err();
+        let id = scenario.last_call();
+        wait(scenario, UP, 5);
+        ask(scenario, UP, reader, stat("/up/f")).unwrap();
+        ask(scenario, UP, reader, rename("/up/f", "/up/g")).unwrap();
+
+        wait(scenario, ALL, 2);
+        assert!(answer_to(scenario, at, id).unwrap_err().is(FileError::NotFound("/up/f".into())));
+    }
+}
+
+#[test]
+fn a_commit_that_waits_for_a_partition_that_is_down_lets_go_of_its_intents() {
+    let scenario = &mut two_directories();
+    ask(scenario, ALL, HERE, stat("/up")).unwrap();
+    submit(scenario, JOB, 1, &[]);
+    let worker = Puppet::hire(scenario, HERE, 1);
+    let files = vec![write("/up/f", true), write("/down/new", false)];
+    let lease = &worker.leases(scenario)[0];
+    worker.report(scenario, lease, 0, Effects { files, ..Effects::default() }, DONE);
+    scenario.drain(UP);
+    assert!(scenario.databases[ROOT].os().files.lent.iter().any(|(_, lent)| lent.is_intent));
+    wait(scenario, UP, 4);
+    let before = ask(scenario, UP, ROOT, stat("/up/f")).unwrap();
+
+    worker.beat(scenario);
+    scenario.drain(ALL);
+    let task = scenario.databases[HERE].os().scheduler.task(JOB, 0).unwrap();
+    assert_eq!((task.state, task.attempts), (TaskState::Done, 1));
+    assert_ne!(ask(scenario, ALL, ROOT, stat("/up/f")).unwrap(), before);
+    ask(scenario, ALL, ROOT, stat("/down/new")).unwrap();
+}
+
+#[test]
+fn a_call_that_waits_for_the_intent_of_a_partition_that_is_down_expires() {
+    let (scenario, up) = (&mut two_directories(), &[MAP, ROOT, DOWN]);
+    ask(scenario, ALL, HERE, stat("/up")).unwrap();
+    submit(scenario, JOB, 1, &[]);
+    let worker = Puppet::hire(scenario, HERE, 1);
+    let files = vec![write("/up/f", true), write("/down/new", false)];
+    let lease = &worker.leases(scenario)[0];
+    worker.report(scenario, lease, 0, Effects { files, ..Effects::default() }, DONE);
+    scenario.drain(UP);
+    transact(scenario, ROOT, stat("/up/f")).unwrap_err();
+    let id = scenario.last_call();
+    wait(scenario, up, 12);
+    assert_eq!(answer_to(scenario, ROOT, id), Err(Refusal::Expired));
 }
 
 #[test]

@@ -103,6 +103,11 @@ impl Scenario {
         self.entry(at, [call]).remove(0)
     }
 
+    /// The id of the latest call, if it had one.
+    pub fn last_call(&self) -> CallId {
+        CallId { at: Time(0), nonce: self.calls }
+    }
+
     pub fn job(&self) -> Job {
         let get = GetJob { name: "job".into(), settled: false };
         codec::decode(&self.databases[MAP].ask(&get).unwrap()).unwrap()

@@ -1,0 +1,121 @@
+//! Stories in which one work partition is down for long, and the others go on.
+
+use crate::sim::{Sim, os};
+use crate::workers::Workers;
+use crate::{Climate, Scenario, checks, simulate, workloads};
+use rand::Rng;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::{Client, Error, Result};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileError, FileOp, Transact};
+use tablestack_protocol::{NodeId, PartitionId, Path};
+use tablestack_replica::Config;
+use tablestack_sim_core::checks::{await_emptiness, await_rest};
+use tablestack_sim_core::faults::await_bootstrap;
+use tablestack_sim_core::record::violate;
+use tablestack_sim_core::{RECOVERY, STORM, world};
+use tokio::time::{sleep, timeout};
+
+const HERE: PartitionId = PartitionId(2);
+const DOWN: PartitionId = PartitionId(3);
+
+/// Each partition has a store to itself.
+fn apart(seed: u64) -> Scenario {
+    let scenario = Scenario::draw(seed);
+    Scenario {
+        climate: Climate::Storm,
+        stores: 6,
+        replicas: 1,
+        work_partitions: 4,
+        bulk_partitions: 1,
+        ..scenario
+    }
+}
+
+fn store_of(sim: &Sim, partition: PartitionId) -> NodeId {
+    sim.world().map.partitions[&partition].replicas[0]
+}
+
+async fn take_down(sim: &Sim, partition: PartitionId, time: Duration) {
+    let node = store_of(sim, partition);
+    sim.world().crash(node, true);
+    sleep(time).await;
+    sim.world().restart(node);
+}
+
+fn path(text: &str) -> Path {
+    text.parse().unwrap()
+}
+
+async fn transact(client: &Client, at: PartitionId, op: FileOp) -> Result<()> {
+    client.call(at, Transact { ops: vec![op] }).await.map(drop)
+}
+
+#[test]
+fn a_patient_caller_outlasts_an_outage_and_what_was_given_up_is_never_done() {
+    let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
+        await_bootstrap(sim).await;
+        let connect = |seconds| sim.connect(sim.new_process(), Duration::from_secs(seconds));
+        let (patient, hasty, middling) = (connect(100).await, connect(2).await, connect(15).await);
+        let write = |name| FileOp::Write { path: path(name), content: NewContent::Empty, replace: false };
+        transact(&patient, DOWN, write("/down/old")).await.unwrap();
+        transact(&patient, HERE, FileOp::Stat { path: path("/down") }).await.unwrap();
+
+        let delete = FileOp::Delete { path: path("/down/old"), recursive: false };
+        let give_up = async |client, within| {
+            let began = sim.now();
+            let error = transact(client, HERE, delete.clone()).await.unwrap_err();
+            assert!(matches!(error, Error::OutcomeUnknown { .. }), "{error}");
+            assert!(sim.now() - began < Duration::from_secs(within), "its timeout is for all its tries");
+        };
+        let (.., written) = tokio::join!(
+            biased;
+            take_down(sim, DOWN, Duration::from_secs(45)),
+            give_up(&hasty, 3),
+            give_up(&middling, 16),
+            transact(&patient, HERE, write("/down/new")),
+        );
+        written.unwrap();
+        assert!(
+            transact(&patient, HERE, write("/down/new"))
+                .await
+                .unwrap_err()
+                .is(FileError::Exists("/down/new".into()))
+        );
+        patient.files().stat(&path("/down/old")).await.unwrap();
+        assert!(sim.world().work_databases().all(|database| os(database).files.parked.is_empty()));
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+/// A storm's faults are mostly too short for a call to expire, or for a name to be held up for long.
+#[test]
+fn every_promise_is_kept_while_work_partitions_take_turns_at_being_down() {
+    for seed in 0..8 {
+        let scenario = Scenario { file_clients: 5, file_beat_ms: 300, submitters: 1, ..apart(seed) };
+        assert_eq!(simulate(&scenario, false, take_turns).violation, None, "seed {seed}");
+    }
+}
+
+async fn take_turns(sim: &Arc<Sim>) {
+    let (_workers, random) = (Workers::start(sim), &mut sim.random());
+    let strike = async {
+        await_bootstrap(sim).await;
+        while sim.is_stormy() {
+            sleep(Duration::from_millis(random.random_range(0..4000))).await;
+            let time = Duration::from_millis(random.random_range(2000..16_000));
+            take_down(sim, PartitionId(random.random_range(1..=4)), time).await;
+        }
+    };
+    let work = async {
+        tokio::join!(biased; strike, workloads::run(sim));
+        sleep(world::LONGEST_DELAY).await;
+        workloads::delete_everything(sim).await;
+    };
+    if timeout(STORM + RECOVERY, work).await.is_err() {
+        return violate(crate::promise::PROGRESS, checks::describe_stall(&sim.world()));
+    }
+    await_rest(sim).await;
+    await_emptiness(sim).await;
+}
