@@ -15,4 +15,4 @@ that take turns on it, it keeps starting new ones.
 The first call of a job took 0.12 s, where it had taken 0.01 s. Fourteen maps at once, on two interpreters, took 76 s for what had taken 0.15 s, so a
 job's waiting tasks now [pass their turn](../../crates/worker/src/relay.rs) to one another for up to a second. Those maps then took 3.6 s, on a busy machine.
 
-**Open.** Jobs have no owners, so a submitter can still add a task to somebody's job while that is open, and reach its program by a result.
+A submitter could still add a task to somebody's open job, until [jobs got owners](submitter-adds-to-anothers-job.md).

@@ -250,7 +250,6 @@ def test_a_running_function_cannot_read_a_credential_that_is_issued_beside_it(lo
     assert not running.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jobs have no owners, and results are pickles")
 def test_a_submitter_cannot_make_up_the_results_of_an_admins_open_job(lone, executor):
     def tamper():
         sys.modules["tablestack.pickling"].dump_value = lambda _: b"I666\n."

@@ -17,7 +17,7 @@ use tablestack_wire::cost::{Arrival, Cost};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::{Answer, Invocation, Opened, ProcedureId, ServiceId, Signature};
 use tablestack_wire::roles::{Right, Role};
-use tablestack_wire::{Misuse, Refusal};
+use tablestack_wire::{Misuse, Refusal, ensure};
 
 pub struct Application {
     name: &'static str,
@@ -115,6 +115,7 @@ impl Application {
     pub fn weigh(&self, role: Role, ask: &Ask) -> Result<Cost, Refusal> {
         let weigh = |Invocation(bytes): &Invocation, is_call, blob_bytes, proof| {
             let call = Opened::new(bytes)?;
+            ensure(call.caller.is_none(), Misuse::NoSuchProcedure)?;
             let listed = self.procedure(call.procedure, is_call)?;
             (listed.weigh)(&Arrival { role, call, bytes: bytes.len(), blob_bytes, proof })
         };

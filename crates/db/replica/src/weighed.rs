@@ -3,8 +3,8 @@
 use tablestack_engine::Application;
 use tablestack_wire::Refusal;
 use tablestack_wire::cost::Cost;
-use tablestack_wire::frames::Request;
-use tablestack_wire::roles::Role;
+use tablestack_wire::frames::{Ask, Request};
+use tablestack_wire::roles::{Credential, Role};
 
 /// Whatever a host wants kept until a request has been answered or dropped, and no longer.
 pub type Reservation = Option<Box<dyn Send>>;
@@ -18,8 +18,22 @@ pub struct Weighed {
 }
 
 impl Weighed {
-    /// Weighs a request that has come from a caller in this role.
+    /// Weighs a request that has come from a caller in this role, for a host that tells no two such callers apart.
     pub fn new(application: &Application, role: Role, request: Request) -> Weighed {
-        Weighed { cost: application.weigh(role, &request.ask), request, reservation: None }
+        let weighed = Weighed { cost: application.weigh(role, &request.ask), request, reservation: None };
+        weighed.signed(Credential { role, number: 0 })
+    }
+
+    /// Signs the request, if it is a call that needs that.
+    pub fn signed(mut self, caller: Credential) -> Weighed {
+        if let (Ask::Call { invocation, .. }, Ok(Cost { needs_signing: true, .. })) =
+            (&mut self.request.ask, &self.cost)
+        {
+            match invocation.signed(caller) {
+                Ok(signed) => *invocation = signed,
+                Err(error) => self.cost = Err(error.into()),
+            }
+        }
+        self
     }
 }

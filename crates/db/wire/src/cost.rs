@@ -33,6 +33,8 @@ pub struct Cost {
     pub prerequisite: Option<(ServiceId, u64)>,
     /// See [`Call::subscriber`].
     pub subscriber: Option<Subscriber>,
+    /// See [`Call::SIGNED`].
+    pub needs_signing: bool,
 }
 
 /// A call as it comes off the socket.
@@ -69,6 +71,7 @@ impl Cost {
             weight: of_bytes + (1 + rows) * ROW_WEIGHT + mentions * MENTION_WEIGHT,
             prerequisite: call.prerequisite().map(|mark| (service, mark)),
             subscriber,
+            needs_signing: C::SIGNED,
         })
     }
 

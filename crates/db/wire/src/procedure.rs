@@ -5,7 +5,7 @@
 //! [`procedures!`](crate::procedures) gives a number, an output and the right that its caller needs.
 
 use crate::codec::{self, DecodeError};
-use crate::roles::{Right, Role};
+use crate::roles::{Credential, Right, Role};
 use crate::{Limit, Misuse, Refusal, Time, limits};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -24,6 +24,11 @@ pub struct ServiceId(pub u8);
 pub struct ProcedureId {
     pub service: ServiceId,
     pub number: u8,
+}
+
+impl ProcedureId {
+    /// No procedure has this. In a [signed](Invocation::signed) invocation, the caller and the true id follow it.
+    const SIGNED: ProcedureId = ProcedureId { service: ServiceId(0), number: u8::MAX };
 }
 
 /// What can be said of a procedure without its arguments.
@@ -107,6 +112,8 @@ pub trait Call: Procedure {
     const CLASS_WITH_BLOB: Class = Class::Growth;
     /// The right that is enough when its class is [`Class::Lookup`].
     const LOOKUP_RIGHT: Right = Self::SIGNATURE.right;
+    /// Whether its body asks who the caller is. The store then [signs](Invocation::signed) the call.
+    const SIGNED: bool = false;
 
     fn class(&self) -> Class {
         Class::Growth
@@ -177,11 +184,19 @@ impl Invocation {
     pub fn new<P: Procedure>(id: Option<CallId>, procedure: &P) -> Invocation {
         Invocation(codec::encode(&(id, P::SIGNATURE.id, procedure)))
     }
+
+    /// The same call, with the credential that its connection has proven. A store refuses a call that comes signed.
+    pub fn signed(&self, caller: Credential) -> Result<Invocation, DecodeError> {
+        let Opened { id, procedure, arguments, .. } = Opened::new(&self.0)?;
+        let head = codec::encode(&(id, ProcedureId::SIGNED, caller, procedure));
+        Ok(Invocation([&head, arguments].concat().into()))
+    }
 }
 
 /// The head of an [`Invocation`], with its arguments still encoded.
 pub struct Opened<'a> {
     pub id: Option<CallId>,
+    pub caller: Option<Credential>,
     pub procedure: ProcedureId,
     pub arguments: &'a [u8],
 }
@@ -189,6 +204,10 @@ pub struct Opened<'a> {
 impl Opened<'_> {
     pub fn new(invocation: &[u8]) -> Result<Opened<'_>, DecodeError> {
         let ((id, procedure), arguments) = codec::decode_first(invocation)?;
-        Ok(Opened { id, procedure, arguments })
+        if procedure != ProcedureId::SIGNED {
+            return Ok(Opened { id, caller: None, procedure, arguments });
+        }
+        let ((caller, procedure), arguments) = codec::decode_first(arguments)?;
+        Ok(Opened { id, caller: Some(caller), procedure, arguments })
     }
 }

@@ -138,7 +138,7 @@ impl JobRow {
             self.end(txn, JobState::Cancelled);
         }
         // The job is announced again, since a partition that has forgotten it must still report that it has halted.
-        self.tell_parts(txn, PartOrder::Open(self.job.id));
+        self.tell_parts(txn, PartOrder::Open(self.job.id, self.job.owner));
         self.tell_parts(txn, PartOrder::Stop(self.job.id, self.job.state));
     }
 

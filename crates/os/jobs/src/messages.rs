@@ -4,18 +4,18 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tablestack_engine::Message;
 use tablestack_protocol::growing::ValueAccess;
-use tablestack_protocol::jobs::{JobState, Progress};
+use tablestack_protocol::jobs::{JobState, Owner, Progress};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::{JOBS, SCHEDULER};
-use tablestack_protocol::{JobId, PartitionId};
+use tablestack_protocol::{JobId, PartitionId, Since};
 use tablestack_tables::Row;
 
 /// What a partition is to do with its part of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartOrder {
-    Open(JobId),
+    Open(JobId, #[serde(with = "Since::<9>")] Owner),
     /// Announces a growing job, with its partitions.
-    Begin(JobId, ValueAccess),
+    Begin(JobId, ValueAccess, #[serde(with = "Since::<9>")] Owner),
     Close(JobId),
     Stop(JobId, JobState),
     Retry {

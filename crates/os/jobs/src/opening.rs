@@ -7,7 +7,7 @@ use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::{BeginJob, CloseJob, ValueAccess};
 use tablestack_protocol::ids::require_name;
 use tablestack_protocol::jobs::{
-    Advice, Job, JobMisuse, JobRefusal, JobState, OpenJob, PinBlocks, Progress, SealJob,
+    Advice, Job, JobMisuse, JobRefusal, JobState, OpenJob, Owner, PinBlocks, Progress, SealJob,
 };
 use tablestack_protocol::limits::{MAX_HOMES, PAGE_ROWS};
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal, ensure};
@@ -24,13 +24,13 @@ impl Run<Jobs> for OpenJob {
 
         let partitions = txn.map().fit_for_new_work(PartitionKind::Work);
         let row = jobs.add(txn, self.name, partitions, Some(self.block_lines))?;
-        row.tell_parts(txn, PartOrder::Open(row.job.id));
+        row.tell_parts(txn, PartOrder::Open(row.job.id, row.job.owner));
         Ok(row.job)
     }
 }
 
 impl Run<Jobs> for PinBlocks {
-    fn run(self, jobs: &mut Jobs, _: &mut Txn) -> Result<Vec<Advice>, Refusal> {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Vec<Advice>, Refusal> {
         let Jobs { rows, pins, .. } = jobs;
         let row = rows.get_mut(&self.job).ok_or(JobRefusal::NoSuchJob)?;
         ensure(!row.job.grows, JobMisuse::Grows)?;
@@ -48,6 +48,10 @@ impl Run<Jobs> for PinBlocks {
             end <= row.blocks_pinned || row.job.state == JobState::Running,
             JobRefusal::Is(row.job.state),
         )?;
+        // Anybody may compare a file with the one that has been pinned whole.
+        if !row.file_ended {
+            row.job.owner.admit(txn.caller())?;
+        }
 
         for (key, hash) in blocks().skip((row.blocks_pinned - self.from) as usize) {
             pins.insert(key, (hash, self.advice.clone()));
@@ -70,6 +74,7 @@ impl Run<Jobs> for SealJob {
         }
         ensure(row.job.state == JobState::Running, JobRefusal::Is(row.job.state))?;
         ensure(row.file_ended, JobMisuse::SealedEarly)?;
+        row.job.owner.admit(txn.caller())?;
 
         row.job.sealed = Some(self.tasks);
         jobs.review(txn, self.job);
@@ -89,7 +94,10 @@ impl Run<Jobs> for BeginJob {
         homes.rotate_left(first);
         homes.truncate(MAX_HOMES);
         let row = jobs.add(txn, self.name, homes.clone(), None)?;
-        row.tell_parts(txn, PartOrder::Begin(row.job.id, ValueAccess { homes, key: self.key }));
+        row.tell_parts(
+            txn,
+            PartOrder::Begin(row.job.id, ValueAccess { homes, key: self.key }, row.job.owner),
+        );
         Ok(row.job)
     }
 }
@@ -126,6 +134,7 @@ impl Jobs {
             settled: false,
             submitted_at: txn.now(),
             finished_at: None,
+            owner: Owner(txn.caller()),
             progress: Progress::default(),
         };
         let row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0 };

@@ -5,7 +5,8 @@
 //! tasks as the first one did. When every chunk is saved and the graph is sound, it seals the job.
 
 use crate::histogram::Histogram;
-use crate::{JobId, Name, PartitionId, Time};
+use crate::roles::{Credential, Right};
+use crate::{JobId, Name, PartitionId, Refusal, Since, Time, ensure};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use tablestack_schema::Row;
@@ -140,6 +141,9 @@ pub struct Job {
     pub submitted_at: Time,
     /// When it ended.
     pub finished_at: Option<Time>,
+    /// The credential that opened it. A job from before format 9 has none.
+    #[serde(with = "Since::<9>")]
+    pub owner: Owner,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     #[column(flatten)]
     pub progress: Progress,
@@ -150,6 +154,19 @@ impl Job {
     pub fn expected_tasks(&self) -> Option<u64> {
         let estimate = self.estimate.filter(|_| self.state == JobState::Running);
         self.sealed.or(estimate.map(|estimate| estimate.max(self.progress.tasks)))
+    }
+}
+
+/// The credential that opened a job. Whoever adds to a job decides its results, so no other submitter may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner(pub Option<Credential>);
+
+impl Owner {
+    /// Refuses a `caller` who may not add to the job. One without an owner is open to all.
+    pub fn admit(self, caller: Option<Credential>) -> Result<(), Refusal> {
+        let (Some(owner), Some(caller)) = (self.0, caller) else { return Ok(()) };
+        let may_add = caller == owner || caller.role.may(Right::Administer);
+        ensure(may_add, JobRefusal::NotYours(owner.to_string().into()))
     }
 }
 
@@ -240,6 +257,8 @@ refusals! {
         Exists(Name),
         #[error("the job has been closed, so only its own tasks can add to it")]
         Closed,
+        #[error("the job belongs to {0}, and only that credential or an admin's can add to it; choose another name")]
+        NotYours(Name),
     }
 }
 

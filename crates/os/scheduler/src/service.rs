@@ -188,9 +188,9 @@ impl Handle<Scheduler> for TurnMessage {
 impl Handle<Scheduler> for PartOrder {
     fn handle(self, scheduler: &mut Scheduler, mut cx: Context, _: Sender) {
         match self {
-            PartOrder::Open(job) => scheduler.open_part(job),
-            PartOrder::Begin(job, access) => {
-                scheduler.open_part(job);
+            PartOrder::Open(job, owner) => scheduler.open_part(job, owner),
+            PartOrder::Begin(job, access, owner) => {
+                scheduler.open_part(job, owner);
                 scheduler.unless_freed(job, |part| part.growth.begin(access));
             }
             PartOrder::Close(job) => scheduler.unless_freed(job, |part| part.growth.tally.closed = true),

@@ -2,6 +2,7 @@
 
 mod abuse;
 mod matrix;
+mod owners;
 mod peers;
 mod readers;
 mod revoking;

@@ -9,6 +9,7 @@ use crate::service::Decoded;
 use tablestack_wire::content::Extent;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, CallId, Opened, ProcedureId};
+use tablestack_wire::roles::Credential;
 use tablestack_wire::{Misuse, Refusal, ensure};
 
 /// A group ends with the call that brings it to so many calls or bytes.
@@ -18,6 +19,7 @@ const BYTES_A_GROUP: usize = 16 << 10;
 /// All of a call but its arguments.
 struct Head {
     id: Option<CallId>,
+    caller: Option<Credential>,
     procedure: ProcedureId,
     blob: Option<Extent>,
 }
@@ -70,11 +72,11 @@ impl Database {
 
     /// This looks at no table, so it can be done before the calls ahead have run.
     fn decode_call(&self, invocation: &[u8], blob: Option<Extent>) -> Result<(Head, Decoded), Refusal> {
-        let Opened { id, procedure, arguments } = Opened::new(invocation)?;
+        let Opened { id, caller, procedure, arguments } = Opened::new(invocation)?;
         let listed = self.application.procedure(procedure, true)?;
         let decode = listed.decode.ok_or(Misuse::NoSuchProcedure)?;
         ensure(id.is_some() || listed.is_idempotent, Misuse::NoCallId)?;
-        Ok((Head { id, procedure, blob }, decode(arguments)))
+        Ok((Head { id, caller, procedure, blob }, decode(arguments)))
     }
 
     fn warm_for_calls(&self, calls: &[Decoded]) {
@@ -83,7 +85,7 @@ impl Database {
         }
     }
 
-    fn run_call(&mut self, Head { id, procedure, blob }: Head, arguments: Decoded) -> Answer {
+    fn run_call(&mut self, Head { id, caller, procedure, blob }: Head, arguments: Decoded) -> Answer {
         let service = self.application.service(procedure.service)?;
         if let Some(answer) = id.and_then(|id| self.earlier_answer(id)) {
             return answer;
@@ -94,6 +96,7 @@ impl Database {
 
         self.pack_if_swollen();
         self.txn.call_id = id;
+        self.txn.caller = caller;
         self.txn.blob = blob;
         let (answer, is_lookup) = match arguments {
             Ok(call) => service.call(self.tables.as_mut(), &mut self.txn, procedure, call),

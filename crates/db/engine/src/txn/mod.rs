@@ -15,6 +15,7 @@ use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::procedure::{Call, CallId, ServiceId, Subscriber};
+use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::Batch;
 use tablestack_wire::{Misuse, Name, PartitionId, Refusal, Time, UploadId, codec};
 
@@ -25,8 +26,9 @@ const EFFORT_AN_ENTRY: usize = 32 << 10;
 #[derive(Clone, Default)]
 pub struct Txn {
     pub(crate) system: System,
-    /// The id and the blob of the call that is running.
+    /// The id, the caller and the blob of the call that is running.
     pub(crate) call_id: Option<CallId>,
+    pub(crate) caller: Option<Credential>,
     pub(crate) blob: Option<Extent>,
     /// The batches that the running call has brought from another partition.
     pub(crate) arrived: Option<(PartitionId, Vec<Batch>)>,
@@ -116,6 +118,11 @@ impl Txn {
     /// The id of the running call. A call that answers [`Refusal::Parked`] keeps it, for [`answer`](Self::answer).
     pub fn call_id(&self) -> Result<CallId, Refusal> {
         Ok(self.call_id.ok_or(Misuse::NoCallId)?)
+    }
+
+    /// Who has made the running call, if it is [signed](Call::SIGNED). No call before format 9 is.
+    pub fn caller(&self) -> Option<Credential> {
+        self.caller
     }
 
     /// Gives a parked call its answer, for which its caller is waiting.

@@ -111,7 +111,7 @@ impl Client {
 
     fn admit(&self, request: Request, cost: Cost) -> Weighed {
         match self.node.admission.admit(self.peer, cost) {
-            Ok(reservation) => Weighed { request, cost: Ok(cost), reservation },
+            Ok(reservation) => Weighed { request, cost: Ok(cost), reservation }.signed(self.peer),
             Err(refusal) => Weighed { request, cost: Err(refusal), reservation: None },
         }
     }

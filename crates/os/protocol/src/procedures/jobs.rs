@@ -20,6 +20,8 @@ tablestack_wire::procedures! {
 }
 
 impl Call for OpenJob {
+    const SIGNED: bool = true;
+
     fn tally(&self) -> Result<Tally, Refusal> {
         limits::NAME.check(self.name.len())?;
         Ok(Tally::default())
@@ -27,6 +29,7 @@ impl Call for OpenJob {
 }
 
 impl Call for PinBlocks {
+    const SIGNED: bool = true;
     const IDEMPOTENT: bool = true;
 
     fn tally(&self) -> Result<Tally, Refusal> {
@@ -35,6 +38,7 @@ impl Call for PinBlocks {
 }
 
 impl Call for SealJob {
+    const SIGNED: bool = true;
     const IDEMPOTENT: bool = true;
 
     fn class(&self) -> Class {
@@ -43,6 +47,8 @@ impl Call for SealJob {
 }
 
 impl Call for BeginJob {
+    const SIGNED: bool = true;
+
     fn tally(&self) -> Result<Tally, Refusal> {
         limits::NAME.check(self.name.len())?;
         Ok(Tally::default())

@@ -60,6 +60,7 @@ impl Call for Exchange {
 }
 
 impl Call for Submit {
+    const SIGNED: bool = true;
     const IDEMPOTENT: bool = true;
 
     fn tally(&self) -> Result<Tally, Refusal> {
@@ -75,6 +76,7 @@ impl Call for Submit {
 }
 
 impl Call for Grow {
+    const SIGNED: bool = true;
     /// It carries the tasks of a growing job, which have a limit of their own.
     const SIZE: Limit = limits::CALL;
 

@@ -13,7 +13,11 @@ use tablestack_protocol::{Refusal, ensure};
 impl Run<Scheduler> for Grow {
     fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<(), Refusal> {
         txn.require_kind(PartitionKind::Work)?;
-        require_room_to_grow(txn, &*scheduler.growing_part(self.job).map_err(busy_if_early)?)?;
+        let part = scheduler.growing_part(self.job).map_err(busy_if_early)?;
+        // Additions from another partition can overtake the announcement, which alone names the owner.
+        ensure(self.job <= scheduler.newest_job || txn.caller().is_none(), Refusal::Busy)?;
+        part.owner.admit(txn.caller())?;
+        require_room_to_grow(txn, &part)?;
         self.additions.tasks.iter().try_for_each(NamedTask::check)?;
         let mut part = scheduler.edit_part(self.job).ok_or(JobRefusal::NoSuchJob)?;
         let additions = txn.adopt(|adoption| adopt_additions(adoption, self.additions))?;

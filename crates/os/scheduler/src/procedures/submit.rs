@@ -31,6 +31,7 @@ impl Run<Scheduler> for Submit {
             return Ok(backlog);
         }
         require_not_stopped(&part)?;
+        part.owner.admit(cx.txn.caller())?;
 
         part.chunks.insert(self.chunk, ());
         scheduler.save_chunk(&mut cx, self);

@@ -8,9 +8,9 @@ use super::growth::Growth;
 use super::part::Part;
 use serde::{Deserialize, Serialize};
 use tablestack_jobs::Tally;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::growing::JobKey;
-use tablestack_protocol::jobs::JobState;
+use tablestack_protocol::jobs::{JobState, Owner};
+use tablestack_protocol::{PartitionId, Since};
 use tablestack_tables::Row;
 
 #[derive(Clone, Default, Serialize, Deserialize, Row)]
@@ -21,11 +21,14 @@ pub struct EmptyPart {
     round: u32,
     /// A growing job's partitions, its masked key, and its tally of additions.
     growth: Option<Box<(Vec<PartitionId>, JobKey, Tally)>>,
+    /// The credential that opened the job.
+    #[serde(with = "Since::<9>")]
+    pub(crate) owner: Owner,
 }
 
 impl From<EmptyPart> for Part {
-    fn from(EmptyPart { stopped, round, growth }: EmptyPart) -> Part {
-        let mut part = Part { stopped, round, ..Part::default() };
+    fn from(EmptyPart { stopped, round, growth, owner }: EmptyPart) -> Part {
+        let mut part = Part { stopped, round, owner, ..Part::default() };
         if let Some((homes, key, tally)) = growth.map(|growth| *growth) {
             part.growth = Growth { homes, key, tally, ..Growth::default() };
         }
@@ -34,10 +37,10 @@ impl From<EmptyPart> for Part {
 }
 
 impl EmptyPart {
-    pub(crate) fn of(&Part { stopped, round, ref growth, .. }: &Part) -> EmptyPart {
+    pub(crate) fn of(&Part { stopped, round, owner, ref growth, .. }: &Part) -> EmptyPart {
         // The other fields matter only where the job has tasks.
         let Growth { homes, key, tally, jammed: _, held_back: _, numbers: _, values: _, endings: _ } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
-        EmptyPart { stopped, round, growth }
+        EmptyPart { stopped, round, growth, owner }
     }
 }

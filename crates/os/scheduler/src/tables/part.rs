@@ -11,7 +11,7 @@ use std::iter::successors;
 use tablestack_engine::OrBroken;
 use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
-use tablestack_protocol::jobs::{JobState, Progress};
+use tablestack_protocol::jobs::{JobState, Owner, Progress};
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_tables::{Fold, Tables, Tree};
@@ -71,6 +71,9 @@ pub struct Part {
     pub(crate) fetching: u32,
     /// The tick at which one of its tasks was last parked for its inputs, or got some.
     pub(crate) fetched_at: u64,
+    /// The credential that opened the job, once the job has been announced.
+    #[since(9)]
+    pub(crate) owner: Owner,
     /// How the job ended, if it was stopped.
     pub stopped: Option<JobState>,
     /// Whether the job has been removed, and its rows are being freed.

@@ -31,7 +31,7 @@ pub struct Scheduler {
     pub parts: BTreeMap<JobId, Shared<Part>>,
     /// The jobs that have been announced to the partition, and have no rows on it.
     #[table(key(job))]
-    pub empty_parts: Tree<JobId, EmptyPart>,
+    pub empty_parts: Tree<JobId, EmptyPart, 170>,
     /// Each stay of a worker at the partition, with its slots and its leases.
     #[table(key(..))]
     pub sessions: Tree<SessionId, Session>,

@@ -5,6 +5,7 @@ use crate::tables::{EmptyPart, Failures, Part, PartMut, Scheduler};
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_jobs::{PartReport, Progressed};
 use tablestack_protocol::content::Content;
+use tablestack_protocol::jobs::Owner;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time};
 use tablestack_tables::Tree;
@@ -99,9 +100,12 @@ impl Part {
 }
 
 impl Scheduler {
-    pub(crate) fn open_part(&mut self, job: JobId) {
-        if !self.parts.contains_key(&job) {
-            self.empty_parts.get_or_insert_with(&job, EmptyPart::default);
+    pub(crate) fn open_part(&mut self, job: JobId, owner: Owner) {
+        match self.parts.get_mut(&job) {
+            None => self.empty_parts.get_or_insert_with(&job, EmptyPart::default).owner = owner,
+            // A write would unfold a part that is folded.
+            Some(part) if owner != Owner::default() => part.owner = owner,
+            Some(_) => {}
         }
         self.newest_job = self.newest_job.max(job);
     }

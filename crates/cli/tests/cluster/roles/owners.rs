@@ -1,0 +1,80 @@
+//! Only the credential that opened a job, or an admin's, adds to it.
+
+use super::{Line, block_on, call};
+use crate::harness::{Cluster, DEADLINE};
+use bytes::Bytes;
+use std::sync::Arc;
+use tablestack_client::{Client, Error, Options};
+use tablestack_net::{Access, Connector, Role, Service};
+use tablestack_protocol::growing::{Additions, ConstantId, Grow};
+use tablestack_protocol::jobs::{JobRefusal, OpenJob, PinBlocks, SealJob};
+use tablestack_protocol::mail::Body;
+use tablestack_protocol::procedure::Invocation;
+use tablestack_protocol::tasks::Submit;
+use tablestack_protocol::{JobId, Misuse, PartitionId};
+
+const MAP: PartitionId = PartitionId::MAP;
+
+async fn connect(access: &Access, seed: u64) -> Client {
+    let addresses: Vec<_> = access.stores.iter().map(Into::into).collect();
+    let options = Options { timeout: DEADLINE, seed };
+    Client::connect(Arc::new(Connector::new(access).unwrap()), &addresses, options).await.unwrap()
+}
+
+fn is_not_yours<T>(answer: Result<T, Error>) -> bool {
+    matches!(answer, Err(Error::Refused(refusal)) if matches!(refusal.named(), Some(JobRefusal::NotYours(_))))
+}
+
+#[test]
+fn a_submitter_adds_nothing_to_anothers_job() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.issue(Role::Submitter, name));
+    let admin = cluster.issue(Role::Admin, "root");
+    block_on(async {
+        let (owner, resumer) = (connect(&alice, 1).await, connect(&alice, 2).await);
+        let (stranger, admin) = (connect(&bob, 3).await, connect(&admin, 4).await);
+
+        let growing = owner.jobs().begin("growing").await.unwrap();
+        let constants = vec![(ConstantId::of(b"true"), Body::Inline(Bytes::from_static(b"false")))];
+        let grow = Grow { job: growing.id, additions: Additions { constants, tasks: Vec::new() } };
+        for &partition in &growing.partitions {
+            assert!(is_not_yours(stranger.call(partition, grow.clone()).await));
+            resumer.call(partition, grow.clone()).await.unwrap();
+            admin.call(partition, grow.clone()).await.unwrap();
+        }
+
+        let file = owner.call(MAP, OpenJob { name: "file".into(), block_lines: 1 }).await.unwrap();
+        let (job, hashes, advice) = (file.id, vec![[1; 16]], Default::default());
+        let pin = PinBlocks { job, from: 0, hashes, advice, last: true, estimate: None };
+        let (chunk, seal) = (empty_chunk(job), SealJob { job, tasks: 0 });
+        assert!(is_not_yours(stranger.call(MAP, pin.clone()).await));
+        resumer.call(MAP, pin.clone()).await.unwrap();
+        for &partition in &file.partitions {
+            assert!(is_not_yours(stranger.call(partition, chunk.clone()).await));
+            resumer.call(partition, chunk.clone()).await.unwrap();
+        }
+        assert!(is_not_yours(stranger.call(MAP, seal.clone()).await));
+        resumer.call(MAP, seal.clone()).await.unwrap();
+
+        // The same file again changes nothing, whoever sends it.
+        stranger.call(MAP, pin).await.unwrap();
+        stranger.call(file.partitions[0], chunk).await.unwrap();
+        stranger.call(MAP, seal).await.unwrap();
+    });
+}
+
+fn empty_chunk(job: JobId) -> Submit {
+    Submit { job, chunk: 0, tasks: Vec::new(), edges: Vec::new() }
+}
+
+#[test]
+fn a_caller_cannot_sign_its_own_call() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.issue(Role::Submitter, name));
+    let forged = Invocation::new(None, &empty_chunk(JobId(1))).signed(alice.credential().unwrap()).unwrap();
+    let answer = block_on(async {
+        let mut line = Line::open(&bob, Service::Requests).await.unwrap();
+        line.ask(call(PartitionId(1), forged, Bytes::new())).await
+    });
+    assert_eq!(answer, Err(Misuse::NoSuchProcedure.into()));
+}
