@@ -6,7 +6,8 @@
 A check of schemas failed on `> ALL` inside an aggregate. A subquery could not be ordered by the position of an unnamed expression of aggregates. And a sort is pushed into a `UNION ALL` wrongly if that repeats a column, which DataFusion then notices.
 
 **Fix.** That rule and that check are off, and such a column gets a name. Whatever plan DataFusion itself refuses is `0A000`, with advice that works for the `UNION ALL`.
+So are a subquery in an aggregate's order, and an outer query's aggregate in a subquery's `WHERE`. The last cause was [another wrong answer](named-window-is-anothers.md).
 
-**Test.** Three queries in `relational/everyday.sql`, and one in `clauses_that_would_have_another_meaning_are_refused`.
+**Test.** Three queries in `relational/everyday.sql`, and three in `clauses_that_would_have_another_meaning_are_refused`.
 
-**Cost.** None: no scan of a partition has statistics.
+**Cost.** No scan of a partition has statistics, so no speed. Some subqueries in an aggregate's order were answered before.

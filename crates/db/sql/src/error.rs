@@ -131,6 +131,12 @@ impl From<DataFusionError> for Error {
             root @ DataFusionError::Plan(why) if why.contains("does not satisfy order requirements") => {
                 Error::unplanned(root)
             }
+            DataFusionError::Plan(why)
+                if why.contains("Aggregate functions are not allowed in the WHERE") =>
+            {
+                let advice = "use HAVING, or make an outer query's aggregate a column of a subquery in FROM";
+                Error::Refused(format!("there is no aggregate in WHERE; {advice}"))
+            }
             root @ (DataFusionError::Plan(_)
             | DataFusionError::SchemaError(..)
             | DataFusionError::SQL(..)) => Error::Invalid(root.message().into()),

@@ -169,6 +169,10 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select count(*) from tasks a join tasks b on (a.id, a.slots) = (b.id, b.slots)",
         "select n / 2 from (select 1 as n) a join (select 1.0 as n) b using (n)",
         "select id, slots from tasks group by id, rollup (slots)",
+        r#"select n, -n as "count(Int64(1))" from (values (1), (2), (2)) t(n) group by n order by count(*)"#,
+        r#"with "public.tasks" as (select 1) select count(*) from public.tasks"#,
+        "select string_agg(id, ',' order by (select min(id) from tasks), id) from tasks",
+        "select count(*) from tasks t having exists (select 1 from tasks u where u.slots = min(t.slots))",
         "select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1",
     ] {
         let (verdict, account) = pair.compare(query);

@@ -77,6 +77,10 @@ pub fn mark_shared(query: &mut Query, marked: &mut usize) -> Result<()> {
     let uses: Vec<_> = tables.map(|table| count_uses(query, &table.alias.name)).collect();
     let Some(With { recursive, cte_tables, .. }) = &mut query.with else { return Ok(()) };
     for (Cte { alias, query, .. }, uses) in cte_tables.iter_mut().zip(uses) {
+        // DataFusion would take `"public.jobs"` for `public.jobs`.
+        if alias.name.value.contains('.') {
+            return Err(refuse("dot in the name of a WITH query", "leave it out"));
+        }
         let (own_uses, draws) = (count_uses(query, &alias.name), calls_random(query));
         if *recursive && own_uses > 0 {
             if draws && uses > own_uses + 1 {

@@ -11,6 +11,7 @@ mod order;
 mod precedence;
 mod scope;
 mod using;
+mod windows;
 
 pub use clauses::{EXTRA_KEY, SHARED_MARK};
 pub use using::Tables;
@@ -28,6 +29,7 @@ pub fn translate(query: &mut Statement, tables: &Tables, now: DateTime<Utc>) -> 
         precedence::mend(expression);
         ControlFlow::<Infallible>::Continue(())
     });
+    windows::write_out(query);
     using::write_out(query, tables)?;
     VisitMut::visit(query, &mut Translator { now, shared: 0 }).break_value().map_or(Ok(()), Err)
 }

@@ -2,7 +2,7 @@
 
 use super::build::{arguments, call, give_type, refuse, string, take};
 use super::clauses;
-use super::order::folded;
+use super::order::{folded, has_subquery};
 use crate::dialect::aggregates::Aggregate;
 use crate::dialect::functions::CATALOG;
 use crate::error::{Error, Result};
@@ -33,12 +33,17 @@ pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
     let is_aggregate = Aggregate::named(&name).is_some() || is_among(&name, AGGREGATES);
     let is_window = is_among(&name, WINDOWS) && function.over.is_some();
     check_clauses(&function, is_aggregate, is_window)?;
-    if let Some(WindowType::WindowSpec(window)) = &function.over {
-        clauses::check_window(window)?;
+    match &function.over {
+        Some(WindowType::WindowSpec(window)) => clauses::check_window(window)?,
+        Some(WindowType::NamedWindow(name)) => {
+            return Err(refuse(format_args!("window {name} here"), "write it out after OVER"));
+        }
+        None => {}
     }
     if name == "string_agg" {
         order_distinct(&mut function);
     }
+    check_order(&function)?;
     let mut given = match &mut function.args {
         FunctionArguments::List(list) => arguments(&mut list.args)?,
         _ => Vec::new(),
@@ -100,6 +105,15 @@ fn order_distinct(function: &mut Function) {
         let key = OrderByExpr { expr: value.clone(), options: OrderByOptions::default(), with_fill: None };
         list.clauses.push(FunctionArgumentClause::OrderBy(vec![key]));
     }
+}
+
+/// DataFusion names the keys of an aggregate's order before and after it has run their subqueries, and then fails.
+fn check_order(function: &Function) -> Result<()> {
+    let FunctionArguments::List(list) = &function.args else { return Ok(()) };
+    if has_subquery(&list.clauses) {
+        return Err(refuse("subquery in an aggregate's order", "make it a column of a subquery in FROM"));
+    }
+    Ok(())
 }
 
 /// DataFusion ignores some clauses where they do not belong.

@@ -1,6 +1,6 @@
 //! Operators, casts, literals, and the functions that have a grammar of their own.
 
-use super::build::{call, give_type, refuse, string};
+use super::build::{call, give_type, refuse, string, take};
 use crate::dialect::forms::MATCHES;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
@@ -53,7 +53,20 @@ pub fn translate(mut expression: Expr) -> Result<Expr> {
         {
             tagged(expression)
         }
-        _ if is_left_to_datafusion(&expression) => expression,
+        Expr::UnaryOp { op: UnaryOperator::Not, expr } => not_if(true, *expr),
+        Expr::IsNull(ref mut tested)
+        | Expr::IsNotNull(ref mut tested)
+        | Expr::IsTrue(ref mut tested)
+        | Expr::IsNotTrue(ref mut tested)
+        | Expr::IsFalse(ref mut tested)
+        | Expr::IsNotFalse(ref mut tested)
+        | Expr::IsUnknown(ref mut tested)
+        | Expr::IsNotUnknown(ref mut tested) => {
+            **tested = operand_of(Binding::Is, take(tested));
+            expression
+        }
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_) => expression,
+        Expr::GroupingSets(_) | Expr::Cube(_) | Expr::Rollup(_) => expression,
         other => with_keywords(other)?,
     })
 }
@@ -64,16 +77,24 @@ fn tagged(condition: Expr) -> Expr {
     call("tagged", [condition, string(tag)])
 }
 
-fn is_left_to_datafusion(expression: &Expr) -> bool {
-    use Expr::*;
-    let is_test = matches!(expression, IsNull(_) | IsTrue(_) | IsFalse(_) | IsUnknown(_))
-        || matches!(expression, IsNotNull(_) | IsNotTrue(_) | IsNotFalse(_) | IsNotUnknown(_));
-    is_test
-        || matches!(
-            expression,
-            Identifier(_) | CompoundIdentifier(_) | UnaryOp { op: UnaryOperator::Not, .. }
-        )
-        || matches!(expression, Subquery(_) | GroupingSets(_) | Cube(_) | Rollup(_))
+/// The operators that are left to DataFusion, from the loosest to the tightest.
+#[derive(PartialEq, PartialOrd)]
+enum Binding {
+    Or,
+    And,
+    Not,
+    Is,
+}
+
+/// DataFusion knows an expression by how it prints, which is without parentheses. So a tag stands for those.
+fn operand_of(operator: Binding, operand: Expr) -> Expr {
+    let own = match operand {
+        Expr::BinaryOp { op: BinaryOperator::Or, .. } => Binding::Or,
+        Expr::BinaryOp { op: BinaryOperator::And, .. } => Binding::And,
+        Expr::UnaryOp { op: UnaryOperator::Not, .. } => Binding::Not,
+        _ => return operand,
+    };
+    if own < operator { call("tagged", [operand, string("()")]) } else { operand }
 }
 
 fn with_keywords(expression: Expr) -> Result<Expr> {
@@ -125,7 +146,11 @@ fn literal(value: ValueWithSpan) -> Result<Expr> {
 fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Result<Expr> {
     use BinaryOperator::*;
     let (negated, name) = match op {
-        And | Or => return Ok(Expr::BinaryOp { left: left.into(), op, right: right.into() }),
+        Or => return Ok(Expr::BinaryOp { left: left.into(), op, right: right.into() }),
+        And => {
+            let [left, right] = [left, right].map(|side| operand_of(Binding::And, side).into());
+            return Ok(Expr::BinaryOp { left, op, right });
+        }
         Eq | NotEq | Lt | LtEq | Gt | GtEq | StringConcat | PGRegexMatch | PGRegexIMatch => {
             (false, op.to_string())
         }
@@ -198,5 +223,8 @@ fn integer(value: impl ToString) -> Expr {
 }
 
 fn not_if(negated: bool, condition: Expr) -> Expr {
-    if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: condition.into() } } else { condition }
+    if !negated {
+        return condition;
+    }
+    Expr::UnaryOp { op: UnaryOperator::Not, expr: operand_of(Binding::Not, condition).into() }
 }

@@ -21,7 +21,7 @@ pub fn mend(query: &mut Query) -> Result<()> {
         }
         match bare_name(key) {
             Some(name) => cast_named(&name, select).into_iter().for_each(|cast| *key = cast.clone()),
-            None => qualify_hidden(key, select)?,
+            None => check_aliases(key, select).and_then(|()| qualify_hidden(key, select))?,
         }
     }
     Ok(())
@@ -106,11 +106,7 @@ fn qualify_hidden(key: &mut Expr, select: &Select) -> Result<()> {
             .iter()
             .any(|item| matches!(item, SelectItem::ExprWithAlias { alias, .. } if folded(alias) == *name))
     };
-    let has_subquery = visit_expressions(key, |part| match part {
-        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    });
-    let table = only_table(select).filter(|_| has_subquery.is_continue());
+    let table = only_table(select).filter(|_| !has_subquery(key));
     let outcome = visit_expressions_mut(key, |part| {
         if let Expr::Identifier(name) = part
             && hides(&folded(name))
@@ -123,6 +119,30 @@ fn qualify_hidden(key: &mut Expr, select: &Select) -> Result<()> {
     let unclear =
         |name| refuse(format_args!("telling which {name} ORDER BY means"), "put its table before it");
     outcome.break_value().map_or(Ok(()), |name| Err(unclear(name)))
+}
+
+pub fn has_subquery(syntax: &impl Visit) -> bool {
+    let stop_at_subquery = |part: &Expr| match part {
+        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(syntax, stop_at_subquery).is_break()
+}
+
+/// DataFusion prints each part of a key, as in `count(t.n)`, and takes a column of that name for it.
+fn check_aliases(key: &Expr, select: &Select) -> Result<()> {
+    let is_like_printed = |name: &str| {
+        let qualifies = name.split('.').skip(1).any(|rest| rest.starts_with(char::is_alphabetic));
+        name.contains("Int64(") || (qualifies && name.contains(['(', ' ']))
+    };
+    let is_plain = signed_number(key).is_some() || matches!(key, Expr::CompoundIdentifier(_));
+    select.projection.iter().try_for_each(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } if !is_plain && is_like_printed(&alias.value) => Err(refuse(
+            format_args!("ordering by an expression beside a column named {alias}"),
+            "order by a name or a position",
+        )),
+        _ => Ok(()),
+    })
 }
 
 fn only_table(select: &Select) -> Option<&Ident> {

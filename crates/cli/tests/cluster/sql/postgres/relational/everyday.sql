@@ -142,3 +142,14 @@ select job, (select coalesce(min(l.job), 'z'::text) from leases l where l.job = 
 select count(*) filter (where n = 0), count(*) from (select count(*) as n from jobs) x
 select count(*), min(case when t.job > all (select job from jobs where t.slots = 1) then 3 end) from tasks t
 select job from jobs where tasks in (select (sum(tasks) + 0)::bigint from jobs group by job order by 1 limit 1)
+-- A window's name means what its own SELECT says, also in ORDER BY.
+select job, (select count(*) over w from tasks window w as (partition by state) order by 1 limit 1) from jobs window w as ()
+select (select max(n) from (select rank() over w as n from jobs window w as (order by job)) x)
+select state from tasks group by state window w as (order by state desc) order by count(*) over w, state -- in order
+select job, sum(tasks) over w from jobs window w as (order by job desc) order by count(*) over w -- in order
+select distinct on (count(*) over w) state from tasks group by state window w as (order by state) order by count(*) over w
+-- Conditions that differ only by their parentheses.
+select a, not (a is null) from (values (null::bool), (true)) t(a) group by a, 2 order by (not a) is null -- in order
+select bool_and(not (a and b)), bool_and((not a) and b), bool_or(b or (a and a)), bool_or((b or a) and a) from (values (false, false), (false, true)) t(a, b)
+select (slots = 1 or state = 'done') and attempts > 0, count(*) from tasks group by slots = 1 or state = 'done', attempts
+select job, id from tasks where (job = 'bad' or job = 'good') and not (slots = 1 and id <> 't1') and slots not between 3 and 4
