@@ -9,12 +9,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use tablestack_client::Error;
 use tablestack_protocol::SessionId;
+use tablestack_protocol::limits::SELF_FENCE;
 use tokio::time::Instant;
 
 /// The time from an exchange to its first renewal, and to each next.
 const RENEW_EVERY: Duration = Duration::from_secs(1);
-/// A renewal is given up after this long. Its retries wait in the leader's queue, so a fresh one does better.
-pub const RENEWAL_PATIENCE: Duration = Duration::from_secs(2);
+/// A renewal is given up when its answer would no longer carry the leases as far as the next renewal's.
+pub const RENEWAL_PATIENCE: Duration = SELF_FENCE.saturating_sub(RENEW_EVERY);
 
 #[derive(Default)]
 pub struct Exchanges {

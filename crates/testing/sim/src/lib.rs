@@ -8,6 +8,8 @@ mod bystanders;
 mod checks;
 #[cfg(test)]
 mod formats;
+#[cfg(test)]
+mod late_answers;
 mod operator;
 #[cfg(test)]
 mod outages;

@@ -27,7 +27,7 @@ fn tell(story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
     tell_with(|scenario| scenario, story);
 }
 
-fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
+pub fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
     let scenario = change(Scenario {
         work_partitions: 1,
         workers: vec![(1, 16); 3],
@@ -55,7 +55,7 @@ fn links(from: &[Endpoint], to: &[Endpoint]) -> Vec<(Endpoint, Endpoint)> {
     from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
 }
 
-fn with_tcp(scenario: Scenario) -> Scenario {
+pub fn with_tcp(scenario: Scenario) -> Scenario {
     Scenario { climate: Climate::Failovers, latency_ms: 1, sync_ms: 2, ..scenario }
 }
 
