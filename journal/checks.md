@@ -59,7 +59,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `dc4f203` | 32005 | all 14; 1,000; 200 to 545 | 684,688 | 101 | Nothing was lost or answered wrongly, and all 64 lies were caught. **Failed**: `majority-serves` twice (`one-store-missing`), and `patience` 3 times, by a new bug (`replaced-file-read-gives-up-early`) |
 | `75fb037` | 32006 | mixed, outage, rot and aimed; 1,000; 170 to 280 | 766,781 | 83 | Nothing was lost. **Failed: 2 snapshots were out of order** during a split (`snapshot-instant`). A client that cannot reach partition 0 does that, as `snapshot-out-of-order-without-partition-0` shows, and it is the likely cause. `majority-serves` failed as before |
 | `ad5be16` | 32007 | outage and rot; 1,000; 260 | 171,589 | 6 | passed |
-| `99d0c23` | 32008 | all 14; 1,000; 20 to 190 | 1,507,157 | 123 | Nothing was lost or answered wrongly, all 7,775 snapshots were in order, and all 64 lies were caught. **Failed**: `majority-serves` twice (`one-store-missing`), and **`writes-go-on` once, which is new**. In mild with three stores, a message took 8.8 s while its leader was starved, at a load average of 30 to 80. The last leadership had left that store 8 s before the answer, and others' messages to the same mailbox had long been answered. Why this one waited was not found |
+| `99d0c23` | 32008 | all 14; 1,000; 20 to 190 | 1,507,157 | 123 | Nothing was lost or answered wrongly, all 7,775 snapshots were in order, and all 64 lies were caught. **Failed**: `majority-serves` twice (`one-store-missing`), and **`writes-go-on` once, which is new**. In mild with three stores, a message took 8.8 s while its leader was starved, at a load average of 30 to 80. The last leadership had left that store 8 s before the answer, and others' messages to the same mailbox had long been answered. Why this one waited was not found then. [A cause that fits](bugs/unsure-save-held-again-and-again.md) has been mended since |
 | `99d0c23` | 32009 | mixed with five stores, and only splits, tangles, isolation and one-way cuts; 1,000; about 30 | 232,733 | 30 | passed, with 1,112 snapshots in order |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.

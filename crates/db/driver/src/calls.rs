@@ -102,10 +102,18 @@ impl Driver {
         let is_sure =
             class == Class::Lookup || partition == PartitionId::MAP || catch_up_with_epoch(self).await;
         let (mut errand, mut has_expired) = (Errand::new(self, partition).of_class(class), false);
+        errand.is_unsure = !is_sure;
         loop {
-            let id = if is_sure { self.new_call_id() } else { self.new_call_id().unsure() };
-            let ask = envelope.clone().around(partition, Invocation::new(Some(id), &call));
-            let answer = match errand.run(ask).await {
+            let id = if errand.is_unsure { self.new_call_id().unsure() } else { self.new_call_id() };
+            let ask = |id| envelope.clone().around(partition, Invocation::new(Some(id), &call));
+            let mut answer = errand.run(ask(id)).await;
+            // Queries can hold an unsure save back again and again, so it stays one no longer than it must.
+            while errand.is_unsure && matches!(answer, Err(Error::Refused(Refusal::Busy))) {
+                errand.pause(Refusal::Busy).await?;
+                errand.is_unsure = !catch_up_with_epoch(self).await;
+                answer = errand.run(ask(if errand.is_unsure { id } else { id.reassured() })).await;
+            }
+            let answer = match answer {
                 Err(Error::Refused(Refusal::Parked)) => {
                     let patience = if has_expired { errand.time_left() } else { self.timeout() };
                     match self.await_answer(partition, id, patience).await {
@@ -196,44 +204,84 @@ mod tests {
     use futures::future::{self, BoxFuture};
     use futures::{FutureExt, SinkExt, StreamExt};
     use std::io;
-    use std::sync::Arc;
-    use tablestack_wire::cluster::{ClusterMap, Store, StoreStatus};
+    use std::sync::{Arc, OnceLock};
+    use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves, Store, StoreStatus};
     use tablestack_wire::content::TouchUploads;
     use tablestack_wire::frames::{Request, Response, Tell};
-    use tablestack_wire::{NodeId, Stamp, Time};
+    use tablestack_wire::procedure::{Answer, Opened};
+    use tablestack_wire::{Epoch, NodeId, Stamp, Time};
 
     const STORE: NodeId = NodeId(1);
+
+    fn status_of(address: &str) -> Bytes {
+        let map = ClusterMap::bootstrap(vec![Store::new(STORE, address, "")], 1, 1, 0);
+        codec::encode(&StoreStatus {
+            node: STORE,
+            map_version: map.version,
+            history: map.history(),
+            map,
+            replicas: Vec::new(),
+            short_of: None,
+            ailment: None,
+        })
+    }
+
+    fn connection(
+        mut answer: impl FnMut(Ask) -> Answer + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<Connection>> {
+        let respond = move |Request { id, ask, .. }| {
+            Ok(Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer: answer(ask) } })
+        };
+        let (requests, received) = mpsc::unbounded();
+        let requests = Box::pin(requests.sink_map_err(io::Error::other));
+        future::ok(Connection { requests, responses: received.map(respond).boxed() }).boxed()
+    }
 
     /// Leads to one store, which refuses the first call on a connection, and notes whether each call can wait.
     struct RefusesOnce(Refusal, mpsc::UnboundedSender<bool>);
 
     impl Network for RefusesOnce {
         fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
-            let map = ClusterMap::bootstrap(vec![Store::new(STORE, address, "")], 1, 1, 0);
-            let status = StoreStatus {
-                node: STORE,
-                map_version: map.version,
-                history: map.history(),
-                map,
-                replicas: Vec::new(),
-                short_of: None,
-                ailment: None,
-            };
-            let (mut refusal, notes) = (Some(self.0.clone()), self.1.clone());
-            let respond = move |Request { id, ask, .. }| {
-                let answer = match ask {
-                    Ask::Call { can_wait, .. } => {
-                        notes.unbounded_send(can_wait).unwrap();
-                        refusal.take().map_or(Ok(Bytes::new()), Err)
-                    }
-                    _ => Ok(codec::encode(&status)),
-                };
-                Ok(Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } })
-            };
-            let (requests, received) = mpsc::unbounded();
-            let requests = Box::pin(requests.sink_map_err(io::Error::other));
-            future::ok(Connection { requests, responses: received.map(respond).boxed() }).boxed()
+            let (status, mut refusal, notes) = (status_of(address), Some(self.0.clone()), self.1.clone());
+            connection(move |ask| match ask {
+                Ask::Call { can_wait, .. } => {
+                    notes.unbounded_send(can_wait).unwrap();
+                    refusal.take().map_or(Ok(Bytes::new()), Err)
+                }
+                _ => Ok(status.clone()),
+            })
         }
+    }
+
+    /// Leads to one store, which holds unsure saves back for good, and tells the epoch only after it has refused one.
+    #[derive(Default)]
+    struct HoldsUnsureSaves(Arc<OnceLock<CallId>>);
+
+    impl Network for HoldsUnsureSaves {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let (status, refused) = (status_of(address), self.0.clone());
+            connection(move |ask| match ask {
+                Ask::Read { .. } if refused.get().is_some() => Ok(codec::encode(&Epoch::default())),
+                Ask::Read { .. } => Err(Refusal::Busy),
+                Ask::Call { invocation, .. } => {
+                    let id = Opened::new(&invocation.0).unwrap().id.unwrap();
+                    assert_eq!(*refused.get_or_init(|| id), id.first());
+                    if id.is_unsure() { Err(Refusal::Busy) } else { Ok(Bytes::new()) }
+                }
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unsure_save_that_is_held_back_goes_ahead_once_the_map_partition_answers() {
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver =
+            Driver::connect(Arc::new(HoldsUnsureSaves::default()), &["store".into()], options).await.unwrap();
+        driver
+            .send_with_id(PartitionId(1), Class::Growth, HoldUnsureSaves, Envelope::default())
+            .await
+            .unwrap();
     }
 
     /// Whether a heartbeat can wait at its first try, which is refused, and at its second.

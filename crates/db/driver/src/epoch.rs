@@ -8,6 +8,7 @@
 //! No partition may depend on another, so a client does not wait for a map partition that is away. It makes an *unsure
 //! save* instead, which it [announces](tablestack_wire::cluster::AnnounceUnsureSave) to the partition. A query uses a
 //! partition's snapshot only if that has no more such saves than the query knew of before it opened its epoch.
+//! Otherwise it has the partition hold such saves back. One that is held back goes ahead as soon as its client has the epoch.
 
 use crate::error::Result;
 use crate::task::Owned;

@@ -45,6 +45,8 @@ pub(crate) struct Errand<'a> {
     partition: PartitionId,
     /// Whether it brings new work, and so queues behind all other calls.
     is_growth: bool,
+    /// Whether it is an [unsure save](epoch). A partition that is busy may be holding that back, so its caller is told.
+    pub is_unsure: bool,
     started: Instant,
     backoff: Backoff,
     /// Whether some try may have been logged without our hearing its answer.
@@ -69,6 +71,7 @@ impl<'a> Errand<'a> {
             driver,
             partition,
             is_growth: false,
+            is_unsure: false,
             started: Instant::now(),
             backoff: Backoff::default(),
             in_doubt: false,
@@ -118,8 +121,15 @@ impl<'a> Errand<'a> {
                             turn(leader);
                             self.in_doubt |= is_call;
                         }
-                        Refusal::Busy if route.bulk => self.driver.throttle().refused(size(&ask)),
-                        Refusal::Busy | Refusal::OutOfStep => {}
+                        Refusal::Busy => {
+                            if route.bulk {
+                                self.driver.throttle().refused(size(&ask));
+                            }
+                            if self.is_unsure {
+                                return Err(refusal.into());
+                            }
+                        }
+                        Refusal::OutOfStep => {}
                         Refusal::Unconfirmed => self.confirm(node, &link).await,
                         // The store is the leader, so this skips `hurry`, and a heartbeat may still wait.
                         Refusal::Ahead { time } => {

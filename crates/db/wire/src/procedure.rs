@@ -164,6 +164,8 @@ pub struct CallId {
 impl CallId {
     /// No nonce has all these bits by chance.
     const UNSURE: u128 = u128::MAX << 80;
+    /// The one of them that a [reassured](CallId::reassured) id lacks.
+    const REASSURED: u128 = 1 << 80;
 
     /// With such an id, a call [announces](crate::cluster::AnnounceUnsureSave) itself as an unsure save.
     pub fn unsure(self) -> CallId {
@@ -172,6 +174,16 @@ impl CallId {
 
     pub fn is_unsure(self) -> bool {
         self.nonce >= CallId::UNSURE
+    }
+
+    /// The id for further tries of an unsure save, once its caller has got the epoch after all.
+    pub fn reassured(self) -> CallId {
+        CallId { nonce: self.nonce & !CallId::REASSURED, ..self }
+    }
+
+    /// The id that the call's first try had. All its tries are one call.
+    pub fn first(self) -> CallId {
+        if self.nonce | CallId::REASSURED >= CallId::UNSURE { self.unsure() } else { self }
     }
 }
 

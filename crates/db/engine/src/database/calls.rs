@@ -87,11 +87,12 @@ impl Database {
 
     fn run_call(&mut self, Head { id, caller, procedure, blob }: Head, arguments: Decoded) -> Answer {
         let service = self.application.service(procedure.service)?;
+        let is_unsure = id.is_some_and(CallId::is_unsure);
+        let id = if self.txn.format().has::<9>() { id.map(CallId::first) } else { id };
         if let Some(answer) = id.and_then(|id| self.earlier_answer(id)) {
             return answer;
         }
 
-        let is_unsure = id.is_some_and(CallId::is_unsure);
         ensure(!is_unsure || !self.holds_unsure_saves(), Refusal::Busy)?;
 
         self.pack_if_swollen();

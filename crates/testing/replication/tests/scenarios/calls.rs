@@ -5,7 +5,7 @@ use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use bytes::Bytes;
 use tablestack_kernel::OS;
-use tablestack_protocol::cluster::{OpenEpoch, Resource};
+use tablestack_protocol::cluster::{HoldUnsureSaves, OpenEpoch, Resource};
 use tablestack_protocol::frames::{Ask, Request};
 use tablestack_protocol::mail::{Body, Receive, RemoveMailbox, SendMail};
 use tablestack_protocol::procedure::{CallId, Invocation};
@@ -34,6 +34,32 @@ fn lost_acknowledgements_cost_only_time() {
     cluster.heal();
     cluster.answer(call).unwrap();
     assert_eq!(cluster.words(), ["word"]);
+}
+
+#[test]
+fn a_reassured_save_passes_a_hold_and_is_one_call_with_its_unsure_tries() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(A, "first");
+    let [early, late] = [1, 2].map(|nonce| CallId { at: cluster.stamp.time, nonce }.unsure());
+    let send = |cluster: &mut Cluster, id, word: &'static str| {
+        let mail = SendMail {
+            sender: "teller".into(),
+            mailbox: "words".into(),
+            bodies: vec![Body::Inline(word.into())],
+        };
+        let (invocation, proof, blob) = (Invocation::new(Some(id), &mail), Bytes::new(), Bytes::new());
+        let call = cluster.ask(A, Ask::Call { partition: HOME, can_wait: false, proof, invocation, blob });
+        cluster.answer(call).map(drop)
+    };
+    assert_eq!(send(&mut cluster, early, "early"), Ok(()));
+    let hold = cluster.call(A, HOME, HoldUnsureSaves, &[]);
+    cluster.answer(hold).unwrap();
+    assert_eq!(send(&mut cluster, late, "late"), Err(Refusal::Busy));
+    assert_eq!(send(&mut cluster, early.reassured(), "early"), Ok(()));
+    assert_eq!(send(&mut cluster, late.reassured(), "late"), Ok(()));
+    cluster.run(seconds(2.0));
+    assert_eq!(send(&mut cluster, late, "late"), Ok(()));
+    assert_eq!(cluster.words(), ["first", "early", "late"]);
 }
 
 #[test]
