@@ -48,7 +48,8 @@ pub(crate) struct Recovery {
     answers: BTreeMap<NodeId, (u64, Evidence)>,
     /// The incarnations that responded in the round before.
     incarnations: Vec<u64>,
-    has_found_loss: bool,
+    /// How many rounds have found too many logs incomplete.
+    rounds_with_loss: u32,
     /// Whether it recovered by responses in which the replicas that were not themselves recovering were no majority.
     pub needed_recovering: bool,
 }
@@ -101,10 +102,10 @@ impl Recovery {
 
     /// Ends the round, if all the other voters have answered.
     pub fn weigh(&mut self, cx: &Context, members: &Partition, own: Evidence) -> Progress {
-        // Had these voters been replaced, one in any majority of them would have heard of it, and is not excused.
+        // Had these voters been replaced, a majority would have heard of it, of those that count in the next configuration.
         let is_trusted = |node: &NodeId| self.answers.get(node).is_some_and(|(_, log)| !log.recovering);
-        let trusted = members.needed_for(Excuse::Commits).filter(is_trusted).count();
-        let needs_recovering = trusted + members.excused.len() <= members.replicas.len() / 2;
+        let untrusted = members.needed_for(Excuse::Elections).filter(|node| !is_trusted(node)).count();
+        let needs_recovering = untrusted >= members.replicas.len().div_ceil(2);
         let mut asked = members.needed_for(Excuse::Recoveries).filter(|&node| node != cx.node);
         if asked.any(|node| !self.answers.contains_key(&node)) || needs_recovering && !cx.has_greeted {
             return Progress::Idle;
@@ -125,8 +126,12 @@ impl Recovery {
         let logs: Vec<_> = others.clone().chain(Some((cx.node, own)).filter(matters)).collect();
         if members.could_have_saved_on(count_lost(&cx.map, &logs)) && !members.accepts_loss {
             let may_be_new = own.bootstrap.is_some() && cx.map.bootstrap_folders.is_empty();
-            let is_news = !may_be_new && !std::mem::replace(&mut self.has_found_loss, true);
-            return if is_news { Progress::FoundLoss } else { Progress::Idle };
+            if may_be_new {
+                return Progress::Idle;
+            }
+            // One round may have a new cluster's first entry beside responses from before its first election.
+            self.rounds_with_loss = self.rounds_with_loss.saturating_add(1);
+            return if self.rounds_with_loss == 2 { Progress::FoundLoss } else { Progress::Idle };
         }
         self.needed_recovering |= needs_recovering;
         self.best = others.map(|(_, log)| log.last).max();

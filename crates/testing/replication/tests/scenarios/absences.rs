@@ -28,7 +28,7 @@ impl Cluster {
         self.restart(node);
     }
 
-    fn deliver_maps(&mut self, node: NodeId) {
+    pub fn deliver_maps(&mut self, node: NodeId) {
         for map in self.store(node).late_maps.take().unwrap_or_default() {
             self.carry_out(node, Effect::KeepMap(map));
         }
@@ -189,6 +189,22 @@ fn a_store_that_returns_counts_only_once_all_the_others_would_ask_it() {
         cluster.await_no_excuse();
         assert!(maps_missed > 0 || cluster.words() == ["on A and C only"]);
     }
+}
+
+/// The next configuration may have settled on A and C, so B alone cannot tell that they have not been replaced since.
+#[test]
+fn two_that_restart_listen_for_a_newer_map_if_one_is_a_step_from_counting_again() {
+    let mut cluster = Cluster::unborn(3, Config::default());
+    cluster.map.partitions.get_mut(&HOME).unwrap().excused.insert(C, Excuse::Commits);
+    cluster.start_bootstrapped();
+    cluster.stores.values_mut().for_each(|store| store.late_maps = Some(Vec::new()));
+    cluster.run(seconds(3.0));
+    assert_ne!(cluster.role(B), ReplicaRole::Recovering);
+
+    [A, C].into_iter().for_each(|node| cluster.restart(node));
+    cluster.stores.values_mut().for_each(|store| store.late_maps = Some(Vec::new()));
+    cluster.run(cluster.config.listen * 3 / 4);
+    assert_eq!(cluster.role(A), ReplicaRole::Recovering);
 }
 
 /// The old run of B must not make a majority with C, which was away when B was replaced.

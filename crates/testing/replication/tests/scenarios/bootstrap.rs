@@ -3,11 +3,24 @@
 use crate::cluster::{Cluster, Disks, seconds};
 use crate::disk::Disk;
 use crate::{A, B, C, D, E, HOME};
+use std::cell::Cell;
 use tablestack_protocol::admin::AddStore;
-use tablestack_protocol::cluster::ReplicaRole::Recovering;
+use tablestack_protocol::cluster::ReplicaRole::{Candidate, Recovering};
 use tablestack_protocol::cluster::{FolderId, Store};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::{Config, LogState};
+
+/// How many errors this thread has logged since it first asked.
+fn errors_logged() -> usize {
+    thread_local!(static ERRORS: Cell<usize> = const { Cell::new(0) });
+    let count = || {
+        ERRORS.set(ERRORS.get() + 1);
+        std::io::sink()
+    };
+    let _ = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR).with_writer(count).try_init();
+    tracing::callsite::rebuild_interest_cache();
+    ERRORS.get()
+}
 
 impl Cluster {
     /// Starts a store on what `--bootstrap` makes, and returns a copy of that.
@@ -47,6 +60,30 @@ fn a_cluster_begins_when_its_last_store_starts() {
         assert!(cluster.run_until(|cluster| cluster.leader().is_some()) < seconds(1.0));
         cluster.converge();
     }
+}
+
+/// C hears B before the first election, and A after it.
+#[test]
+fn a_slow_bootstrap_is_not_taken_for_a_loss_of_logs() {
+    let (mut cluster, errors) = (Cluster::unborn(3, Config::default()), errors_logged());
+    cluster.start_all_bootstrap();
+    (cluster.store(B).log_stalled, cluster.store(C).late_maps) = (true, Some(Vec::new()));
+    cluster.run_until(|cluster| cluster.role(A) == Candidate);
+    cluster.cut(A, C);
+    cluster.run(seconds(0.2));
+    cluster.store(B).log_stalled = false;
+    cluster.run_until(|cluster| cluster.statuses(HOME)[&A].committed > 0);
+    cluster.deliver_maps(C);
+    cluster.delays.insert((A, B));
+    cluster.cuts.clear();
+    cluster.run(seconds(0.5));
+    cluster.heal();
+    cluster.converge();
+    assert_eq!(errors_logged(), errors);
+
+    [A, B].into_iter().for_each(|node| cluster.restart_from(node, Disks::new()));
+    cluster.stays_without_leader();
+    assert!(errors_logged() > errors);
 }
 
 #[test]
