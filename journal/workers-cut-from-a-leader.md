@@ -1,5 +1,7 @@
 # A leader that no worker can reach
 
+> Since then, [any store can be the one in between](bugs/no-tunnel-without-a-follower.md).
+
 **Problem.** All workers are cut from one store, and reach the other two. The stores reach each other, so that store goes on leading. In an attack, 410 of 600
 tasks were still ready after 40 s, and `status` exited 0.
 

@@ -9,3 +9,6 @@
 **Test.** The same.
 
 **Cost.** None.
+
+**Since then.** That could still fail, if the store lost an election without handing over, or did not get its place back in time. Now each round puts the firewall before whichever store leads partition 0.
+A tunnel must be asked for in that round, unless that store's log shows that it lost that partition meanwhile. The test ends only with a round that has had a tunnel.

@@ -22,9 +22,18 @@ struct Scene {
 impl Scene {
     /// Every store leads, and the workers have connections for a cut to silence.
     fn new() -> Scene {
+        Scene::of(3)
+    }
+
+    fn of(stores: usize) -> Scene {
         let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let programs = Programs::prepare(env!("CARGO_BIN_EXE_tablestack").as_ref(), folder.path()).unwrap();
-        let size = Size { stores: 3, store_flags: String::new(), partitions: 6, workers_in_a_process: 4 };
+        let size = Size {
+            stores,
+            store_flags: String::new(),
+            partitions: 2 * stores as u16,
+            workers_in_a_process: 4,
+        };
         let cluster = runtime.block_on(Cluster::bootstrap(&programs, folder.path(), size, false)).unwrap();
         runtime.block_on(async { cluster.nodes().for_each(|node| node.start().unwrap()) });
         let scene = Scene { cluster, runtime, folder };
@@ -79,6 +88,18 @@ impl Scene {
         });
     }
 
+    /// The store that leads partition 0, which every command needs.
+    fn maps_leader(&self) -> Option<usize> {
+        let status = self.runtime.block_on(self.cluster.status()).unwrap();
+        self.cluster.stores.iter().position(|store| status["partitions"][0]["leader"] == *store.name)
+    }
+
+    /// How often a store has ceased to lead partition 0.
+    fn resignations(&self, store: usize) -> usize {
+        let log = self.folder.path().join(format!("{}.log", self.cluster.stores[store].name));
+        fs::read_to_string(log).unwrap().matches("no longer leading partition=0 ").count()
+    }
+
     fn metric(&self, store: usize, name: &str) -> u64 {
         let mut only = Access::load(&self.folder.path().join("access.toml")).unwrap();
         only.stores = vec![self.cluster.stores[store].advertised_address()];
@@ -117,17 +138,35 @@ fn work_goes_round_silent_cuts_from_leaders_and_the_direct_way_when_they_heal() 
 #[test]
 fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
     let scene = Scene::new();
-    scene.outsiders().for_each(|host| scene.cluster.network.refuse(host, scene.cluster.stores[0].host));
     let mut seed = 1;
-    eventually("work has been done while that store leads", || {
+    eventually("work has been done while one store led throughout", || {
+        scene.cluster.network.heal();
+        let resigned_before = [0, 1, 2].map(|store| scene.resignations(store));
+        let Some(leader) = scene.maps_leader() else { return false };
+        let others = || (0..3).filter(|&store| store != leader);
+        let tunnels = || others().map(|store| scene.metric(store, "tunnel_requests_total")).sum::<u64>();
+        let tunnels_before = tunnels();
+        scene
+            .outsiders()
+            .for_each(|host| scene.cluster.network.refuse(host, scene.cluster.stores[leader].host));
         seed += 1;
         scene.work(seed);
-        let has_tunnelled = (1..3).any(|store| scene.metric(store, "tunnel_requests_total") > 0);
-        // A starved store leads nothing for a while, and then nobody needs to reach it.
-        let log = fs::read_to_string(scene.folder.path().join("store-1.log")).unwrap();
-        assert!(has_tunnelled || log.contains("transferring a leadership"), "{log}");
+        let has_tunnelled = tunnels() > tunnels_before;
+        // On a busy machine a store can lose its place, and then nobody needs to reach it.
+        eventually("it has, or no longer leads", || {
+            has_tunnelled || scene.resignations(leader) > resigned_before[leader]
+        });
         has_tunnelled
     });
+}
+
+#[test]
+fn a_client_that_reaches_no_replica_of_a_partition_goes_by_way_of_another_store() {
+    let scene = Scene::of(4);
+    // So it follows nobody.
+    scene.run("node drain store-4");
+    (0..3).for_each(|store| scene.cluster.network.refuse(CLIENTS, scene.cluster.stores[store].host));
+    assert!(scene.run("job list").contains("night1"));
 }
 
 #[test]

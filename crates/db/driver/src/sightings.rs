@@ -1,16 +1,18 @@
 //! Telling a leader that is cut off from this client from one that is dead or paused.
 //!
 //! A leader that is only cut off keeps its partitions, since its followers hear it. They stop naming a dead or paused
-//! one within a second or so.
+//! one within a second or so. A client that reaches no follower has only the map's word, which takes longer to change.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tablestack_wire::NodeId;
 use tablestack_wire::cluster::{ReplicaRole, StoreStatus};
+use tablestack_wire::{NodeId, PartitionId};
 use tokio::time::Instant;
 
 /// A store gets a tunnel if a follower still names it when it has been out of reach for this long.
 const PATIENCE: Duration = Duration::from_millis(1_500);
+/// Or else, if the map still calls it up after this long.
+const PATIENCE_WITH_MAP: Duration = Duration::from_secs(5);
 /// A follower's word, or a failure to connect, says nothing after this long.
 pub(crate) const STALE: Duration = Duration::from_secs(1);
 
@@ -21,6 +23,8 @@ pub(crate) struct Sightings {
     named: BTreeMap<NodeId, BTreeMap<NodeId, Instant>>,
     /// When each store last answered a survey that went through no tunnel.
     answered: BTreeMap<NodeId, Instant>,
+    /// When a replica of the map partition last knew of no leader. The map then calls dead stores up.
+    map_stood_still: Option<Instant>,
     /// Followers take turns, so that one which fails is not the next to be tried.
     turn: usize,
 }
@@ -28,6 +32,9 @@ pub(crate) struct Sightings {
 impl Sightings {
     pub fn note(&mut self, status: &StoreStatus) {
         let now = Instant::now();
+        if status.replicas.iter().any(|it| it.partition == PartitionId::MAP && it.leader.is_none()) {
+            self.map_stood_still = Some(now);
+        }
         let following = status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Follower);
         for leader in following.filter_map(|replica| replica.leader).filter(|&leader| leader != status.node) {
             self.named.entry(leader).or_default().insert(status.node, now);
@@ -50,9 +57,20 @@ impl Sightings {
         named.filter(move |&(_, &at)| at >= since + PATIENCE && at.elapsed() < STALE).map(|(&node, _)| node)
     }
 
-    pub fn next_follower(&mut self, leader: NodeId, since: Instant) -> Option<NodeId> {
-        let followers: Vec<_> = self.followers(leader, since).collect();
-        let next = followers[self.turn.checked_rem(followers.len())?];
+    /// Those that have answered long after `store` went out of reach, and so have passed on any news of its death.
+    fn bystanders(&self, store: NodeId, since: Instant) -> impl Iterator<Item = NodeId> {
+        let from = since.max(self.map_stood_still.unwrap_or(since)) + PATIENCE_WITH_MAP;
+        let answered = self.answered.iter().filter(move |&(_, &at)| at >= from && at.elapsed() < STALE);
+        answered.map(|(&node, _)| node).filter(move |&node| node != store)
+    }
+
+    /// Whom to ask for a tunnel to a store that has been out of reach `since`, and that the map may call up.
+    pub fn next_way(&mut self, store: NodeId, is_up: bool, since: Instant) -> Option<NodeId> {
+        let mut ways: Vec<_> = self.followers(store, since).collect();
+        if ways.is_empty() && is_up {
+            ways.extend(self.bystanders(store, since));
+        }
+        let next = ways[self.turn.checked_rem(ways.len())?];
         self.turn += 1;
         Some(next)
     }

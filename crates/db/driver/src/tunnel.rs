@@ -1,6 +1,6 @@
 //! Reaching a leader by way of another store, when the network cuts this client from it alone.
 //!
-//! A tunnel is opened only on the word of that leader's [followers](crate::sightings). So a failover opens none.
+//! A tunnel is opened only on the word of that leader's [followers](crate::sightings), or later of the map. So a failover opens none.
 
 use crate::directory::Route;
 use crate::ears::Ears;
@@ -10,6 +10,7 @@ use futures::future::{self, Either};
 use std::io;
 use std::pin::pin;
 use std::time::Duration;
+use tablestack_wire::cluster::Health;
 use tokio::time::{Instant, sleep};
 
 /// What a direct connection has to itself, and how often a tunnel is then considered.
@@ -45,14 +46,15 @@ pub(crate) async fn connect(
     Ok(connected)
 }
 
-/// Tries one follower, if it is time to. Whatever that one says, it is not the leader's refusal.
+/// Tries one store, if it is time to. Whatever that one says, it is not the leader's refusal.
 async fn try_tunnel(tunnels: &dyn Tunnels, route: &Route, ears: &Ears) -> Option<Connection> {
     let since = lock(&ears.outages).prolong(route);
     let (via, leader) = {
         let mut directory = lock(&ears.directory);
-        let (leader, _) = directory.map.members().find(|(_, store)| store.address == route.address)?;
-        let follower = directory.sightings.next_follower(leader, since)?;
-        (directory.route(follower, false)?.address, leader)
+        let (leader, store) = directory.map.members().find(|(_, store)| store.address == route.address)?;
+        let is_up = store.health == Health::Up;
+        let via = directory.sightings.next_way(leader, is_up, since)?;
+        (directory.route(via, false)?.address, leader)
     };
     // If this fails, the next try needs as much evidence again.
     lock(&ears.outages).begin(route, Instant::now());
