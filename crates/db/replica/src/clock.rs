@@ -32,7 +32,7 @@ const BETWEEN_QUESTIONS: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Reading {
     stamp: Stamp,
-    wall: Time,
+    pub wall: Time,
     has_kept_time: bool,
 }
 

@@ -14,6 +14,8 @@ pub struct Config {
     pub stagger: Duration,
     /// How long the preferred replica must keep up before the leadership is transferred to it.
     pub hand_back: Duration,
+    /// A leader that has not heard its learner for this long lets another voter try.
+    pub unheard_learner: Duration,
     /// A leader is slow if a commit would take it three times as long as a follower, and this much more.
     pub slow_margin: Duration,
     /// How long a leader may be slow before it transfers its leadership. One that is very slow has less time.
@@ -119,6 +121,7 @@ impl Default for Config {
             election: Duration::from_millis(1_000),
             stagger: Duration::from_millis(150),
             hand_back: Duration::from_secs(5),
+            unheard_learner: Duration::from_secs(10),
             slow_margin: Duration::from_millis(15),
             slow_timeout: Duration::from_millis(1_500),
             roll_call: Duration::from_millis(500),

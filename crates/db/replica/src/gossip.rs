@@ -87,7 +87,8 @@ impl Gossip {
             return;
         }
         self.spoke_at = cx.now;
-        cx.send_to_map(Says::Hello);
+        let is_uncalled = cx.since(self.roll_called_at) > 2 * cx.config.roll_call;
+        cx.send_to_map(if is_uncalled { Says::Uncalled } else { Says::Hello });
         if self.declined != cx.map.declined_by(cx.node) {
             cx.send_to_map(Says::Declined(self.declined.clone()));
         }

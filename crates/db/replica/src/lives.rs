@@ -8,10 +8,15 @@
 //!
 //! A replica that hears of a later life of its own takes the next number, and recovers as if it had just started. That
 //! is also how one with an old or empty disk finds its number.
+//!
+//! So a life is remembered for as long as its store is in the cluster, since a replica that has moved away may come back.
+//! And a number is at least what the wall clock shows. Nothing rests on that but this: a run that ended before most
+//! had heard of it does not pass for a later one, and make the present run recover for nothing.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tablestack_wire::NodeId;
+use tablestack_wire::limits::TICK;
+use tablestack_wire::{NodeId, Time};
 
 /// Two runs that began from copies of one disk have the same number, and are ordered by chance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,9 +30,9 @@ pub(crate) struct Lives(BTreeMap<NodeId, Life>);
 
 impl Lives {
     /// Gives `node` a life that is later than any known here.
-    pub fn begin(&mut self, node: NodeId, incarnation: u64) {
+    pub fn begin(&mut self, node: NodeId, incarnation: u64, wall: Time) {
         let number = self.0.get(&node).map_or(0, |last| last.number.saturating_add(1));
-        self.0.insert(node, Life { number, incarnation });
+        self.0.insert(node, Life { number: number.max(wall.0 / TICK.as_micros() as u64), incarnation });
     }
 
     pub fn has_later(&self, node: NodeId, other: &Lives) -> bool {

@@ -77,7 +77,7 @@ pub(crate) enum Says {
     Map(Arc<ClusterMap>),
     /// From the map partition's leader to every store, with the map if that has changed.
     RollCall(Option<Arc<ClusterMap>>),
-    /// The answer to a roll call, with the address that an initial store has for itself. Only this shows that a store is
+    /// The answer to a roll call, with the address that the store has for itself. Only this shows that a store is
     /// up: it may be able to send, and not to receive.
     Present(Option<Name>),
     /// Says only what its heading does, so that a store with a newer map sends that.
@@ -100,6 +100,16 @@ pub(crate) enum Says {
         asker: PartitionId,
     },
     ClockResponse,
+    /// To the map partition: the sender has missed roll calls. A follower then calls it in its leader's place.
+    Uncalled,
+    /// From that follower to its leader: what a store has said that may be cut off from the leader alone.
+    Relayed(NodeId, Hearsay),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Hearsay {
+    Present(Option<Name>),
+    Declined(BTreeSet<PartitionId>),
 }
 
 impl Says {

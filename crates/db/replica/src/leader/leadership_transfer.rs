@@ -5,7 +5,8 @@
 //! 2. this store is stopping, or its replica has diverged or is about to be dropped;
 //! 3. this store has been much [slower](crate::pace) than a follower for a while, or its commits have, or it
 //!    stutters or is starved of CPU while a follower is steady;
-//! 4. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
+//! 4. this store does not hear the partition's learner, though that is up;
+//! 5. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
 //!
 //! Between "much slower" and "fast enough to lead again" lies a wide gap, so the leadership does not flap.
 
@@ -198,7 +199,20 @@ impl LeadershipTransfer {
             cx.pace.mark_slow(cx.now);
             return Some((transferee, false));
         }
-        deserving.map(|preferred| (preferred, true))
+        let Some(learner) = raft.store().members.learner() else {
+            return deserving.map(|preferred| (preferred, true));
+        };
+        // The map gives up a learner whose store is silent. The preferred replica waits, since it may be the one that is
+        // cut off, and the voters take turns.
+        if followers.silence_of(cx, learner) < cx.config.unheard_learner {
+            return None;
+        }
+        let next =
+            able(cx, raft, followers).map(|(node, _)| node).min_by_key(|&node| (node < cx.node, node))?;
+        tracing::warn!(
+            "this store does not hear store {learner}, its learner; transferring a leadership to store {next}"
+        );
+        Some((next, true))
     }
 
     /// Busy stores' delays vary widely, so a transferee is never taken to be faster than it usually is.
@@ -227,13 +241,21 @@ impl LeadershipTransfer {
     }
 }
 
-/// Of the followers that could take over at once, the first in the map that is not slow and has not paused.
+/// The followers that could take over at once.
+fn able<'a>(
+    cx: &Context,
+    raft: &Raft,
+    followers: &'a Followers,
+) -> impl Iterator<Item = (NodeId, &'a Follower)> {
+    let leaver = raft.store().members.leaver();
+    let staying = followers.fit(cx).filter(|(_, it)| it.standing.readiness != Readiness::Leaving);
+    staying.filter(move |&(node, _)| followers.keeps_up(cx, node) && leaver != Some(node))
+}
+
+/// Of those, the first in the map that is not slow and has not paused.
 fn transferee<'a>(cx: &Context, raft: &Raft, followers: &'a Followers) -> Option<(NodeId, &'a Follower)> {
     let members = &raft.store().members;
-    let able = || {
-        let staying = followers.fit(cx).filter(|(_, it)| it.standing.readiness != Readiness::Leaving);
-        staying.filter(|&(node, _)| followers.keeps_up(cx, node) && members.leaver() != Some(node))
-    };
+    let able = || able(cx, raft, followers);
     let fastest = able().map(|(_, it)| it.standing.delay()).min()?;
     able().min_by_key(|(node, it)| {
         let rank = members.replicas.iter().position(|voter| voter == node);

@@ -5,7 +5,7 @@
 //! in beats, so the time in which the leader itself is paused does not count.
 
 use crate::context::Context;
-use crate::peer::Says;
+use crate::peer::{Hearsay, Says};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
@@ -37,9 +37,18 @@ pub(crate) struct PlacementController {
 
 impl PlacementController {
     pub fn on_present(&mut self, node: NodeId, address: Option<Name>) {
-        self.addresses.extend(address.map(|address| (node, address)));
-        self.silence.insert(node, Duration::ZERO);
+        self.on_hearsay(node, Hearsay::Present(address));
         self.connected.insert(node);
+    }
+
+    pub fn on_hearsay(&mut self, node: NodeId, said: Hearsay) {
+        match said {
+            Hearsay::Present(address) => {
+                self.addresses.extend(address.map(|address| (node, address)));
+                self.silence.insert(node, Duration::ZERO);
+            }
+            Hearsay::Declined(partitions) => self.on_declined(node, partitions),
+        }
     }
 
     pub fn peer_lost(&mut self, node: NodeId) {

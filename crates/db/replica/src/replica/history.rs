@@ -22,7 +22,7 @@ impl Replica {
 
     pub(super) fn begin_life(&mut self, cx: &Context) {
         let log = self.raft.mut_store();
-        log.state.lives.begin(cx.node, cx.incarnation(self.partition));
+        log.state.lives.begin(cx.node, cx.incarnation(self.partition), cx.clock.read(cx.node, cx.now).wall);
         log.must_write = true;
     }
 

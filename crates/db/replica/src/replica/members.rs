@@ -46,7 +46,7 @@ impl Replica {
         }
         let log = self.raft.mut_store();
         log.members = new.clone();
-        log.state.lives.retain(|node| new.is_on(node));
+        log.state.lives.retain(|node| !cx.map.is_removed(node));
         self.leap_term(cx);
         self.reconfigure_raft(&old, new);
         self.timer.rank(cx, self.partition);

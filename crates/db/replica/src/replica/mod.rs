@@ -17,7 +17,7 @@ mod packing;
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::log::{Log, Position, Raft};
-use crate::peer::{self, Route, Says, StreamNews};
+use crate::peer::{self, Hearsay, Route, Says, StreamNews};
 use crate::recovery::Recovery;
 use crate::{Checkpoint, Entry, Heading, LogRead, LogState, Mark, PeerMessage, Start};
 use raft::StateRole;
@@ -154,6 +154,14 @@ impl Replica {
             }
             (Says::Present(address), Some(leader)) => leader.placement_controller.on_present(from, address),
             (Says::Declined(ids), Some(leader)) => leader.placement_controller.on_declined(from, ids),
+            (Says::Relayed(of, said), Some(leader)) => leader.placement_controller.on_hearsay(of, said),
+            (Says::Uncalled, None) => {
+                if from != cx.node && self.hears_leader() {
+                    cx.send(from, self.partition, Says::RollCall(None));
+                }
+            }
+            (Says::Present(address), None) => self.relay(cx, from, Hearsay::Present(address)),
+            (Says::Declined(ids), None) => self.relay(cx, from, Hearsay::Declined(ids)),
             (Says::Moved(report), Some(leader)) => leader.placement_controller.on_report(report),
             (Says::Moved(report), None) if report.leader == from => {
                 // The sender may be cut off from the map's leader, and from nobody else.
@@ -162,11 +170,18 @@ impl Replica {
                 }
             }
             // These are for a leader, or for the replica thread as a whole.
-            (Says::Present(_) | Says::Declined(_) | Says::Moved(_), None)
+            (Says::Relayed(..) | Says::Moved(_), None)
             | (Says::Hello | Says::New { .. }, _)
+            | (Says::Uncalled, Some(_))
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
             }
+        }
+    }
+
+    fn relay(&self, cx: &mut Context, of: NodeId, said: Hearsay) {
+        if let Some(leader) = self.known_leader().filter(|&leader| leader != of) {
+            cx.send(leader, self.partition, Says::Relayed(of, said));
         }
     }
 
@@ -239,6 +254,11 @@ impl Replica {
 
     fn known_leader(&self) -> Option<NodeId> {
         peer::node(self.raft.leader_id)
+    }
+
+    /// A replica that does not stand remembers its leader for ever.
+    fn hears_leader(&self) -> bool {
+        self.known_leader().is_some() && self.raft.election_elapsed < self.raft.election_timeout()
     }
 
     fn last_position(&self) -> Position {

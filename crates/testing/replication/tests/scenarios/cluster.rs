@@ -13,7 +13,7 @@ use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Assignments;
 use tablestack_protocol::frames::{Response, Tell};
 use tablestack_protocol::procedure::Answer;
-use tablestack_protocol::{NodeId, PartitionId, Refusal, Stamp};
+use tablestack_protocol::{NodeId, PartitionId, Refusal, Stamp, Time};
 use tablestack_replica::{Checkpoint, Config, Effect, LogState, PeerMessage, ReplicaThread, Write};
 
 pub const STEP: Duration = Duration::from_millis(5);
@@ -60,6 +60,8 @@ pub struct Cluster {
     pub loses_checkpoints: bool,
     /// If there is such a list, checkpoints wait in it, with their senders and receivers.
     pub late_checkpoints: Option<Vec<(NodeId, NodeId, Checkpoint)>>,
+    /// What the wall clocks of these stores show when they start.
+    pub wall_clocks: BTreeMap<NodeId, Time>,
     /// The latest stamp that the client has heard.
     pub stamp: Stamp,
     /// The last number given to a request or an incarnation.
@@ -125,6 +127,7 @@ impl Cluster {
             ReplicaThread::new(&OS, self.config.clone(), node, self.serial, self.map.clone());
         let store = self.stores.get_mut(&node).unwrap();
         store.map.iter().for_each(|map| replica_thread.adopt(self.now, map.clone()));
+        self.wall_clocks.get(&node).into_iter().for_each(|&wall| replica_thread.start_clock(self.now, wall));
         for &partition in self.map.partitions.keys() {
             replica_thread.start(self.now, partition, store.disks.entry(partition).or_default().restart());
         }
