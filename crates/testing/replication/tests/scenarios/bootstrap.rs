@@ -66,7 +66,9 @@ fn a_cluster_begins_when_its_last_store_starts() {
 #[test]
 fn a_slow_bootstrap_is_not_taken_for_a_loss_of_logs() {
     let (mut cluster, errors) = (Cluster::unborn(3, Config::default()), errors_logged());
-    cluster.start_all_bootstrap();
+    [A, C].into_iter().for_each(|node| drop(cluster.start_bootstrap(node)));
+    cluster.run(cluster.config.greeting_timeout * 2);
+    cluster.start_bootstrap(B);
     (cluster.store(B).log_stalled, cluster.store(C).late_maps) = (true, Some(Vec::new()));
     cluster.run_until(|cluster| cluster.role(A) == Candidate);
     cluster.cut(A, C);
