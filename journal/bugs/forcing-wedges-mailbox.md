@@ -10,4 +10,4 @@
 
 **Cost.** The client logs a warning for each such message, which Python does not show. The runbook says that mailboxes may lack some. At first [a damaged body was passed over too](damaged-mail-passed-over.md).
 
-**Open.** A warning is no fix. `lost-mail-consumed-silently` shows what Python hides.
+**Later.** A warning is no fix, so such a message is now [reported before it is given up](lost-mail-consumed-silently.md).

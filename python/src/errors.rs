@@ -5,6 +5,7 @@ use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::{PyErr, import_exception};
 use std::sync::Arc;
 use tablestack_client::files::Unreadable;
+use tablestack_client::mail::LostMail;
 use tablestack_client::{Error as ClientError, jobs};
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::jobs::JobRefusal;
@@ -14,6 +15,7 @@ use tablestack_protocol::{Path, Refusal};
 import_exception!(tablestack.errors, Error);
 import_exception!(tablestack.errors, JobExists);
 import_exception!(tablestack.errors, MailboxChanged);
+import_exception!(tablestack.errors, MessagesLost);
 import_exception!(tablestack.errors, NotFound);
 import_exception!(tablestack.errors, OutcomeUnknown);
 import_exception!(tablestack.errors, QueryError);
@@ -48,6 +50,7 @@ impl Raise for Refusal {
             _ if matches!(self.named(), Some(MailRefusal::MailboxChanged(_))) => {
                 MailboxChanged::new_err(message)
             }
+            _ if self.named::<LostMail>().is_some() => MessagesLost::new_err(message),
             _ if matches!(self.named(), Some(JobRefusal::Exists(_))) => JobExists::new_err(message),
             _ if self.is(JobRefusal::NoSuchJob) => NotFound::new_err(message),
             _ if self.named::<jobs::NotFound>().is_some() => NotFound::new_err(message),

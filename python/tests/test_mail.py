@@ -1,8 +1,12 @@
 import concurrent.futures
+import shutil
+import subprocess
 
 import pytest
+from helpers import kill, until
 
 import tablestack
+from tablestack.local import find_program
 
 
 def test_a_step_is_all_or_nothing(cluster, name):
@@ -46,3 +50,35 @@ def test_rival_receivers_count_each_message_once(cluster, executor, name):
     with concurrent.futures.ThreadPoolExecutor(3) as threads:
         assert list(threads.map(serve, range(3))) == [b"125250"] * 3
     assert cluster.mailbox(name).peek().waiting == 0
+
+
+def test_a_message_whose_body_is_lost_is_reported_and_holds_up_no_other(tmp_path):
+    def run(*arguments):
+        return subprocess.run([find_program(), *arguments], capture_output=True)
+
+    run("up", f"--dir={tmp_path}", "--stores=2", "--replicas=1", "--workers=0", "--partitions=4")
+    with tablestack.LocalCluster(tmp_path, stores=2, workers=0) as cluster:
+        # A long body stays on its sender's partition, and some of these will outlive that.
+        names = [f"out{number}" for number in range(32)]
+        for name in names:
+            with cluster.mailbox(f"to {name}").peek() as step:
+                step.send(name, bytes(2000))
+            cluster.mailbox(name).receive()
+        kill(cluster, "store-2")
+        shutil.rmtree(tmp_path / "store-2")
+        run("up", f"--dir={tmp_path}", "--timeout=1")
+        abandon = ["node", "abandon", "--accept-data-loss", f"--cluster={cluster.access_file}"]
+        until(lambda: run(*abandon).returncode == 0)
+
+        reported = 0
+        for name in names:
+            cluster.mailbox(name).send("later")
+            waiting = cluster.mailbox(name).peek(0).waiting
+            try:
+                letters = cluster.mailbox(name).receive().letters
+            except tablestack.MessagesLost as error:
+                assert f"from to {name}" in str(error)
+                reported, waiting = reported + 1, waiting - 1
+                letters = cluster.mailbox(name).receive().letters
+            assert (len(letters), letters[-1].body) == (waiting, b"later")
+        assert reported

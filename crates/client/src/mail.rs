@@ -20,10 +20,22 @@
 use crate::content::{Blob, batch_len};
 use crate::{Client, Error, Result, cipher};
 use bytes::Bytes;
+use std::mem;
 use tablestack_protocol::cluster::GetMap;
 use tablestack_protocol::content::{Content, IsLive, NewContent};
 use tablestack_protocol::mail::{self, Body, Inbox, MailRefusal, Message, Receive, RemoveMailbox, SendMail};
-use tablestack_protocol::{Name, PartitionId, Refusal, limits};
+use tablestack_protocol::{Name, PartitionId, Refusal, limits, refusals};
+
+refusals! {
+    /// A receiver is told this before any message is given up. The same client's next delivery gives them up.
+    pub enum LostMail as Declined {
+        #[error(
+            "an unsafe recovery has lost the bodies of the oldest messages in mailbox {mailbox}: {count} of them, \
+             beginning with number {seq} from {sender}; receive again to go on without them"
+        )]
+        Bodies { mailbox: Name, count: usize, sender: Name, seq: u64 },
+    }
+}
 
 /// A mailbox exists from its first use.
 #[derive(Clone)]
@@ -49,8 +61,6 @@ pub struct Delivery {
     pub letters: Vec<Letter>,
     /// All messages in the mailbox, `letters` included.
     pub waiting: u64,
-    /// How many messages before `letters` have lost their bodies in an unsafe recovery. A step consumes them too.
-    pub lost: usize,
 }
 
 /// What a receiver does about a [`Delivery`]. Nothing happens until it is [committed](Mailbox::commit).
@@ -58,7 +68,6 @@ pub struct Delivery {
 #[must_use]
 pub struct Step {
     version: u64,
-    lost: usize,
     consume: usize,
     state: Bytes,
     sends: Vec<(Name, Bytes)>,
@@ -106,21 +115,9 @@ impl Mailbox {
     }
 
     /// Waits until there is a message, however long that takes, and returns up to `limit` of the oldest.
-    /// If those are all [lost](Delivery::lost), it consumes them and waits on.
+    /// If the bodies of those are gone, it is refused once, as [`LostMail`].
     pub async fn receive(&self, limit: u32) -> Result<Delivery> {
-        let receive = Receive { mailbox: self.name.clone(), limit, wait: true };
-        loop {
-            let delivery = self.deliver(receive.clone()).await?;
-            if delivery.lost == 0 || !delivery.letters.is_empty() {
-                return Ok(delivery);
-            }
-            match self.commit(delivery.step()).await {
-                Err(error) if !matches!(error.named(), Some(MailRefusal::MailboxChanged(_))) => {
-                    return Err(error);
-                }
-                _ => {}
-            }
-        }
+        self.deliver(Receive { mailbox: self.name.clone(), limit, wait: true }).await
     }
 
     /// Like [`receive`](Mailbox::receive), but returns at once even if there is no message.
@@ -130,13 +127,13 @@ impl Mailbox {
 
     /// Takes a step, and returns the mailbox's new version. If another receiver has taken one since the
     /// delivery, this is refused with [`MailboxChanged`](MailRefusal::MailboxChanged), and does nothing.
-    pub async fn commit(&self, Step { version, lost, consume, state, sends }: Step) -> Result<u64> {
+    pub async fn commit(&self, Step { version, consume, state, sends }: Step) -> Result<u64> {
         limits::STATE.check(state.len())?;
         sends.iter().try_for_each(|(_, body)| limits::MESSAGE.check(body.len()))?;
         let mut blob = Blob::default();
         let sends =
             sends.into_iter().map(|(to, body)| (to, self.client.pack_body(&mut blob, body))).collect();
-        let consume = (lost + consume) as u32;
+        let consume = consume as u32;
         let step = mail::Step { mailbox: self.name.clone(), version, consume, state, sends };
         self.client.call_with(self.home, step, blob.into_bytes()).await
     }
@@ -147,37 +144,59 @@ impl Mailbox {
     }
 
     async fn deliver(&self, receive: Receive) -> Result<Delivery> {
-        let mut unreadable_version = None;
+        let (mut unreadable_version, mut lost) = (None, Vec::new());
         loop {
             let Inbox { version, state, messages, waiting } =
                 self.client.wait_for(self.home, receive.clone()).await?;
-            let opened = match unreadable_version == Some(version) {
+            // Another receiver may have consumed messages meanwhile, which frees their bytes. So what is missing counts
+            // only if the mailbox is unchanged afterwards.
+            let is_unchanged = unreadable_version.replace(version) == Some(version);
+            if is_unchanged && !lost.is_empty() {
+                self.report_or_give_up(version, state, &mem::take(&mut lost)).await?;
+                continue;
+            }
+            let opened = match is_unchanged {
                 true => self.open_one_by_one(messages).await,
-                false => self.open(messages).await.map(|letters| (0, letters)),
+                false => self.open(messages).await.map(|letters| (Vec::new(), letters)),
             };
-            match opened {
-                Ok((lost, letters)) => return Ok(Delivery { version, state, letters, waiting, lost }),
-                // Another receiver may have consumed them meanwhile, which frees their bytes.
-                Err(Error::Refused(Refusal::NoBytes) | Error::ProbablyFreed { .. })
-                    if unreadable_version != Some(version) =>
-                {
-                    unreadable_version = Some(version);
+            lost = match opened {
+                Ok((lost, letters)) if lost.is_empty() => {
+                    return Ok(Delivery { version, state, letters, waiting });
+                }
+                Ok((lost, _)) => lost,
+                Err(Error::Refused(Refusal::NoBytes) | Error::ProbablyFreed { .. }) if !is_unchanged => {
+                    Vec::new()
                 }
                 Err(error) => return Err(error),
-            }
+            };
         }
     }
 
-    /// Counts the lost messages at the start, and opens those from there up to the next that cannot be read.
-    async fn open_one_by_one(&self, messages: Vec<Message>) -> Result<(usize, Vec<Letter>)> {
-        let (mut lost, mut letters) = (0, Vec::new());
+    /// Consumes those of the `lost` messages of which the caller knows, or else tells it.
+    async fn report_or_give_up(&self, version: u64, state: Bytes, lost: &[Message]) -> Result<()> {
+        let reported = || self.client.lost_mail.lock().expect("nothing panics with this lock");
+        let known = reported().remove(&self.name).filter(|&(then, _)| then == version);
+        let Some((_, known)) = known else {
+            reported().insert(self.name.clone(), (version, lost.len()));
+            let (mailbox, Message { sender, seq, .. }) = (self.name.clone(), lost[0].clone());
+            return Err(Error::refused(LostMail::Bodies { mailbox, count: lost.len(), sender, seq }));
+        };
+        match self.commit(Step { version, consume: known.min(lost.len()), state, sends: Vec::new() }).await {
+            Err(error) if !matches!(error.named(), Some(MailRefusal::MailboxChanged(_))) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the lost messages at the start. If there are none, it opens those up to the first that cannot be read.
+    async fn open_one_by_one(&self, messages: Vec<Message>) -> Result<(Vec<Message>, Vec<Letter>)> {
+        let (mut lost, mut letters) = (Vec::new(), Vec::new());
         for message in messages {
             match self.open(vec![message.clone()]).await {
+                Ok(_) if !lost.is_empty() => break,
                 Ok(opened) => letters.extend(opened),
                 Err(Error::Refused(Refusal::NoBytes)) if !letters.is_empty() => break,
                 Err(Error::Refused(Refusal::NoBytes)) if self.may_be_lost(&message).await? => {
-                    tracing::warn!(mailbox = %self.name, sender = %message.sender, message.seq, "an unsafe recovery has lost a message");
-                    lost += 1;
+                    lost.push(message)
                 }
                 Err(error) => return Err(error),
             }
@@ -225,7 +244,6 @@ impl Delivery {
     pub fn step(&self) -> Step {
         Step {
             version: self.version,
-            lost: self.lost,
             consume: self.letters.len(),
             state: self.state.clone(),
             sends: Vec::new(),

@@ -25,6 +25,10 @@ class MailboxChanged(Error):
     """Another receiver took a step first, so this one did nothing."""
 
 
+class MessagesLost(Error):
+    """An unsafe recovery has lost the bodies of a mailbox's oldest messages. Receiving again gives them up."""
+
+
 class QueryError(Error):
     """The cluster refused a statement, or could not finish it."""
 

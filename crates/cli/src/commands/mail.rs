@@ -6,7 +6,8 @@ use anyhow::bail;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use std::io::{Read, Write};
-use tablestack_client::mail::{Letter, Mailbox};
+use tablestack_client::Error;
+use tablestack_client::mail::{Letter, LostMail, Mailbox};
 use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
 
 /// Send to and receive from named mailboxes
@@ -83,10 +84,24 @@ fn read_body(argument: String) -> anyhow::Result<Vec<u8>> {
 
 /// Printing cannot be part of the transaction. It comes first, so that a crash loses no message.
 async fn receive(mailbox: &Mailbox, limit: u32, global: &Global) -> anyhow::Result<()> {
-    let delivery = mailbox.receive(limit).await?;
+    let delivery = match mailbox.receive(limit).await {
+        Err(error) if error.named::<LostMail>().is_some() => {
+            return give_up_lost(mailbox, limit, &error).await;
+        }
+        delivery => delivery?,
+    };
     print(&delivery.letters, global)?;
     local_file::sync(std::io::stdout())?;
     Ok(mailbox.commit(delivery.step()).await.map(drop)?)
+}
+
+/// The next command is another client, and would only be told again.
+async fn give_up_lost(mailbox: &Mailbox, limit: u32, lost: &Error) -> anyhow::Result<()> {
+    output::remark(lost);
+    match mailbox.peek(limit).await {
+        Err(error) if error.named::<LostMail>().is_none() => Err(error.into()),
+        _ => bail!("those messages have been given up, and no other was received"),
+    }
 }
 
 fn print(letters: &[Letter], global: &Global) -> anyhow::Result<()> {

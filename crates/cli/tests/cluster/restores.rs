@@ -6,6 +6,7 @@ use crate::sql::Session;
 use std::fs;
 use std::process::Command;
 use tablestack_client::Error;
+use tablestack_client::mail::LostMail;
 use tablestack_protocol::{PartitionId, Refusal};
 
 const OUT_OF_STEP: &str = "the partitions come from different times";
@@ -99,7 +100,8 @@ fn a_client_that_has_run_through_a_restore_makes_no_query_stale() {
 }
 
 #[test]
-fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_holds_up_no_mailbox() {
+fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_is_reported_and_holds_up_no_mailbox()
+ {
     let cluster = Cluster::with_two_stores();
     cluster.back_up(&["store-2"]);
     let mailbox_on = |store: &str| {
@@ -120,17 +122,24 @@ fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_hold
     cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
     cluster.await_health();
     cluster.with_client(async |client| {
-        let receiver = client.mailbox(&receiver);
-        receiver.send("test", "new").await?;
-        for (limit, lost, body) in [(10, 1, "short"), (1, 0, "new")] {
-            let delivery = receiver.receive(limit).await?;
-            assert_eq!(Vec::from_iter(delivery.letters.iter().map(|letter| &letter.body)), [body]);
-            assert_eq!(delivery.lost, lost);
-            receiver.commit(delivery.step()).await?;
-        }
-        assert_eq!(receiver.peek(10).await?.waiting, 0);
-        Ok(())
+        let mailbox = || client.mailbox(&receiver);
+        mailbox().send("test", "new").await?;
+        let refused = mailbox().receive(10).await.unwrap_err();
+        assert!(
+            matches!(refused.named(), Some(LostMail::Bodies { count: 1, sender, .. }) if sender == relay)
+        );
+        let delivery = mailbox().receive(10).await?;
+        assert_eq!(Vec::from_iter(delivery.letters.iter().map(|letter| &letter.body)), ["short"]);
+        assert_eq!(delivery.waiting, 4);
+        Ok(mailbox().commit(delivery.step()).await?)
     });
+    let receive = ["mail", "receive", &receiver];
+    for _ in 0..2 {
+        cluster.run(&["mail", "receive", &receiver, "--peek"]).fails(1, "has lost the bodies");
+        cluster.run(&receive).fails(1, "has lost the bodies");
+    }
+    assert_eq!(cluster.run(&receive).ok().text(), "new\n");
+    assert_eq!(cluster.with_client(async |client| Ok(client.mailbox(&receiver).peek(10).await?)).waiting, 0);
 }
 
 #[test]
