@@ -12,4 +12,4 @@ machines before a restore, and to revoke again.
 
 **Cost.** One more file in the cluster's folder.
 
-**Open.** Stores on other machines have no such list unless the operator copies it there. `restore-undoes-revocation-elsewhere` shows that.
+**Later.** Stores on other machines had no such list, and now [keep their own](restore-undoes-revocation-elsewhere.md).

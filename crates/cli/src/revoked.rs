@@ -2,12 +2,22 @@
 //!
 //! The cluster keeps its revocations in its map, which a restored backup takes back. This list is outside every data
 //! folder. A store that finds it beside its own file refuses what it names, and `status` says if the map lacks any.
+//! Each store also keeps a list of its own beside its folder, and revokes again what the map has forgotten.
 
+use crate::block_on;
+use crate::global::connect;
 use anyhow::Context;
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::{fs, io};
-use tablestack_net::{Credential, private};
+use std::time::Duration;
+use std::{fs, io, thread};
+use tablestack_net::{Access, Credential, private};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::admin::Revoke;
+use tablestack_protocol::cluster::{ClusterMap, GetMap};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 
 /// Each line has a cluster's name and a credential's id.
 const REVOKED_FILE: &str = "revoked";
@@ -24,6 +34,28 @@ pub fn add(folder: &Path, cluster: &str, credential: Credential) -> anyhow::Resu
     let lines: BTreeSet<_> = text.lines().chain([line.as_str()]).collect();
     let text: String = lines.into_iter().flat_map(|line| [line, "\n"]).collect();
     private::write(&path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Puts the revocations that a store has kept back into the cluster's map, as soon as that has a leader.
+pub fn repeat_in_background(mut access: Access, undone: ClusterMap) -> io::Result<()> {
+    let joined = undone.members().skip_while(|(node, _)| node.0 as usize <= access.stores.len());
+    access.stores.extend(Vec::from_iter(joined.map(|(_, store)| store.address.to_string())));
+    let keep_trying = move || {
+        while block_on(repeat(&access, &undone)).is_err() {
+            thread::sleep(BETWEEN_TRIES);
+        }
+    };
+    thread::Builder::new().name("revocations".into()).spawn(keep_trying).map(drop)
+}
+
+async fn repeat(access: &Access, undone: &ClusterMap) -> anyhow::Result<()> {
+    let client = connect(access, PATIENCE).await?;
+    let map = client.read(PartitionId::MAP, GetMap).await?;
+    for &credential in undone.revoked.difference(&map.revoked).filter(|_| !map.disowns(undone)) {
+        tracing::warn!("{credential} was revoked, and the cluster has forgotten that; revoking it again");
+        client.call(PartitionId::MAP, Revoke(credential)).await?;
+    }
+    Ok(())
 }
 
 fn text(folder: &Path) -> anyhow::Result<String> {

@@ -128,6 +128,9 @@ fn bootstrap(config: &Path, settings: &Settings) -> anyhow::Result<()> {
 }
 
 fn serve(args: &Args, settings: &Settings) -> anyhow::Result<()> {
+    if let Some(undone) = tablestack_store::undone_revocations(settings) {
+        revoked::repeat_in_background(settings.access.clone(), undone)?;
+    }
     let addresses = [args.sql_listen.clone(), args.http_listen.clone()];
     let limits = args.tuning.sql_limits(settings.replica_threads);
     let start_sql = |map: &_, gate: &_| queries::start(settings, map, gate, addresses, limits);

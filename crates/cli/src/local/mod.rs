@@ -10,6 +10,7 @@
 //! nodes.json                                 its processes, for scripts
 //! store-1/, worker-1/, ...                   each process's data
 //! store-1.bootstrapped, ...                  the receipts of the bootstrap
+//! store-1.revocations, ...                   the revocations that each store has heard of
 //! logs/                                      each process's output
 //! ```
 

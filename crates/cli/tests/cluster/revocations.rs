@@ -34,6 +34,8 @@ fn a_restore_does_not_undo_a_revocation() {
     cluster.down().ok();
     fs::remove_dir_all(cluster.path("store-1")).unwrap();
     cluster.copy_folder("backup", "store-1");
+    // The store's own list is gone too, as when its whole machine is restored.
+    fs::remove_file(cluster.path("store-1.revocations")).unwrap();
     cluster.heal();
 
     assert!(cluster.list_as_alice().stderr.contains("revoked"));
@@ -41,4 +43,31 @@ fn a_restore_does_not_undo_a_revocation() {
     assert!(cluster.run(&["credentials", "list"]).ok().text().contains("revoke again"));
     cluster.run(&["credentials", "revoke", "alice"]).ok();
     assert_eq!(cluster.run(&["status"]).ok().stderr, "");
+}
+
+#[test]
+fn stores_without_the_admins_list_outlast_a_restore_too_and_tell_one_that_never_heard() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1"]);
+    for name in ["alice", "bob"] {
+        cluster.run(&["credentials", "issue", "submitter", name]).ok();
+    }
+    cluster.down().ok();
+    STORES.iter().for_each(|store| cluster.copy_folder(store, &format!("backup-of-{store}")));
+    cluster.heal();
+    cluster.run(&["credentials", "revoke", "alice"]).ok();
+    eventually("the first store has heard", || fs::exists(cluster.path("store-1.revocations")).unwrap());
+    cluster.down().ok();
+    for store in STORES {
+        fs::remove_dir_all(cluster.path(store)).unwrap();
+        cluster.copy_folder(&format!("backup-of-{store}"), store);
+    }
+    for list in ["revoked", "store-2.revocations", "store-3.revocations"] {
+        let _ = fs::remove_file(cluster.path(list));
+    }
+    cluster.heal();
+
+    eventually("the last store has heard", || fs::exists(cluster.path("store-3.revocations")).unwrap());
+    assert!(cluster.list_as_alice().stderr.contains("revoked"));
+    assert_eq!(cluster.run(&["credentials", "list"]).ok().text().matches("revoked").count(), 1);
+    cluster.run(&["fs", "ls", "/", "--cluster", &cluster.path("bob.toml")]).ok();
 }

@@ -4,7 +4,7 @@
 //! name. This crate carries the decisions out. Its modules, from the bottom up:
 //!
 //! - `error`, `settings`, `machine` and `tidy` are small tools, and `admission` bounds the requests in flight.
-//! - `disk` is the data folder, with its logs, checkpoints and blob logs.
+//! - `disk` is the data folder, with its logs, checkpoints and blob logs. `revocations` is the one file beside it.
 //! - `node` is what all threads share, above all each replica thread's inbox.
 //! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk, and
 //!   `membership` keeps the map.
@@ -31,6 +31,7 @@ mod pressure;
 mod process;
 mod queries;
 mod replica_thread;
+mod revocations;
 mod settings;
 mod sockets;
 mod starvation;
@@ -42,5 +43,6 @@ pub use machine::machine_memory;
 pub use membership::{check_joining, has_run_in, join, member_in, was_removed};
 pub use process::{bootstrap, serve};
 pub use queries::{QUERY_THREADS, Queries, Snapshots};
+pub use revocations::undone_revocations;
 pub use settings::Settings;
 pub use tablestack_replica::Config;

@@ -2,10 +2,10 @@
 //!
 //! The map is its replicas' Raft configuration, so a new one is on the disk before any replica thread sees it.
 
-use crate::Settings;
 use crate::disk::{Folder, Layout, tolerate};
 use crate::error::{Result, StoreError};
 use crate::node::{Input, Maps, Node, Peers};
+use crate::{Settings, revocations};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -133,6 +133,9 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
     loop {
         let map = node.maps.next();
         node.gate.revoke(&map.revoked);
+        if map.revoked != node.maps.kept().revoked {
+            revocations::keep(&node.settings, &map);
+        }
         node.folder.write_map(&map, node.settings.node)?;
         let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
         let is_landmark = is_landmark(&node.maps.kept(), &map, node.settings.node);

@@ -5,8 +5,8 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
-    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, sockets, starvation,
-    tidy,
+    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, revocations, sockets,
+    starvation, tidy,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, mpsc};
@@ -53,7 +53,7 @@ pub fn serve(
     let folder = patiently(|| Folder::lock(&settings.data))?;
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
-    gate.revoke(&map.revoked);
+    gate.revoke(&revocations::keep(&settings, &map).revoked);
     gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
     let runtime = socket_threads(&settings)?;
@@ -77,6 +77,9 @@ pub fn serve(
     tracing::info!(node = %node.settings.node, address, replica_threads = node.replica_threads.len(), "listening");
 
     let outcome = stopped.recv().expect("the node holds a sender");
+    if matches!(outcome, Err(StoreError::Superseded(_))) {
+        revocations::forget(&node.settings);
+    }
     // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
     mem::forget(queries);
     // Its threads are joined, since glibc can crash in detaching one that is just ending.

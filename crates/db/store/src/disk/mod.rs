@@ -18,7 +18,7 @@
 //! - `engine_flaws`, `serial`, `copied`, `spares` and `engine_files` adapt raft-engine, and `log` uses it.
 //! - `recovery` opens and checks them all.
 
-mod atomic_file;
+pub(crate) mod atomic_file;
 mod bad_pages;
 mod blob_log;
 mod checkpoints;
