@@ -14,3 +14,5 @@ Each partition passes that news on ahead of all else, so no reference that came 
 
 **Cost.** After a work partition's unsafe recovery, deleting what was written before it gives no disk back, on any partition. Finding the right counts would take a walk
 over every row of the cluster at one instant. The format has two more variables and one more partition message.
+
+**Later.** That is now so only if [another work partition had acted on the lost time](forcing-keeps-disk-for-good.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A query asks its own store for the time, which is one local round trip.
 
-**Open.** A cluster with one replica of each partition believes any store's clock, since it may have no second. Its dates then stay ahead, but durations are right.
+**Later.** A cluster with one replica of each partition [still believed any store](one-replica-believes-a-wrong-clock.md).

@@ -10,7 +10,4 @@
 
 **Cost.** A batch for each election, and one to every partition for an election of partition 0. A cluster with one partition out of step serves nothing. There are new rows, partition messages and a refusal.
 
-**Open.** A partition serves between its election and the arrival of the greeting, since it may not wait for another.
-Worse, the script still shows in some runs with three replicas. By reading, the restored stores commit entries of their own before they hear of the newer store, which then leads partition 0 with a log that contradicts theirs.
-That partition never commits, so it greets nobody, the others serve, and `status` only says that replicas are catching up. A follower could notice a leader that contradicts what it has committed, and its store would have to tell all others
-without any partition's log. That is not built. The script in `checks/known` shows it.
+**Later.** The script still showed in one run of four, for [another reason](restored-stores-go-on-beside-a-later-one.md).

@@ -99,6 +99,8 @@ pub struct ReplicaView {
     pub behind: bool,
     /// While it verifies or fetches its bytes: how many values it has found missing so far, which some store may have.
     pub wanted_values: Option<u64>,
+    /// It has gone on from an old copy, after the partition had other voters.
+    pub revived: bool,
 }
 
 /// Each names stores.
@@ -273,7 +275,8 @@ impl PartitionView {
             witnesses.into_iter().flatten().any(|witness| witness.behind.contains(&node))
         };
         let alerts = claimant.map_or(&[][..], |(_, leader)| &leader.alerts);
-        let is_out_of_step = alerts.iter().any(|alert| alert.kind == Alert::OUT_OF_STEP);
+        let is_out_of_step =
+            alerts.iter().any(|alert| alert.kind == Alert::OUT_OF_STEP) || heard().any(|(_, it)| it.revived);
         let health = match partition.replicas.len() {
             _ if is_out_of_step => Health::Unavailable,
             all if backers == all && !partition.replicas.iter().copied().any(is_behind) => Health::Healthy,
@@ -300,6 +303,7 @@ impl PartitionView {
             },
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
             committed: replica(node).map(|it| it.committed),
+            revived: replica(node).is_some_and(|it| it.revived),
             behind: is_behind(node) && replica(node).is_some(),
             wanted_values: replica(node).filter(|it| it.behind.contains(&node)).map(|it| it.gaps.wanted),
             lag: replica(node).map(|it| committed.saturating_sub(it.applied)),
@@ -421,6 +425,7 @@ mod tests {
             term,
             committed,
             applied,
+            revived: false,
             behind: Vec::new(),
             gaps: Default::default(),
             alerts: Vec::new(),

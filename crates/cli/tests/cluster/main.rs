@@ -27,6 +27,7 @@ mod progress;
 mod recovery;
 mod restores;
 mod retired;
+mod revivals;
 mod revocations;
 mod roles;
 mod room;

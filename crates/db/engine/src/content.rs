@@ -6,8 +6,8 @@
 //! The store frees the disk space that no row covers.
 //!
 //! A work partition that has [lost entries](crate::Occasion::Loss) brings back references that it had dropped or passed
-//! on, to blobs anywhere. Nobody can tell which counts are too low then. So every partition keeps for good the blobs
-//! that it has when it hears of that.
+//! on, to blobs anywhere. If others have acted on what it has lost, nobody can tell which counts are too low. Every
+//! partition then keeps for good the blobs that it has when it hears of that.
 
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
@@ -37,6 +37,38 @@ pub struct Storage {
     pub(crate) miscounted_at: Time,
     /// The last blob that it had then. No blob up to that one is ever freed.
     pub(crate) kept_through: Option<Address>,
+    /// The work partitions whose unsafe recoveries have put the counts of references in doubt.
+    #[since(9)]
+    #[table(name = "doubted_counts", key(recovered))]
+    pub(crate) doubts: Tree<PartitionId, Doubt>,
+    /// While there is a doubt: the last blob that it concerns.
+    #[since(9)]
+    pub(crate) doubted_through: Option<Address>,
+    /// The blobs whose frees wait for the end of the doubt.
+    #[since(9)]
+    #[table(key(..), value(frees))]
+    pub(crate) put_off_blobs: Tree<Address, u32>,
+    /// The uploads whose frees wait likewise.
+    #[since(9)]
+    #[table(key(upload))]
+    pub(crate) put_off_uploads: Tree<UploadId, ()>,
+}
+
+/// A tick frees so many of the blobs that were put off, and as many uploads.
+const FREED_A_TICK: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Row)]
+pub(crate) struct Doubt {
+    /// The number of the last unsafe recovery that has raised a doubt.
+    pub raised: u32,
+    /// The number of the last whose doubt has ended.
+    pub ended: u32,
+}
+
+impl Doubt {
+    pub fn is_open(self) -> bool {
+        self.raised > self.ended
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -98,6 +130,9 @@ impl Storage {
     pub(crate) fn free_extent(&mut self, address: Address) {
         let start = self.extent_at(address).map(|extent| extent.address);
         let Some(start) = start.filter(|&start| Some(start) > self.kept_through) else { return };
+        if Some(start) <= self.doubted_through {
+            return *self.put_off_blobs.get_or_insert_with(&start, || 0) += 1;
+        }
         let Some(&row) = self.blobs.get(&start) else { return };
         match row.references - 1 {
             0 => self.blobs.remove(&start),
@@ -108,8 +143,45 @@ impl Storage {
     /// Gives up counting the references to the blobs that there are now.
     pub(crate) fn keep_for_good(&mut self) {
         if !Bug::FreeAfterLoss.is_planted() {
-            let end = Address { segment: Segment { term: u32::MAX, number: u32::MAX }, offset: u32::MAX };
-            self.kept_through = self.kept_through.max(self.blobs.floor(&end).map(|&(last, _)| last));
+            self.kept_through = self.kept_through.max(self.last_blob());
+        }
+    }
+
+    fn last_blob(&self) -> Option<Address> {
+        let end = Address { segment: Segment { term: u32::MAX, number: u32::MAX }, offset: u32::MAX };
+        self.blobs.floor(&end).map(|&(last, _)| last)
+    }
+
+    /// Puts off the frees of the blobs that there are now, unless that doubt has ended. Returns whether it is news.
+    pub(crate) fn doubt(&mut self, of: PartitionId, recovery: u32) -> bool {
+        let before = self.doubts.get(&of).copied().unwrap_or_default();
+        if recovery <= before.ended {
+            return false;
+        }
+        self.doubts.insert(of, Doubt { raised: before.raised.max(recovery), ..before });
+        self.doubted_through = self.doubted_through.max(self.last_blob());
+        recovery > before.raised
+    }
+
+    pub(crate) fn end_doubt(&mut self, of: PartitionId, recovery: u32) {
+        let doubt = self.doubts.get_or_insert_with(&of, Doubt::default);
+        doubt.ended = doubt.ended.max(recovery);
+        if !self.doubts.iter().any(|(_, doubt)| doubt.is_open()) {
+            self.doubted_through = None;
+        }
+    }
+
+    pub(crate) fn free_what_was_put_off(&mut self) {
+        if self.doubted_through.is_some() {
+            return;
+        }
+        for (address, frees) in Vec::from_iter(self.put_off_blobs.iter().take(FREED_A_TICK).copied()) {
+            self.put_off_blobs.remove(&address);
+            (0..frees).for_each(|_| self.free_extent(address));
+        }
+        for (upload, ()) in Vec::from_iter(self.put_off_uploads.iter().take(FREED_A_TICK).copied()) {
+            self.put_off_uploads.remove(&upload);
+            self.free_blocks(upload);
         }
     }
 
@@ -121,6 +193,10 @@ impl Storage {
     pub(crate) fn free_blocks(&mut self, upload: UploadId) {
         self.unlinked.remove(&upload);
         if self.blocks_of(upload, 0).any(|(_, extent)| Some(extent.address) <= self.kept_through) {
+            return;
+        }
+        if self.blocks_of(upload, 0).any(|(_, extent)| Some(extent.address) <= self.doubted_through) {
+            self.put_off_uploads.insert(upload, ());
             return;
         }
         let free = |_, extent: Extent| _ = self.blobs.remove(&extent.address);

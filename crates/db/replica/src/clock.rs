@@ -8,7 +8,8 @@
 //! that lies harms only itself.
 //!
 //! Stores tell each other what their wall clocks say, and the clock moves up to the second highest. So one
-//! machine whose clock is wrong changes nothing.
+//! machine whose clock is wrong changes nothing. A store that hears no other goes on from the end of its log, and so is
+//! behind until it does. Only a cluster's sole store believes its own wall clock.
 //!
 //! The stores cannot know one thing: how long they were all down, if the cluster's clock was ahead of their
 //! wall clocks. Work that ran meanwhile would seem too short. So when no store has kept the time, clients
@@ -72,6 +73,13 @@ impl Clock {
         self.on_wall_clock(map, here, here, wall, now);
     }
 
+    /// The map has changed, and may have left this store alone.
+    pub fn review(&mut self, map: &ClusterMap, here: NodeId, now: Duration) {
+        if let Some(&(origin, _)) = self.wall_origins.get(&here) {
+            self.on_wall_clock(map, here, here, origin.after(now), now);
+        }
+    }
+
     pub fn read(&self, here: NodeId, now: Duration) -> Reading {
         let (origin, _) = self.wall_origins.get(&here).copied().unwrap_or_default();
         Reading { stamp: self.stamp(now), wall: origin.after(now), has_kept_time: self.has_kept_time }
@@ -102,7 +110,7 @@ impl Clock {
         let others =
             self.wall_origins.iter().filter(|&(&other, &(_, at))| other != store && is_current(other, at));
         let seconded = others.map(|(_, (origin, _))| origin.after(now).min(wall)).max();
-        let is_alone = map.copies == 1 || map.members().nth(1).is_none();
+        let is_alone = map.members().nth(1).is_none();
         if let Some(time) = seconded.or(is_alone.then_some(wall)) {
             self.hear(Stamp { time, ..Stamp::default() }, now);
         }
@@ -171,6 +179,25 @@ mod tests {
             }
             assert_eq!(clocks.map(|clock| clock.stamp(START).time), [TODAY; 3]);
         }
+    }
+
+    #[test]
+    fn nor_does_it_where_each_partition_has_one_replica() {
+        let map = ClusterMap { copies: 1, ..map() };
+        let mut clock = Clock::default();
+        clock.start(&map, NODES[0], TODAY.after(YEAR), START);
+        assert_eq!(clock.stamp(START).time, Time::default());
+        clock.on_reading(&map, NODES[0], NODES[1], start(NODES[1], TODAY).read(NODES[1], START), START);
+        assert_eq!(clock.stamp(START).time, TODAY);
+    }
+
+    #[test]
+    fn a_store_that_is_left_alone_believes_its_own() {
+        let mut clock = start(NODES[0], TODAY);
+        clock.review(&map(), NODES[0], START);
+        assert_eq!(clock.stamp(START).time, Time::default());
+        clock.review(&map().abandon(&NODES[1..], &[]).unwrap(), NODES[0], START);
+        assert_eq!(clock.stamp(START).time, TODAY);
     }
 
     #[test]

@@ -17,8 +17,8 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `config`, `ticker`, `clock`, `pace`, `cadence`, `room`, `weighed`, `checkpoint`, `entry`, `lives` and `log` each
-//!   keep one kind of state.
+//! - `config`, `ticker`, `clock`, `pace`, `cadence`, `room`, `weighed`, `checkpoint`, `entry`, `lives`,
+//!   `cold_start` and `log` each keep one kind of state.
 //! - `peer` is what stores say to each other, `delta` makes the largest of those messages, and `effect` is what a host
 //!   is asked to do.
 //! - `context` is what the replicas of a thread share. `repeats`, `gossip`, `greeting`, `bootstrap` and `recovery` are
@@ -29,6 +29,7 @@ mod bootstrap;
 mod cadence;
 mod checkpoint;
 mod clock;
+mod cold_start;
 mod config;
 mod context;
 mod delta;

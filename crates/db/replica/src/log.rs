@@ -4,12 +4,14 @@
 //! follower it is told to wait, and the host reads them meanwhile, so the thread never waits for a disk.
 
 use crate::Entry;
+use crate::cold_start::ColdStart;
 use crate::lives::Lives;
 use raft::eraftpb::{self, ConfState, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
+use tablestack_wire::Since;
 use tablestack_wire::cluster::{FolderId, Partition};
 use tablestack_wire::history::TERMS_A_RECOVERY;
 
@@ -45,6 +47,12 @@ pub struct LogState {
     /// The [bootstrap](tablestack_wire::cluster::History::bootstrap) of the cluster that it was written in.
     pub(crate) cluster: Option<u64>,
     pub(crate) lives: Lives,
+    /// The last one that this log goes on from.
+    #[serde(with = "Since::<9>")]
+    pub(crate) cold_start: ColdStart,
+    /// That cold start has turned out to be a [revival](ColdStart::is_revival).
+    #[serde(with = "Since::<9>")]
+    pub(crate) revived: bool,
     /// The entry before the first that is held.
     base: Position,
     last: u64,

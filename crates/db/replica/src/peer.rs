@@ -1,6 +1,7 @@
 //! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
 use crate::clock::Reading;
+use crate::cold_start::ColdStart;
 use crate::lives::Lives;
 use crate::log::{Outline, Position};
 use crate::pace::Cpu;
@@ -100,6 +101,8 @@ pub(crate) enum Says {
         asker: PartitionId,
     },
     ClockResponse,
+    /// The sender has a [revived](ColdStart::is_revival) replica, so the partitions may be of different times.
+    Revived,
 }
 
 impl Says {
@@ -168,6 +171,7 @@ pub(crate) struct RecoveryResponse {
     pub configuration: u64,
     pub term: u64,
     pub log: Evidence,
+    pub cold_start: ColdStart,
 }
 
 /// What a recovering replica needs to know of each replica, itself included.
@@ -248,6 +252,7 @@ pub(crate) struct Standing {
     pub room: Option<Room>,
     /// The number of the configuration of voters on its disk.
     pub configuration: u64,
+    pub cold_start: ColdStart,
     /// Its store's [pace](crate::pace).
     pub delay_ms: u32,
     pub has_paused: bool,

@@ -30,13 +30,14 @@
 //!
 //! A cluster's first start is no exception: see [bootstrap](crate::bootstrap).
 
+use crate::cold_start::ColdStart;
 use crate::context::Context;
 use crate::log::Position;
 use crate::peer::{Evidence, RecoveryResponse};
 use std::collections::BTreeMap;
-use tablestack_wire::NodeId;
 use tablestack_wire::cluster::{ClusterMap, Partition};
 use tablestack_wire::excuses::Excuse;
+use tablestack_wire::{NodeId, Time};
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -44,6 +45,8 @@ pub(crate) struct Recovery {
     /// The end of the newest log in the last responses, until this replica's log is as new.
     best: Option<Position>,
     round: u64,
+    /// When this round began, unless it is the first.
+    began_at: Option<Time>,
     /// Who has responded in this round, in which incarnation, and with what.
     answers: BTreeMap<NodeId, (u64, Evidence)>,
     /// The incarnations that responded in the round before.
@@ -57,7 +60,8 @@ pub(crate) struct Recovery {
 pub(crate) enum Progress {
     Idle,
     NextRound,
-    Cleared,
+    /// With the cold start that this was, if it needed the word of recovering replicas.
+    Cleared(Option<ColdStart>),
     /// Too many logs are incomplete. This is returned only once.
     FoundLoss,
 }
@@ -112,6 +116,9 @@ impl Recovery {
         let answers = std::mem::take(&mut self.answers);
         let incarnations: Vec<u64> = answers.values().map(|&(incarnation, _)| incarnation).collect();
         self.round += 1;
+        let now = cx.stamp().time;
+        // Only a replica that has nobody to ask is done after one round.
+        let at = self.began_at.replace(now).unwrap_or(now);
         if incarnations != self.incarnations {
             self.incarnations = incarnations;
             return Progress::NextRound;
@@ -130,7 +137,9 @@ impl Recovery {
         }
         self.needed_recovering |= needs_recovering;
         self.best = others.map(|(_, log)| log.last).max();
-        if std::mem::take(&mut self.recovering) { Progress::Cleared } else { Progress::Idle }
+        let end = logs.iter().map(|(_, log)| log.last.index).max().unwrap_or(0);
+        let start = needs_recovering.then_some(ColdStart { at, configuration: members.configuration, end });
+        if std::mem::take(&mut self.recovering) { Progress::Cleared(start) } else { Progress::Idle }
     }
 
     /// This replica's own log is durable up to `last`.

@@ -5,7 +5,7 @@
 
 use crate::excuses::Excuse;
 use crate::roles::Credential;
-use crate::{Name, NodeId, PartitionId, Since, ids};
+use crate::{Name, NodeId, PartitionId, Refusal, Since, Time, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -96,6 +96,9 @@ pub struct Partition {
     pub configuration: u64,
     /// Whether a leader has [reported](crate::membership::MoveReport) on this configuration.
     pub settled: bool,
+    /// The last configuration that has settled, and when. No earlier one can have gone on after that time.
+    #[serde(with = "Since::<9>")]
+    pub last_settled: (u64, Time),
     pub moving: Option<Move>,
     /// The stores that have said that they have no room for a new replica of it.
     pub too_full: BTreeSet<NodeId>,
@@ -181,6 +184,7 @@ impl Partition {
             replicas,
             configuration: 0,
             settled: true,
+            last_settled: (0, Time::default()),
             moving: None,
             too_full: BTreeSet::new(),
             unsafe_recoveries: 0,
@@ -415,6 +419,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     pub committed: u64,
     pub applied: u64,
+    /// It has gone on from an old copy, after the partition had other voters.
+    pub revived: bool,
     /// What its partition's services want an operator to know, if it leads.
     pub alerts: Vec<Alert>,
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
@@ -444,6 +450,14 @@ pub struct Alert {
 impl Alert {
     /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
     pub const OUT_OF_STEP: &str = "out_of_step";
+
+    pub fn out_of_step(partition: PartitionId) -> Alert {
+        Alert {
+            kind: Alert::OUT_OF_STEP.into(),
+            subject: format!("partition {partition}").into(),
+            detail: Refusal::OutOfStep.to_string().into(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -70,6 +70,9 @@ pub enum FileMessage {
     NoLongerHeldUp(Key),
     /// Asks a name's home to recall the sender's shared loan for this transaction, and so to show that it is up.
     Upgrade(Key, TxnTimestamp),
+
+    /// An unsafe recovery has brought back a name at its directory's maker, and the receiver has become its home since.
+    HandOver(Key, Node),
 }
 
 impl FileMessage {
@@ -79,6 +82,7 @@ impl FileMessage {
             FileMessage::Lend { key, exclusive: true, node }
             | FileMessage::Prepared { key, node, .. }
             | FileMessage::Return(key, node) => Some((key, node?)),
+            FileMessage::HandOver(key, node) => Some((key, node)),
             _ => None,
         }
     }

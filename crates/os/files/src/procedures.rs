@@ -140,6 +140,7 @@ fn has_room_for_lookup(parked: ParkedCalls, weight: usize) -> bool {
 
 impl Query<Files> for List {
     fn answer(&self, files: &Files, system: &System) -> Result<Listing, Refusal> {
+        ensure(!files.may_have_spread(self.directory), Refusal::Busy)?;
         let limit = (self.limit as usize).clamp(1, PAGE_ROWS);
         let after = Key { directory: self.directory, name: self.after.clone().unwrap_or_default() };
         let here = in_directory(files.names.entries(), &after).map(|(key, node)| (key, Some(node)));

@@ -3,7 +3,7 @@
 //! It works from what the living stores say, since the map partition may be among those without a
 //! majority. If it is, the new map is imposed on the stores directly.
 
-use crate::survey::{PartitionView, Stuck, Survey};
+use crate::survey::{PartitionView, ReplicaView, Stuck, Survey};
 use crate::{Exit, Global, output};
 use std::time::Instant;
 use tablestack_protocol::admin::Abandon;
@@ -18,10 +18,15 @@ This can lose data that was acknowledged as saved, and nobody can tell how much.
   - Every running job is cancelled. Remove it and submit it again. A job that had only just
     finished may lack results or files; verify it.
   - Files that were changed in that time may be missing, be back as they were, or fail to read.
-  - Mail to named mailboxes from that time may be missing, or be delivered a second time.
+    One that was moved may have both names, or neither. Uploads that are under way fail.
+  - Mail to named mailboxes from that time may be missing, lack its body, or be delivered a
+    second time.
+  - What was saved before now may never give its disk back, even when it is deleted.
   - The abandoned stores can never come back. If they still run somewhere, cut off, they go on
     as a cluster of their own, and all that is written there is lost too. Stop them first.
-If any of them can be started again, even on an empty folder, try that first.";
+If they can be started again, try that first. It loses nothing if most of each partition's
+folders are intact, and the others may then be empty. But if an old copy has to make up that
+majority, it can lose as much as this does, and perhaps without a word.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,11 +101,22 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
             "no living store has anything of partition {id}; start one of its stores, from a backup if need be"
         )));
     }
+    // Their logs contradict each other, so the partition can go on with only one kind.
+    for partition in stuck.iter().filter(|it| it.replicas.iter().any(|replica| replica.revived)) {
+        let is_later = |it: &&ReplicaView| !it.revived && it.committed > Some(0) && it.role != "learner";
+        if let Some(later) = partition.replicas.iter().find(is_later) {
+            return Err(Exit::Usage.because(format!(
+                "{}'s replica of partition {} has not gone on from the backup, as others have; stop that \
+                 store and name it too, or restore the backup again",
+                later.node, partition.partition_id
+            )));
+        }
+    }
     Ok(Abandon { stores, partitions: stuck.iter().map(|partition| partition.partition_id).collect() })
 }
 
 fn describe(survey: &Survey, abandon: &Abandon) {
-    eprintln!("These partitions have lost their majority, and would go on with what is left:");
+    eprintln!("These partitions are stuck, and would go on with what is left:");
     for partition in survey.partitions.iter().filter(|it| abandon.partitions.contains(&it.partition_id)) {
         let left = partition.replicas.iter().filter(|replica| replica.role != "learner");
         let left = left.filter_map(|it| Some(format!("{} (at entry {})", it.node, it.committed?)));
@@ -114,10 +130,9 @@ async fn await_leaders(global: &Global, recovered: &[PartitionId]) -> anyhow::Re
     let started = Instant::now();
     loop {
         let survey = Survey::take(&global.access()?, global.timeout).await?;
-        let leads = |id: &PartitionId| {
-            survey.partitions.iter().any(|it| it.partition_id == *id && it.leader.is_some())
-        };
-        if recovered.iter().all(leads) {
+        let serves = |it: &&PartitionView| it.leader.is_some() && it.stuck.is_none();
+        let serving = Vec::from_iter(survey.partitions.iter().filter(serves).map(|it| it.partition_id));
+        if recovered.iter().all(|id| serving.contains(id)) {
             return Ok(());
         }
         if started.elapsed() > global.timeout {

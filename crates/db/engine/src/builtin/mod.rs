@@ -1,5 +1,6 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
+mod counts;
 mod step;
 mod uploads;
 
@@ -16,7 +17,7 @@ use tablestack_wire::membership::TendMap;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Epoch, Refusal, Time, ensure};
+use tablestack_wire::{Epoch, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
 const HOLD_TICKS: u64 = 10;
@@ -49,24 +50,21 @@ impl Service for Builtin {
             Occasion::Tick => {
                 uploads::review(txn);
                 review_answers(txn);
+                txn.system.content.free_what_was_put_off();
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),
             Occasion::Loss => {
-                txn.system.streams.out_of_step = false;
                 uploads::on_loss(txn);
                 if txn.is_kind(txn.here(), PartitionKind::Work) {
-                    // It is news, even if a partition whose clock is ahead has been recovered too.
-                    txn.distrust_counts(txn.now().max(Time(txn.content.miscounted_at.0 + 1)));
+                    counts::on_loss(txn);
                 }
+                txn.system.streams.out_of_step = false;
             }
             Occasion::PeerLoss(_) if Bug::LinkAfterLoss.is_planted() => {}
             Occasion::PeerLoss(peer) => {
                 uploads::drop_those(txn, |upload| upload.stripes.contains(&peer));
-                // It may have lost the news of an earlier unsafe recovery.
-                if txn.content.miscounted_at > Time::default() {
-                    txn.send(peer, &SystemMessage::Miscounted(txn.content.miscounted_at));
-                }
+                counts::on_peer_loss(txn, peer);
             }
             _ => {}
         }
@@ -99,8 +97,16 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Miscounted(at) => txn.distrust_counts(at),
             SystemMessage::Greeting => {}
+            SystemMessage::AskIfInStep(at) => txn.send(from.partition, &SystemMessage::InStep(at)),
+            SystemMessage::InStep(at) => txn.system.streams.in_step_at = at,
             SystemMessage::LossHeard(number) if number < txn.header().unsafe_recoveries => {}
-            SystemMessage::LossHeard(_) => _ = txn.system.streams.unaware.remove(&from.partition),
+            SystemMessage::LossHeard(_) => {
+                txn.system.streams.unaware.remove(&from.partition);
+                counts::end_doubt_if_answered(txn);
+            }
+            SystemMessage::LastSent(last) => counts::on_last_sent(txn, from.partition, last),
+            SystemMessage::CountsDoubted(of, recovery) => counts::on_doubt(txn, of, recovery),
+            SystemMessage::CountsChecked(of, recovery) => txn.system.content.end_doubt(of, recovery),
         }
     }
 }
@@ -141,7 +147,12 @@ impl Run<Builtin> for TendMap {
             map.stores.entry(node).and_modify(|store| store.move_to(&address));
         }
         self.declined.iter().for_each(|(node, declined)| map.set_declined(*node, declined));
-        self.reports.into_iter().for_each(|report| _ = map.advance(report));
+        for report in self.reports {
+            if map.advance(report) && txn.format().has::<9>() {
+                let settled = (report.configuration, txn.now());
+                map.partitions.entry(report.partition).and_modify(|it| it.last_settled = settled);
+            }
+        }
         txn.commit_map(map);
         Ok(())
     }

@@ -2,7 +2,8 @@
 //!
 //! Only a [stream](crate::streams) can show that, and only if it was used in the time that is undone and is used again.
 //! Every history begins with elections. So each new leader greets the map partition, and the map partition's greets all
-//! others. If any two partitions are out of step, one of them is with the map partition.
+//! others. If any two partitions are out of step, one of them is with the map partition. That one answers, so that a leader
+//! can wait with serving until both streams have been tried.
 //!
 //! A partition that has noticed serves nothing more, until it is restored again or has an unsafe recovery. It cannot tell
 //! the others by a message, which they might take for a repeat. So it leaves a gap in its streams.
@@ -12,6 +13,9 @@ use crate::txn::SystemMessage;
 use tablestack_wire::PartitionId;
 
 pub(super) fn on_election(txn: &mut Txn) {
+    if txn.format().has::<9>() && txn.here() != PartitionId::MAP {
+        return txn.send(PartitionId::MAP, &SystemMessage::AskIfInStep(txn.now()));
+    }
     for to in witnesses(txn) {
         // What waits there already serves as well.
         if !txn.is_stalled(to) {

@@ -108,6 +108,7 @@ impl Database {
         }
         if let Some((partition, batches)) = self.txn.arrived.take() {
             batches.iter().for_each(|batch| self.receive_batch(partition, batch));
+            batches.last().into_iter().for_each(|last| self.txn.system.streams.note_last(partition, last));
         }
         answer
     }

@@ -147,12 +147,23 @@ impl Database {
                 self.receive(from, RawMessage { id, bytes: &bytes, ..message });
             }
         } else if let Some(LossAdmitted(number)) = message.decode() {
-            self.txn.send(from.partition, &SystemMessage::LossHeard(number));
-            self.tell(Occasion::PeerLoss(from.partition));
+            self.hear_of_loss(from.partition, number);
         } else if let Some(service) =
             self.application.service(message.id.service).ok().or_broken("a message is for a service")
         {
             service.handle(self.tables.as_mut(), &mut self.txn, from, message);
+        }
+    }
+
+    /// The confirmation comes behind what the peer is told again, since it may end a doubt about the counts of references.
+    fn hear_of_loss(&mut self, peer: PartitionId, number: u32) {
+        let confirms_last = self.format().has::<9>();
+        if !confirms_last {
+            self.txn.send(peer, &SystemMessage::LossHeard(number));
+        }
+        self.tell(Occasion::PeerLoss(peer));
+        if confirms_last {
+            self.txn.send(peer, &SystemMessage::LossHeard(number));
         }
     }
 

@@ -113,11 +113,7 @@ impl Database {
             subject: format!("partition {}", self.here()).into(),
             detail: "it has met a bug; see its events and its stores' logs, and please report it".into(),
         });
-        let out_of_step = self.streams.out_of_step.then(|| Alert {
-            kind: Alert::OUT_OF_STEP.into(),
-            subject: format!("partition {}", self.here()).into(),
-            detail: Refusal::OutOfStep.to_string().into(),
-        });
+        let out_of_step = self.streams.out_of_step.then(|| Alert::out_of_step(self.here()));
         let of_services =
             self.application.services.iter().flat_map(|service| service.alerts(self.tables.as_ref()));
         broken.into_iter().chain(out_of_step).chain(of_services).collect()

@@ -1,6 +1,8 @@
 //! The batches for one partition that are not known to have been delivered.
 
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::Time;
 use tablestack_wire::planted::Bug;
@@ -13,6 +15,15 @@ pub(super) const SKIP_BITS: u32 = 44;
 /// A gap that no receiver can be beyond, and that is too short for an unsafe recovery's.
 const GAP: u64 = 1 << (SKIP_BITS - 2);
 
+/// The number after a batch's, and its time. Two histories may use one number, but not at one time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]
+pub struct BatchId {
+    /// The number after the batch's own.
+    pub after_last: u64,
+    /// When it was sent.
+    pub last_at: Time,
+}
+
 /// The outbox to each partition, the partition's own included.
 #[derive(Clone, Default, Tables)]
 #[variables(name = "outboxes")]
@@ -24,6 +35,9 @@ pub struct Outbox {
     next_batch: u64,
     /// The size of its batches.
     bytes: u64,
+    #[since(9)]
+    #[column(flatten)]
+    pub(crate) last_sent: BatchId,
 }
 
 impl Outbox {
@@ -81,6 +95,9 @@ impl Outbox {
 
     pub(super) fn push(&mut self, batch: Batch) {
         self.bytes += batch.messages.len() as u64;
+        if batch.format.has::<9>() {
+            self.last_sent = BatchId { after_last: self.next_batch + 1, last_at: batch.at };
+        }
         self.batches.insert(self.next_batch, batch);
         self.next_batch += 1;
     }

@@ -5,6 +5,7 @@ mod fullness;
 mod map;
 
 use crate::events::Event;
+use crate::streams::BatchId;
 use crate::{Message, System};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -62,6 +63,15 @@ pub enum SystemMessage {
     Greeting,
     /// The sender has heard of the receiver's so-manyth unsafe recovery. All that the receiver has lost came before this.
     LossHeard(u32),
+    /// A greeting to the map partition, sent at this time, that is answered.
+    AskIfInStep(Time),
+    InStep(Time),
+    /// The last batch that the sender remembers having sent, before the unsafe recovery that it has just had.
+    LastSent(BatchId),
+    /// This work partition has had its so-manyth unsafe recovery, which may have spoilt the counts of references.
+    CountsDoubted(PartitionId, u32),
+    /// It has not, unless a `Miscounted` has come before this.
+    CountsChecked(PartitionId, u32),
 }
 
 impl Message for SystemMessage {

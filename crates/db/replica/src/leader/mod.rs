@@ -57,7 +57,7 @@ pub(crate) struct Leader {
     pub term: u64,
     /// The entry that opened the term. Once that is applied, the database has all that came before.
     first_index: u64,
-    elected_at: Duration,
+    pub elected_at: Duration,
     /// The ticks that have passed since the last entry. The next entry counts them.
     ticks: u8,
     /// All the ticks that this leader has counted.

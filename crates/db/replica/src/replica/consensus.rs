@@ -69,12 +69,16 @@ impl Replica {
         let is_response = matches!(message.kind, Kind::AppendResponse | Kind::HeartbeatResponse);
         let is_member = self.is_voter(from) || is_response && self.members().learner() == Some(from);
         if !is_member
+            || self.is_revived()
             || self.is_of_later_recovery(&message)
             || !self.admit(cx, from, incarnation, &mut message)
         {
             return;
         }
         let (kind, term, sender) = (message.kind, message.term, message.sender);
+        if sender.configuration == self.members().configuration {
+            self.note_cold_start(sender.cold_start);
+        }
         // Raft's only errors are about proposals, and no peer sends those.
         let _ = self.raft.step(message.into_raft(from));
         if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.raft.term {
@@ -191,6 +195,7 @@ impl Replica {
             shortage: cx.shortage,
             room: cx.room,
             configuration: self.members().configuration,
+            cold_start: self.cold_start(),
             delay_ms: cx.pace.delay.as_millis() as u32,
             has_paused: cx.pace.has_paused(),
             cpu: cx.pace.cpu,

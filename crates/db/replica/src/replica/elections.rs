@@ -167,7 +167,7 @@ impl Replica {
 
     fn keep_recovering(&mut self, cx: &mut Context) {
         // A learner sends no recovery requests. It recovers by an entry that names it, or else once it is a voter.
-        if !self.is_voter(cx.node) {
+        if !self.is_voter(cx.node) || self.is_revived() {
             return;
         }
         // The best log may since have been lost with its store, and then only asking again can tell.
@@ -190,14 +190,17 @@ impl Replica {
 
     pub(super) fn respond_to_recovery(&self, cx: &mut Context, to: NodeId, to_incarnation: u64, round: u64) {
         let (configuration, term, log) = (self.members().configuration, self.raft.term, self.evidence());
-        let response = RecoveryResponse { to_incarnation, round, configuration, term, log };
+        let cold_start = self.cold_start();
+        let response = RecoveryResponse { to_incarnation, round, configuration, term, log, cold_start };
         cx.send(to, self.partition, Says::RecoveryResponse(response, self.lives().clone()));
     }
 
     fn evidence(&self) -> Evidence {
         let (last, recovering) = (self.last_position(), self.recovery.is_recovering());
         let has_saved_lives = self.writes.have_saved_lives();
-        Evidence { last, recovering, incomplete: self.incomplete, bootstrap: self.bootstrap, has_saved_lives }
+        let (last, incomplete) =
+            if self.is_revived() { (Position::default(), true) } else { (last, self.incomplete) };
+        Evidence { last, recovering, incomplete, bootstrap: self.bootstrap, has_saved_lives }
     }
 
     pub(super) fn answer_census(&self, cx: &mut Context, to: NodeId, to_incarnation: u64) {
@@ -219,6 +222,7 @@ impl Replica {
         if response.to_incarnation != cx.incarnation(self.partition)
             || !from_voter
             || !self.recovery.is_under_way()
+            || self.is_revived()
         {
             return;
         }
@@ -226,6 +230,7 @@ impl Replica {
             self.raft.become_follower(response.term, raft::INVALID_ID);
             self.settle(cx);
         }
+        self.note_cold_start(response.cold_start);
         self.recovery.hear(from, incarnation, response);
         self.weigh_responses(cx);
     }
@@ -235,7 +240,8 @@ impl Replica {
         match self.recovery.weigh(cx, &self.raft.store().members, own) {
             Progress::Idle => {}
             Progress::NextRound => self.request_recovery(cx),
-            Progress::Cleared => {
+            Progress::Cleared(start) => {
+                self.note_cold_start(start.unwrap_or_default());
                 tracing::debug!(partition = %self.partition, "recovered by asking all the others");
                 if self.raft.term == 0 {
                     self.raft.become_follower(1, raft::INVALID_ID);

@@ -53,6 +53,10 @@ impl Replica {
                 "another process has run as this store, so this one recovers again; see that only one runs"
             );
         }
+        self.recover_anew(cx);
+    }
+
+    pub(super) fn recover_anew(&mut self, cx: &mut Context) {
         self.step_down(cx);
         self.writes.forget_promises();
         (self.recovery, self.matched) = (Recovery::recovering(), Position::default());
@@ -75,8 +79,12 @@ impl Replica {
             && message.term >= self.members().first_term() + TERMS_A_RECOVERY
     }
 
-    /// Whether this comes from a leader that may lack what was committed here before an unsafe recovery.
+    /// Whether this comes from a leader that may lack what was committed here before an unsafe recovery, or shows
+    /// that a [restore](super::restores) has parted this replica from the others.
     pub fn is_undone_by(&self, says: &Says) -> bool {
+        if self.is_left_behind_by(says) {
+            return true;
+        }
         let Says::Raft(RaftMessage { outline: Some(outline), term, .. }) = says else { return false };
         let log = &self.raft.raft_log;
         let committed = Position { term: log.term(log.committed).unwrap_or(0), index: log.committed };

@@ -49,6 +49,7 @@ impl Replica {
         log.state.lives.retain(|node| new.is_on(node));
         self.leap_term(cx);
         self.reconfigure_raft(&old, new);
+        self.check_for_revival(cx);
         self.timer.rank(cx, self.partition);
         if let Some(leader) = &mut self.leader {
             leader.adopt(cx, &self.raft, new.configuration != old.configuration);

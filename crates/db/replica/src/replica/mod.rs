@@ -13,6 +13,7 @@ mod elections;
 mod history;
 mod members;
 mod packing;
+mod restores;
 
 use crate::context::Context;
 use crate::leader::Leader;
@@ -26,7 +27,7 @@ use tablestack_engine::Database;
 use tablestack_wire::cluster::{ClusterMap, FolderId, Gaps, ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{Name, NodeId, PartitionId, Refusal};
+use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp};
 
 pub(crate) struct Replica {
     partition: PartitionId,
@@ -105,6 +106,8 @@ impl Replica {
         };
         replica.begin_life(cx);
         replica.leap_term(cx);
+        cx.hear(Stamp { time: replica.cold_start().at, ..Stamp::default() });
+        replica.check_for_revival(cx);
         replica
     }
 
@@ -163,7 +166,7 @@ impl Replica {
             }
             // These are for a leader, or for the replica thread as a whole.
             (Says::Present(_) | Says::Declined(_) | Says::Moved(_), None)
-            | (Says::Hello | Says::New { .. }, _)
+            | (Says::Hello | Says::New { .. } | Says::Revived, _)
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {
             }
@@ -227,6 +230,7 @@ impl Replica {
             role,
             incomplete: self.incomplete,
             diverged: self.is_diverged(),
+            revived: self.is_revived(),
             leader: self.known_leader(),
             term: self.raft.term,
             committed: self.raft.raft_log.committed,

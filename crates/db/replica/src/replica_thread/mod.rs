@@ -1,6 +1,7 @@
 //! The replicas that one thread runs.
 
 mod history;
+mod restores;
 mod tenancy;
 
 use crate::bootstrap::Census;
@@ -21,7 +22,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::{Application, Database, Room};
-use tablestack_wire::cluster::{ClusterMap, ReplicaStatus};
+use tablestack_wire::cluster::{Alert, ClusterMap, ReplicaStatus};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::histogram::Histogram;
 use tablestack_wire::{Epoch, Misuse, NodeId, PartitionId, Refusal, Stamp, Time};
@@ -46,6 +47,7 @@ pub struct ReplicaThread {
     greeting: Option<Greeting>,
     census: Census,
     repeats: Repeats,
+    doubts: restores::Doubts,
     next_beat: Duration,
     /// All the replica thread's leaders log their ticks together, so that they share a write.
     ticker: Ticker,
@@ -76,6 +78,7 @@ impl ReplicaThread {
             greeting: None,
             census: Census::default(),
             repeats: Repeats::default(),
+            doubts: restores::Doubts::default(),
             next_beat: Duration::ZERO,
             ticker: Ticker::default(),
             applied_last: PartitionId::MAP,
@@ -98,8 +101,12 @@ impl ReplicaThread {
 
     /// Takes a call or a read. `Fetch` and `Status` are for the host to answer.
     pub fn request(&mut self, now: Duration, from: ConnectionId, weighed: Weighed) {
-        let Weighed { request, cost, reservation } = weighed;
         self.cx.now = now;
+        self.take_or_hold(from, weighed);
+    }
+
+    fn take_request(&mut self, from: ConnectionId, weighed: Weighed) {
+        let Weighed { request, cost, reservation } = weighed;
         let asker = Asker { connection: from, id: request.id };
         let taken = match request.ask {
             // Subscribers' calls are not checked for repeats. They are by far the most calls, and a subscriber may
@@ -139,6 +146,7 @@ impl ReplicaThread {
 
     pub fn connection_closed(&mut self, connection: ConnectionId) {
         self.repeats.forget(connection);
+        self.doubts.connection_closed(connection);
         for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
             leader.connection_closed(connection);
         }
@@ -181,6 +189,7 @@ impl ReplicaThread {
             }
             &Says::ClockRequest { asker } => cx.send(from, asker, Says::ClockResponse),
             Says::ClockResponse => {}
+            Says::Revived => self.hear_alarm(),
             Says::PassOn { to, news } if cx.map.stores.contains_key(to) => {
                 cx.send(*to, partition, Says::Stream { origin: Some(from), news: news.clone() });
             }
@@ -289,9 +298,11 @@ impl ReplicaThread {
     pub fn want_snapshot(&mut self, now: Duration, partition: PartitionId, epoch: Epoch, token: u64) {
         self.cx.now = now;
         self.cx.hear(Stamp { epoch, ..Stamp::default() });
-        if let Err(refusal) =
-            self.leader(partition).and_then(|(cx, leader)| leader.snapshots.want(cx, epoch, token))
-        {
+        let wanted = match self.awaits_map_partition(partition) {
+            true => Err(Refusal::NotLeader { leader: None }),
+            false => self.leader(partition).and_then(|(cx, leader)| leader.snapshots.want(cx, epoch, token)),
+        };
+        if let Err(refusal) = wanted {
             self.cx.effects.push(Effect::Snapshot { token, snapshot: Err(refusal) });
         }
     }
@@ -321,7 +332,9 @@ impl ReplicaThread {
         if cx.beat && (!cx.has_greeted || cx.lacks_answers) {
             self.greet();
         }
+        self.release_held();
         self.poll_replicas();
+        self.sound_alarm();
         let cx = &mut self.cx;
         cx.pace.watch_disk(now, cx.last_write, cx.written, cx.config.beat);
         self.keep_in_touch();
@@ -369,7 +382,7 @@ impl ReplicaThread {
     /// When to poll if no input comes first. It may have passed already.
     pub fn next_poll(&self) -> Duration {
         let has_work = self.replicas.values().any(|replica| replica.can_apply() || replica.is_packing());
-        if has_work {
+        if has_work || self.can_release_held() {
             return self.cx.now;
         }
         self.cx.cadence.gathers_until(self.cx.now).map_or(self.next_beat, |until| until.min(self.next_beat))
@@ -396,7 +409,13 @@ impl ReplicaThread {
     }
 
     pub fn status(&self) -> Vec<ReplicaStatus> {
-        self.replicas.values().map(Replica::status).collect()
+        let status = |replica: &Replica| {
+            let mut status = replica.status();
+            let is_alarmed = self.is_alarmed() && replica.leader.is_some();
+            status.alerts.extend(is_alarmed.then(|| Alert::out_of_step(status.partition)));
+            status
+        };
+        self.replicas.values().map(status).collect()
     }
 
     /// A replica's tables as they are now, which may be stale, and the last entry applied to them.
@@ -420,13 +439,14 @@ impl ReplicaThread {
     }
 
     fn leader(&mut self, partition: PartitionId) -> Result<(&mut Context, &mut Leader), Refusal> {
+        let is_alarmed = self.is_alarmed();
         let Some(replica) = self.replicas.get_mut(&partition) else {
             return Err(match self.cx.likely_leader(partition) {
                 None => Misuse::NoSuchPartition(partition).into(),
                 leader => Refusal::NotLeader { leader },
             });
         };
-        if replica.leader.is_some() && replica.database.streams.out_of_step {
+        if replica.leader.is_some() && (is_alarmed || replica.database.streams.out_of_step) {
             return Err(Refusal::OutOfStep);
         }
         let refusal = replica.not_leader();

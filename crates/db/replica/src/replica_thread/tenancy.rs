@@ -4,6 +4,7 @@
 //! voter is only ever dropped from a settled configuration, so those that remain lack nothing.
 
 use super::{ReplicaThread, Vacancy};
+use crate::cold_start::ColdStart;
 use crate::replica::Replica;
 use crate::{Effect, Start};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ impl ReplicaThread {
         let cx = &mut self.cx;
         cx.now = now;
         if !cx.map.holds(cx.node, partition) {
+            self.keep_if_revived(partition, start.log.map(|log| log.cold_start).unwrap_or_default());
             return self.vacate(partition);
         }
         self.replicas.insert(partition, Replica::start(cx, partition, start));
@@ -34,6 +36,7 @@ impl ReplicaThread {
         }
         (self.cx.now, self.cx.map, self.gossip.adopted_at) = (now, map.clone(), now);
         self.cx.history = map.history();
+        self.cx.clock.review(&map, self.cx.node, now);
         let clusters: Vec<_> = self.replicas.values().map(Replica::cluster).collect();
         clusters.into_iter().for_each(|cluster| self.check_log(cluster));
         self.cx.leaders.retain(|&partition, &mut leader| map.holds(leader, partition));
@@ -43,6 +46,7 @@ impl ReplicaThread {
             tracing::info!(%partition, "dropping the replica");
             replica.step_down(&mut self.cx);
             self.cx.end_incarnation(partition);
+            self.keep_if_revived(partition, replica.cold_start());
             self.vacate(partition);
         }
         for (partition, replica) in &mut self.replicas {
@@ -72,10 +76,18 @@ impl ReplicaThread {
         self.cx.leaving && !self.replicas.values().any(|replica| replica.could_transfer_leadership(&self.cx))
     }
 
-    /// Replaces a replica that has committed what an unsafe recovery has undone.
+    /// A replica that has gone on from a backup may be the only copy of all that it has saved since.
+    fn keep_if_revived(&mut self, partition: PartitionId, start: ColdStart) {
+        let map = &self.cx.map;
+        if start.is_revival(&map.partitions[&partition]) && !map.is_removed(self.cx.node) {
+            self.cx.effects.push(Effect::SetAside(partition));
+        }
+    }
+
+    /// Replaces a replica that has committed what an unsafe recovery or a restore has undone.
     pub(super) fn set_aside(&mut self, partition: PartitionId) {
         let Some(mut replica) = self.replicas.remove(&partition) else { return };
-        tracing::warn!(%partition, "this replica has what an unsafe recovery has undone; setting it aside");
+        tracing::warn!(%partition, "this replica has what an unsafe recovery or a restore has undone; setting it aside");
         replica.step_down(&mut self.cx);
         self.cx.end_incarnation(partition);
         self.cx.effects.push(Effect::SetAside(partition));

@@ -77,7 +77,8 @@ impl Files {
         {
             return;
         }
-        let Some(node) = self.names.entries().get(&key).cloned() else { return };
+        let node = self.names.entries().get(&key).filter(|_| !self.may_have_spread(key.directory));
+        let Some(node) = node.cloned() else { return };
         // A reader that seems down is left out, since nobody could change the name until it came back.
         let can_use_it = |&reader: &PartitionId| {
             reader != txn.here()

@@ -32,7 +32,7 @@ impl Files {
 
     /// Whether anybody holds or awaits a name that is at home here.
     pub(super) fn is_contested(&self, key: &Key) -> bool {
-        self.lent.contains(key) || self.demand(key).is_some()
+        self.lent.contains(key) || self.demand(key).is_some() || self.may_have_spread(key.directory)
     }
 
     pub(crate) fn on_borrow(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, demand: Demand) {
@@ -91,6 +91,9 @@ impl Files {
     }
 
     pub(crate) fn settle_lending(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
+        if self.may_have_spread(key.directory) {
+            return;
+        }
         if self
             .lent
             .get(key)

@@ -13,6 +13,7 @@
 mod ahead;
 mod borrow;
 mod copies;
+mod forgotten_spreads;
 mod held_up;
 mod intents;
 mod lend;
@@ -56,7 +57,11 @@ impl Handle<Files> for FileMessage {
             FileMessage::Spread(directory, spread) => files.on_spread(txn, directory, spread),
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
-            FileMessage::Recounted => files.end_recount(txn, from),
+            FileMessage::Recounted => {
+                files.end_recount(txn, from);
+                files.on_spreads_repeated(txn, from);
+            }
+            FileMessage::HandOver(key, node) => files.on_hand_over(key, node),
 
             FileMessage::HeldUp { key, name_exists } => files.on_held_up(from, key, name_exists),
             FileMessage::NoLongerHeldUp(key) => files.on_no_longer_held_up(key),

@@ -22,12 +22,14 @@ impl Files {
         self.drop_read_locks(|_| true);
         self.forget_what_is_held_up(txn, |_| true);
         self.revise_lent(|lent| lent.requests.clear());
+        self.ask_for_spreads(txn);
     }
 
     /// The other partition has had an unsafe recovery, and has given back all the loans that it remembers.
     pub(crate) fn answer_recount(&mut self, txn: &mut Txn, recovered: PartitionId) {
         self.recounting.insert(recovered);
         self.end_recount(txn, recovered);
+        self.on_spreads_repeated(txn, recovered);
         self.repeat_spreads(txn, recovered);
         txn.send(recovered, &FileMessage::Recounted);
     }

@@ -78,10 +78,15 @@ impl Files {
         }
     }
 
-    /// Another partition knows that a directory which was made here has spread. If that is forgotten here, the directory
-    /// spreads again, and the names that are here now stay too.
-    fn recall_spread(&mut self, txn: &mut Txn, directory: Inode, spread: &Spread) {
-        if !self.spreads.contains(&directory) {
+    /// Another partition knows that a directory which was made here has spread. If that is forgotten here, and
+    /// was not [asked for](super::forgotten_spreads), the directory spreads again, and the names that are here now stay too.
+    fn recall_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
+        // Outside a recount, the sender may only have forgotten that the directory is gone.
+        let may_exist =
+            directory == Inode::ROOT || self.visits.contains(&directory) || !txn.format().has::<9>();
+        if self.may_have_spread(directory) {
+            self.recalled_spreads.insert(directory, spread);
+        } else if !self.spreads.contains(&directory) && may_exist {
             let in_use = self.hashes_in_use(directory, usize::MAX);
             let staying: BTreeSet<u32> = spread.staying.iter().copied().chain(in_use).collect();
             self.spread(txn, directory, Vec::from_iter(staying));
@@ -89,7 +94,7 @@ impl Files {
         }
     }
 
-    fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
+    pub(super) fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
         staying.sort_unstable();
         let spread = Arc::new(Spread { over: txn.map().of_kind(PartitionKind::Work).collect(), staying });
         let here = txn.here();
@@ -120,7 +125,7 @@ impl Files {
 
     pub(crate) fn on_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
         if directory.maker() == txn.here() {
-            return self.recall_spread(txn, directory, &spread);
+            return self.recall_spread(txn, directory, spread);
         }
         let misdirected = in_directory(self.names.loans(), &Key::first_in(directory))
             .filter(|(key, loan)| loan.held().is_none() && loan.lender != spread.home(directory, &key.name));

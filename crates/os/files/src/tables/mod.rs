@@ -64,6 +64,13 @@ pub struct Files {
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
     pub(crate) recounting: BTreeSet<PartitionId>,
+    /// Those of them that may know of a spread which the partition has forgotten.
+    #[since(9)]
+    pub(crate) asked_for_spreads: BTreeSet<PartitionId>,
+    /// The forgotten spreads that it has been told of, until all have answered.
+    #[since(9)]
+    #[table(key(directory))]
+    pub(crate) recalled_spreads: Tree<Inode, Arc<Spread>>,
     /// The serial number of the partition's latest inode.
     pub(crate) inodes_made: u64,
     /// How often a transaction has had to wait for names.
@@ -104,6 +111,11 @@ impl Files {
         }
     }
 
+    /// Whether a directory whose names seem to be at home here may have spread in the time that was lost.
+    pub(crate) fn may_have_spread(&self, directory: Inode) -> bool {
+        !self.asked_for_spreads.is_empty() && !self.spreads.contains(&directory)
+    }
+
     /// The nodes of other homes' names, of which this partition has the only copy.
     pub fn foreign_nodes(&self) -> impl Iterator<Item = (&Key, &Node)> {
         let loans = self.names.loans().iter();
@@ -126,7 +138,7 @@ impl Files {
     pub(crate) fn at_hand(&self, here: PartitionId, key: &Key, need: Need) -> Option<AtHand<'_>> {
         let (row, writable) = if self.home(key) == here {
             let lent = self.lent.get(key).filter(|lent| !lent.holders.is_empty());
-            if lent.is_some_and(|lent| lent.exclusive) {
+            if lent.is_some_and(|lent| lent.exclusive) || self.may_have_spread(key.directory) {
                 return None;
             }
             let node = self.names.entries().get(key);

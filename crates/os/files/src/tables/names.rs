@@ -119,6 +119,11 @@ impl Names {
         &self.cache
     }
 
+    /// Names have ceased to be at hand, though no row has changed.
+    pub(crate) fn empty_cache(&mut self) {
+        self.cache = self.cache.clone();
+    }
+
     /// A plan fills the cache while it reads the tables. It takes the cache out for so long, and writes no name.
     pub(crate) fn swap_cache(&mut self, cache: PathCache) -> PathCache {
         mem::replace(&mut self.cache, cache)

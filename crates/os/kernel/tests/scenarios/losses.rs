@@ -1,6 +1,7 @@
 //! A partition that has lost its last entries harms nothing that the others have.
 
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario};
+use std::collections::BTreeSet;
 use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
@@ -10,7 +11,7 @@ use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-use tablestack_protocol::{NodeId, PartitionId, Refusal, UploadId, codec};
+use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, UploadId, codec};
 
 /// The home of the root's names.
 const HOME: usize = 1;
@@ -87,6 +88,19 @@ impl Scenario {
         ALL.into_iter().filter(|&at| self.databases[at].streams.out_of_step).collect()
     }
 
+    fn spread_root(&mut self) {
+        let make = |number: u32| write(&format!("/{number}"), NewContent::Empty);
+        self.transact(OTHER, Vec::from_iter((0..Spread::AFTER_VISITS).map(make)), &ALL);
+        assert!(!self.databases[HOME].os().files.spreads.is_empty());
+    }
+
+    /// The inode of each row whose name begins so, in order of name.
+    fn inodes(&self, stem: &str) -> Vec<(Name, Inode)> {
+        let rows = self.databases.iter().flat_map(|database| database.os().files.names.entries().iter());
+        let rows = rows.filter(|(key, _)| key.name.starts_with(stem));
+        Vec::from_iter(BTreeSet::from_iter(rows.map(|(key, node)| (key.name.clone(), node.inode))))
+    }
+
     fn blobs(&self, at: usize) -> usize {
         self.databases[at].content.extents().count()
     }
@@ -122,6 +136,8 @@ fn deleting_a_file_whose_bytes_were_lost_frees_no_other_blob() {
 fn a_file_that_is_deleted_twice_frees_no_neighbour_though_the_free_overtakes_the_news() {
     let mut scenario = Scenario::with_bulk();
     scenario.transact(OTHER, [write("/kept", SMALL), write("/twice", SMALL)], &ALL);
+    // Or the home would use neither name until it had heard from all others.
+    scenario.spread_root();
     let earlier = scenario.databases[HOME].clone();
     scenario.transact(HOME, [delete("/twice")], &ALL);
     scenario.recover(HOME, earlier, 1);
@@ -161,7 +177,9 @@ fn a_bulk_partition_that_has_lost_the_news_of_miscounted_references_hears_it_aga
     let (_, content) = scenario.upload(HOME);
     scenario.link(HOME, content).unwrap();
     let unaware = scenario.databases[BULK].clone();
-    for (at, earlier) in [(HOME, scenario.databases[HOME].clone()), (BULK, unaware)] {
+    let earlier = scenario.databases[HOME].clone();
+    scenario.transact(OTHER, [write("/lost", NewContent::Empty)], &ALL);
+    for (at, earlier) in [(HOME, earlier), (BULK, unaware)] {
         scenario.recover(at, earlier, 1);
         scenario.drain(&ALL);
     }
@@ -284,5 +302,104 @@ fn a_spread_of_the_root_that_a_partition_has_lost_still_leaves_each_name_one_hom
         let rows = scenario.databases.iter().flat_map(|database| database.os().files.names.entries().iter());
         assert_eq!(rows.filter(|(key, _)| key.name.starts_with(['e', 'l'])).count(), 24);
         scenario.databases.iter().for_each(|database| database.check().unwrap());
+    }
+}
+
+fn twelve(stem: &str, op: impl Fn(&str) -> FileOp) -> Vec<FileOp> {
+    (0..12).map(|number| op(&format!("/{stem}{number}"))).collect()
+}
+
+fn make(path: &str) -> FileOp {
+    write(path, NewContent::Empty)
+}
+
+#[test]
+fn a_maker_that_has_lost_a_spread_makes_no_name_that_another_home_has() {
+    for asker in [HOME, THIRD] {
+        let mut scenario = Scenario::with_bulk();
+        let earlier = scenario.databases.clone();
+        scenario.spread_root();
+        scenario.transact(OTHER, twelve("name", make), &ALL);
+        let rows = scenario.databases[OTHER].os().files.names.entries().iter();
+        let kept = Vec::from_iter(rows.map(|(key, node)| (key.name.clone(), node.inode)));
+        assert!(!kept.is_empty());
+
+        // Only the last to answer knows of the spread.
+        [HOME, THIRD].into_iter().for_each(|at| scenario.recover(at, earlier[at].clone(), 1));
+        for op in twelve("name", make) {
+            let _ = scenario.call(asker, Transact { ops: vec![op] });
+            scenario.drain(&[HOME, THIRD]);
+        }
+        scenario.transact(asker, [], &ALL);
+        let names = scenario.inodes("name");
+        assert!(names.len() == 12 && kept.iter().all(|row| names.contains(row)), "{names:?}");
+        scenario.databases.iter().for_each(|database| database.check().unwrap());
+    }
+}
+
+#[test]
+fn a_name_that_comes_back_at_the_maker_gives_way_to_a_later_one_at_its_new_home() {
+    let mut scenario = Scenario::with_bulk();
+    ["again", "once"].into_iter().for_each(|stem| scenario.transact(HOME, twelve(stem, make), &ALL));
+    let (earlier, once) = (scenario.databases[HOME].clone(), scenario.inodes("once"));
+    ["again", "once"].into_iter().for_each(|stem| scenario.transact(HOME, twelve(stem, delete), &ALL));
+    scenario.spread_root();
+    scenario.transact(OTHER, twelve("again", make), &ALL);
+    scenario.recover(HOME, earlier, 1);
+    scenario.transact(HOME, [], &ALL);
+
+    let again = scenario.inodes("again");
+    assert_eq!((again.len(), scenario.inodes("once")), (12, once));
+    assert!(again.iter().any(|(_, inode)| inode.maker() == PartitionId(OTHER as u16)));
+    ["again", "once"].into_iter().for_each(|stem| scenario.transact(THIRD, twelve(stem, delete), &ALL));
+    assert_eq!([scenario.inodes("again"), scenario.inodes("once")], [[], []]);
+}
+
+impl Scenario {
+    /// It has a small file on OTHER and a large one, both with their names at HOME.
+    fn with_old_files() -> Scenario {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(OTHER, [write("/small", SMALL)], &ALL);
+        let (_, content) = scenario.upload(HOME);
+        scenario.transact(HOME, [write("/large", content)], &ALL);
+        assert_eq!(scenario.tick_all(), 2);
+        scenario
+    }
+
+    /// Returns how many blobs are left.
+    fn tick_all(&mut self) -> usize {
+        for at in ALL {
+            self.entry_with(at, Header { ticks: 1, ..*self.databases[at].header() }, None::<Call>);
+        }
+        self.blobs(OTHER) + self.blobs(BULK)
+    }
+}
+
+#[test]
+fn old_files_give_their_disk_back_if_no_other_partition_has_acted_on_the_lost_time() {
+    for recovered in [&[HOME][..], &ALL] {
+        let mut scenario = Scenario::with_old_files();
+        let earlier = scenario.databases.clone();
+        scenario.call(HOME, Transact { ops: vec![delete("/small")] }).unwrap();
+        recovered.iter().for_each(|&at| scenario.recover(at, earlier[at].clone(), 1));
+        scenario.transact(HOME, [delete("/small"), delete("/large")], &ALL);
+        assert_eq!(scenario.tick_all(), 0);
+    }
+}
+
+#[test]
+fn a_free_waits_until_all_have_said_whether_they_have_acted_on_the_lost_time() {
+    for (has_acted, left) in [(false, 0), (true, 2)] {
+        let mut scenario = Scenario::with_old_files();
+        scenario.spread_root();
+        let earlier = scenario.databases[HOME].clone();
+        if has_acted {
+            scenario.transact(THIRD, [make("/small")], &ALL);
+        }
+        scenario.recover(HOME, earlier, 1);
+        scenario.transact(HOME, [delete("/small"), delete("/large")], &[MAP, HOME, OTHER, BULK]);
+        assert_eq!(scenario.tick_all(), 2);
+        scenario.drain(&ALL);
+        assert_eq!(scenario.tick_all(), left);
     }
 }

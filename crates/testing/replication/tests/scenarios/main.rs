@@ -24,6 +24,7 @@ mod moving;
 mod overload;
 mod presence;
 mod recovering;
+mod restores;
 mod retired;
 mod slowness;
 mod streams;

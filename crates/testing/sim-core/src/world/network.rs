@@ -55,7 +55,7 @@ pub struct Envelope {
 }
 
 pub enum Payload {
-    Peer(PeerMessage),
+    Peer(Box<PeerMessage>),
     PeerLost(NodeId),
     Checkpoint(Box<Transfer>),
     Request(ConnectionId, Request),

@@ -220,7 +220,7 @@ impl Store {
         let now = incarnation.clock(network.now);
         incarnation.wake_at = network.now;
         match payload {
-            Payload::Peer(message) => incarnation.replica_thread.receive(now, message),
+            Payload::Peer(message) => incarnation.replica_thread.receive(now, *message),
             Payload::PeerLost(peer) => incarnation.replica_thread.peer_lost(peer),
             Payload::Checkpoint(it)
                 if !incarnation.replica_thread.map().holds(self.node, it.checkpoint.mark.partition) => {}
@@ -333,8 +333,9 @@ impl Store {
             Chore::Send(partition, to) => incarnation.replica_thread.checkpoint_sent(partition, to),
             Chore::Delta(job) => {
                 let from = Endpoint::Store(self.node);
-                let made =
-                    job.make(|to, part| network.send(from, Endpoint::Store(to), part.clone(), Payload::Peer));
+                let made = job.make(|to, part| {
+                    network.send(from, Endpoint::Store(to), Box::new(part.clone()), Payload::Peer)
+                });
                 count(if made { "store: made a delta" } else { "store: gave up a delta" });
                 incarnation.replica_thread.delta_sent(job.partition(), made);
                 self.with_delta.push(job.later);
@@ -389,7 +390,9 @@ impl Store {
                 }
                 network.respond(to, response);
             }
-            Effect::Send { to, message } => network.send(here, Endpoint::Store(to), message, Payload::Peer),
+            Effect::Send { to, message } => {
+                network.send(here, Endpoint::Store(to), Box::new(message), Payload::Peer)
+            }
             Effect::Write(write) => incarnation.unsynced.push_back(write),
             Effect::ReadLog(read) => _ = self.begin(network, 1, Chore::ReadLog(read)),
             Effect::Checkpoint(checkpoint) => {

@@ -1,0 +1,72 @@
+//! Finding out whether a work partition's unsafe recovery has spoilt the [counts of references](crate::content).
+//!
+//! References travel only in the streams between work partitions. If no other has received a batch that the recovered one
+//! has forgotten, then whatever it did in the lost time is undone everywhere, and no reference is in two places. So it
+//! tells each which batch it sent last. One that has received another has all partitions keep their blobs for good,
+//! before it confirms that it has heard of the recovery.
+//!
+//! Until all have confirmed, the counts are *in doubt*, and frees are put off. Each partition passes that news on ahead of
+//! all else, so no reference that has come back can overtake it.
+
+use crate::Txn;
+use crate::streams::BatchId;
+use crate::txn::SystemMessage;
+use tablestack_wire::cluster::PartitionKind;
+use tablestack_wire::{PartitionId, Time};
+
+/// This is a work partition, and has had an unsafe recovery.
+pub(super) fn on_loss(txn: &mut Txn) {
+    if txn.streams.out_of_step || !txn.streams.notes_last_batches {
+        return distrust(txn);
+    }
+    for to in txn.other_work_partitions().collect::<Vec<_>>() {
+        let last = txn.streams.outboxes.get(&to).map(|outbox| outbox.last_sent).unwrap_or_default();
+        txn.send(to, &SystemMessage::LastSent(last));
+    }
+    on_doubt(txn, txn.here(), txn.header().unsafe_recoveries);
+    end_doubt_if_answered(txn);
+}
+
+fn distrust(txn: &mut Txn) {
+    // It is news, even if a partition whose clock is ahead has been recovered too.
+    txn.distrust_counts(txn.now().max(Time(txn.content.miscounted_at.0 + 1)));
+}
+
+pub(super) fn on_last_sent(txn: &mut Txn, from: PartitionId, last: BatchId) {
+    if txn.streams.last_received.get(&from).copied().unwrap_or_default() != last {
+        distrust(txn);
+    }
+}
+
+pub(super) fn on_doubt(txn: &mut Txn, of: PartitionId, recovery: u32) {
+    if txn.system.content.doubt(of, recovery) {
+        tell_all(txn, &SystemMessage::CountsDoubted(of, recovery));
+    }
+}
+
+/// Each other work partition answers by confirming that it has heard of this one's unsafe recovery.
+pub(super) fn end_doubt_if_answered(txn: &mut Txn) {
+    let (here, recovery) = (txn.here(), txn.header().unsafe_recoveries);
+    let is_answered = txn.streams.unaware.iter().all(|&(other, _)| !txn.is_kind(other, PartitionKind::Work));
+    if is_answered && txn.content.doubts.get(&here).is_some_and(|doubt| doubt.is_open()) {
+        txn.system.content.end_doubt(here, recovery);
+        tell_all(txn, &SystemMessage::CountsChecked(here, recovery));
+    }
+}
+
+/// The peer may have lost the news of earlier unsafe recoveries.
+pub(super) fn on_peer_loss(txn: &mut Txn, peer: PartitionId) {
+    if txn.content.miscounted_at > Time::default() {
+        txn.send(peer, &SystemMessage::Miscounted(txn.content.miscounted_at));
+    }
+    for (of, doubt) in Vec::from_iter(txn.content.doubts.iter().copied()) {
+        match doubt.is_open() {
+            true => txn.send(peer, &SystemMessage::CountsDoubted(of, doubt.raised)),
+            false => txn.send(peer, &SystemMessage::CountsChecked(of, doubt.ended)),
+        }
+    }
+}
+
+fn tell_all(txn: &mut Txn, message: &SystemMessage) {
+    txn.other_partitions().collect::<Vec<_>>().into_iter().for_each(|to| txn.send(to, message));
+}
