@@ -10,4 +10,4 @@
 
 **Cost.** A waiting task keeps its slots.
 
-**Open.** A task that has uploaded 16 MiB still runs again, as `full-disk-reruns-large-upload` shows. By reading, it fails if a later attempt gets that far too and then finds no room.
+A task that has uploaded more [now waits too](full-disk-reruns-large-upload.md).

@@ -8,4 +8,4 @@
 
 **Test.** `full_disks::a_store_that_was_away_frees_what_was_deleted_before_it_takes_what_was_written`, and the scenario `full_disks::a_follower_without_disk_catches_up_by_a_checkpoint_and_not_by_blobs_that_have_been_replaced`.
 
-**Cost.** A follower that falls behind while it is short of disk stays so for 3 to 6 s longer, until its leader notices. If the partition needs it for a majority, the partition waits too. One that cannot hold its partition at all makes no majority, not even for a deletion: that takes more disk, or another replica's return.
+**Cost.** A follower that falls behind while it is short of disk stays so for 3 to 6 s longer, until its leader notices. If the partition needs it for a majority, the partition waits too. One that cannot hold its partition at all [takes the rows alone](short-voter-blocks-deleting.md).

@@ -9,4 +9,4 @@ and the engine panics at what it cannot copy. On a real store that window is as 
 
 **Test.** `store`: `a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_dropped`.
 
-**Cost.** None. By reading, an ordinary purge that meets a damaged entry before the scrub does still stops the store, with an error. Its next start sets the log aside.
+**Cost.** None. An ordinary purge had [the same fault](purge-dies-of-damage.md).

@@ -136,6 +136,34 @@ fn a_store_that_was_away_frees_what_was_deleted_before_it_takes_what_was_written
 }
 
 #[test]
+fn a_voter_that_has_no_room_for_the_files_makes_a_majority_and_fetches_them_once_some_are_deleted() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&[&SMALL[..], &[CHECKPOINT_OFTEN, "--kept-log=1K"]].concat());
+    let mut cramped = Cramped::replace(&cluster, 3, 100);
+    cramped.process.pause();
+    let bytes = noise(1, 10 * MIB);
+    // This is more than is sent to a follower that does not answer, so none of the next file is on its way to it.
+    cluster.put("/filler", &vec![1; 100 * MIB]);
+    cluster.put("/kept", &bytes);
+    cramped.process.signal(rustix::process::Signal::CONT);
+    cramped.lives_until("it has found no room", |_| cluster.log("cramped").contains("has no room for"));
+    // It may have been away for long enough to be excused.
+    cluster.run(&["node", "settle"]).ok();
+    cluster.kill(&["store-1"]);
+    assert!(cluster.get("/kept") == bytes);
+
+    cluster.run(&["fs", "rm", "/filler"]).ok();
+    cramped.lives_until("it has the one file, and has freed the other", |it| {
+        let segments = || files_under(&it.data.join("blob_logs")).into_iter().flat_map(fs::read);
+        let holds = |block: &[u8]| segments().any(|segment| segment.chunks(MIB).any(|it| it == block));
+        it.bytes_under("blob_logs") < 12 * MIB && bytes.chunks(MIB).all(holds)
+    });
+    cluster.put("/new", &bytes);
+}
+
+#[test]
 fn a_store_is_short_of_disk_while_it_could_still_write_a_whole_checkpoint_and_deleting_ends_that() {
     if !can_mount() {
         return;

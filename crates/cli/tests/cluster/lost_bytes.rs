@@ -7,7 +7,7 @@ use serde_json::json;
 use tablestack_protocol::codec::checksum;
 
 /// The bulk partition of a cluster with one of each kind.
-const BULK: usize = 2;
+pub const BULK: usize = 2;
 
 /// Has one task write files of these sizes, as `/0`, `/1` and so on. Their bytes travel in one call.
 fn write_together(cluster: &Cluster, sizes: impl Iterator<Item = usize>) {
@@ -79,7 +79,7 @@ pub fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
     (cluster, bytes, copies)
 }
 
-fn replicas(cluster: &Cluster) -> Vec<String> {
+pub fn replicas(cluster: &Cluster) -> Vec<String> {
     let replicas = cluster.status()["partitions"][BULK]["replicas"].as_array().cloned().unwrap_or_default();
     replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
 }

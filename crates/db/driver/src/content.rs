@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::{
     BeginUpload, Extent, LocateBlocks, NewContent, PutBlock, Striped, TouchUploads,
@@ -22,11 +23,14 @@ use tablestack_wire::content::{
 use tablestack_wire::limits::{BLOCK_BYTES, CALL_BYTES, MAX_STRIPES, PAGE_ROWS, TICK, UPLOAD_TICKS};
 use tablestack_wire::procedure::Call;
 use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, content, ensure};
+use tokio::time::Instant;
 
 /// Each stripe costs every reader a lookup, so an upload gets one more only for this many more blocks.
 const BLOCKS_A_STRIPE: u64 = 4;
 /// An upload is touched this many times in the period after which it would be abandoned.
 const TOUCHES: u32 = 6;
+/// How long uploads that hold much [wait for room](Uploads::waiting_for_room).
+const ROOM_PATIENCE: Duration = Duration::from_secs(120);
 /// How many blocks are located in one read.
 const LOCATE_BLOCKS: u32 = 1024;
 
@@ -66,8 +70,8 @@ pub struct Uploads {
     partition: PartitionId,
     begun: Arc<Mutex<Vec<UploadId>>>,
     saved_bytes: AtomicU64,
-    /// Until so many bytes are saved, full stores are waited for without end.
-    patient_bytes: u64,
+    /// If they wait for full stores: until how many bytes are saved they do so without end.
+    patient_bytes: Option<u64>,
     _toucher: Owned,
 }
 
@@ -80,22 +84,23 @@ impl Uploads {
             partition,
             begun,
             saved_bytes: 0.into(),
-            patient_bytes: 0,
+            patient_bytes: None,
             _toucher: toucher,
         }
     }
 
     /// Has the first `bytes` wait for room, however long that takes. Uploads that hold more may themselves be what fills
-    /// the stores, and must give up for there to be room.
+    /// the stores, and must in the end give up for there to be room. They wait for [`ROOM_PATIENCE`].
     pub fn waiting_for_room(self, bytes: u64) -> Uploads {
-        Uploads { patient_bytes: bytes, ..self }
+        Uploads { patient_bytes: Some(bytes), ..self }
     }
 
     async fn call<C: Call + Clone>(&self, partition: PartitionId, call: C, blob: Bytes) -> Result<C::Output> {
+        let began = Instant::now();
+        let may_wait = |bytes| self.saved_bytes.load(Relaxed) < bytes || began.elapsed() < ROOM_PATIENCE;
         loop {
             match self.driver.call_with(partition, call.clone(), blob.clone()).await {
-                Err(Error::Refused(Refusal::Full(_)))
-                    if self.saved_bytes.load(Relaxed) < self.patient_bytes => {}
+                Err(Error::Refused(Refusal::Full(_))) if self.patient_bytes.is_some_and(may_wait) => {}
                 outcome => return outcome,
             }
         }

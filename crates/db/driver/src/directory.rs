@@ -35,12 +35,20 @@ struct Hint {
     term: u64,
 }
 
-/// One store, and which of the two connections to it.
+/// One store, and which of the connections to it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Route {
     pub address: Name,
     /// Large transfers have a connection of their own, so that they never queue ahead of a heartbeat.
     pub bulk: bool,
+    /// A heartbeat takes this one while the ordinary connection is crowded with large calls or answers.
+    pub spare: bool,
+}
+
+impl Route {
+    pub fn to(address: &str) -> Route {
+        Route { address: address.into(), bulk: false, spare: false }
+    }
 }
 
 impl Directory {
@@ -85,7 +93,7 @@ impl Directory {
     }
 
     pub fn route(&self, node: NodeId, bulk: bool) -> Option<Route> {
-        Some(Route { address: self.map.stores.get(&node)?.address.clone(), bulk })
+        Some(Route { address: self.map.stores.get(&node)?.address.clone(), bulk, spare: false })
     }
 
     pub fn route_to_leader(&self, partition: PartitionId) -> Option<(NodeId, Route)> {

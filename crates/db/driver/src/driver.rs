@@ -1,6 +1,7 @@
 //! The handle on a cluster: its connections, and all that it has learned.
 
 use crate::clock::Clock;
+use crate::detours::Detours;
 use crate::directory::{Directory, Route};
 use crate::ears::{Ears, Push};
 use crate::epoch::Questions;
@@ -54,6 +55,7 @@ struct Shared {
     links: Mutex<BTreeMap<Route, Arc<Link>>>,
     random: Mutex<SmallRng>,
     epoch_questions: Questions,
+    detours: Mutex<Detours>,
     /// Shared with its siblings.
     throttle: Arc<Throttle>,
 }
@@ -73,6 +75,7 @@ impl Driver {
             links: Mutex::default(),
             random,
             epoch_questions: Questions::default(),
+            detours: Mutex::default(),
             throttle,
         };
         Driver { shared: Arc::new(shared), timeout: options.timeout }
@@ -80,7 +83,7 @@ impl Driver {
 
     /// Asks one store for its status, without retrying.
     pub async fn status(&self, address: &str) -> Result<StoreStatus> {
-        let link = self.link(&Route { address: address.into(), bulk: false });
+        let link = self.link(&Route::to(address));
         let status: StoreStatus =
             codec::decode(&ask_store(&link, address, Ask::Status { known_map: 0 }).await?)?;
         link.learn(status.clone());
@@ -89,7 +92,7 @@ impl Driver {
 
     /// Asks one store, once, to [take a map](Ask::Impose) that the map partition did not make.
     pub async fn impose(&self, address: &str, map: ClusterMap) -> Result<()> {
-        let link = self.link(&Route { address: address.into(), bulk: false });
+        let link = self.link(&Route::to(address));
         ask_store(&link, address, Ask::Impose(map.into())).await.map(drop)
     }
 
@@ -156,6 +159,10 @@ impl Driver {
 
     pub(crate) fn epoch_questions(&self) -> &Questions {
         &self.shared.epoch_questions
+    }
+
+    pub(crate) fn detours(&self) -> MutexGuard<'_, Detours> {
+        lock(&self.shared.detours)
     }
 
     pub(crate) fn clock(&self) -> &Clock {

@@ -2,24 +2,31 @@
 //!
 //! Extents are immutable and checksummed, so any replica may serve them, and no leader is needed. The client asks
 //! one, and also asks the next as soon as that one refuses or is slow. These are hedged requests (Dean and Barroso,
-//! "The Tail at Scale", 2013).
+//! "The Tail at Scale", 2013). But a fetch whose [line](crate::line) moves is not given up, and seldom hedged: if the
+//! client's own link is what is slow, asking twice only makes it slower.
 //!
 //! A few bytes are not worth a new connection. They are first asked of a store that is connected
 //! anyway, which passes the fetch on if the partition is elsewhere.
 
 use crate::backoff::{Backoff, transfer_time};
+use crate::directory::Route;
 use crate::driver::Driver;
 use crate::error::{Error, Result};
+use crate::line::{Line, Place};
+use crate::link::Link;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::cluster::GetMap;
 use tablestack_wire::content::{Extent, has_checksum};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::limits::MAX_BLOB_CONTENT_BYTES;
-use tablestack_wire::{NodeId, PartitionId, Refusal, codec};
-use tokio::time::{Instant, sleep, timeout};
+use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, codec};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How long one replica is given before the next is asked too, beyond the time for the transfer.
 const HEAD_START: Duration = Duration::from_millis(300);
@@ -28,6 +35,21 @@ const LOST_AFTER: u32 = 6;
 /// Saved bytes are on a majority. After this many rounds in which a majority lacks them, the caller
 /// is better off finding out whether it still wants them than waiting for the rest.
 const DOUBTFUL_ROUNDS: u32 = 2;
+
+/// How often a fetch that moves looks whether it still does.
+const RECHECK: Duration = Duration::from_millis(100);
+
+/// A fetch's place in the line to one replica.
+struct Asked {
+    line: Arc<Line>,
+    place: Place,
+}
+
+impl Asked {
+    fn has_moved_within(&self, time: Duration) -> bool {
+        self.line.moved_at(self.place).is_some_and(|at| at.elapsed() < time)
+    }
+}
 
 /// Why a replica gave no bytes.
 enum Miss {
@@ -43,6 +65,8 @@ struct Misses {
     not_there: usize,
     is_mending: bool,
     trouble: Option<String>,
+    /// When the fetch was last seen to move.
+    moved_at: Option<Instant>,
 }
 
 impl Driver {
@@ -50,7 +74,7 @@ impl Driver {
     /// [`NoBytes`](Refusal::NoBytes) only when every replica says that it does not have them.
     pub async fn fetch(&self, partition: PartitionId, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let (started, mut backoff, mut doubtful) = (Instant::now(), Backoff::default(), 0);
-        let mut knows_leader = false;
+        let (mut knows_leader, mut timed_from) = (false, None);
         loop {
             let replicas = self.leader_first(partition);
             if let Some(bytes) = self.ask_nearby(partition, &replicas, extents).await {
@@ -60,6 +84,8 @@ impl Driver {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
             };
+            // Only the first round's progress counts, or other fetches could keep one that always fails alive.
+            let timed_from = *timed_from.get_or_insert(misses.moved_at.unwrap_or(started));
             let Some(cause) = misses.trouble else {
                 if std::mem::replace(&mut knows_leader, true) {
                     return Err(Refusal::NoBytes.into());
@@ -75,7 +101,7 @@ impl Driver {
             if doubtful >= rounds {
                 return Err(Error::ProbablyFreed { partition, cause });
             }
-            if started.elapsed() >= self.timeout() {
+            if timed_from.elapsed() >= self.timeout() {
                 return Err(Error::Unavailable { partition, cause });
             }
             sleep(backoff.next(self.random())).await;
@@ -113,8 +139,8 @@ impl Driver {
         extents: &[Extent],
     ) -> Result<Vec<Bytes>, Misses> {
         let head_start = HEAD_START + transfer_time(size(extents));
-        let (mut replicas, mut turn, mut asked) = (replicas.to_vec(), 0, FuturesUnordered::new());
-        let mut misses = Misses::default();
+        let (mut replicas, mut turn, mut answers) = (replicas.to_vec(), 0, FuturesUnordered::new());
+        let (mut misses, mut awaited, mut detour_at) = (Misses::default(), BTreeMap::new(), None);
         loop {
             if turn == replicas.len() {
                 // A survey may have brought a newer map, while a dead store of the old one is awaited.
@@ -123,52 +149,82 @@ impl Driver {
             }
             if let Some(&node) = replicas.get(turn) {
                 turn += 1;
-                asked.push(self.ask_replica(node, partition, extents, head_start * LOST_AFTER));
-            }
-            match timeout(head_start, asked.next()).await {
-                Ok(Some(Ok(bytes))) => return Ok(bytes),
-                Ok(Some(Err(Miss::NotThere))) => {
-                    misses.not_there += 1;
+                let Some(route) = self.directory().route(node, size(extents) > MAX_BLOB_CONTENT_BYTES) else {
+                    misses.trouble = Some(format!("store {node} is not in the cluster's map"));
                     continue;
+                };
+                let link = self.link(&route);
+                awaited.insert(node, Asked { line: link.line.clone(), place: link.line.end() });
+                let answer = self.ask_replica(route, link, partition, extents, head_start * LOST_AFTER);
+                answers.push(answer.map(move |answer| (node, answer)));
+            }
+            let mut next = timeout(head_start, answers.next()).await;
+            while next.is_err() && awaited.values().any(|it| it.has_moved_within(head_start)) {
+                misses.moved_at = Some(Instant::now());
+                if turn < replicas.len()
+                    && awaited.values().all(|it| it.line.is_slow())
+                    && self.detours().begin()
+                {
+                    detour_at = Some(Instant::now());
+                    break;
                 }
-                Ok(Some(Err(Miss::Mending))) => {
+                next = timeout(RECHECK, answers.next()).await;
+            }
+            let Ok(next) = next else {
+                // So that the next fetch does not start with a store that is dead or paused.
+                self.survey(partition);
+                continue;
+            };
+            let Some((node, answer)) = next else { return Err(misses) };
+            awaited.remove(&node);
+            match answer {
+                Ok(bytes) => {
+                    if node == replicas[turn - 1] && detour_at.is_some_and(|at| at.elapsed() < HEAD_START) {
+                        self.detours().note_quick();
+                    }
+                    return Ok(bytes);
+                }
+                Err(Miss::NotThere) => misses.not_there += 1,
+                Err(Miss::Mending) => {
                     (misses.is_mending, misses.trouble) = (true, Some(Refusal::Mending.to_string()));
-                    continue;
                 }
-                Ok(Some(Err(Miss::Trouble(cause)))) => misses.trouble = Some(cause),
-                Ok(None) => return Err(misses),
-                Err(_) => {}
+                Err(Miss::Trouble(cause)) => {
+                    misses.trouble = Some(cause);
+                    self.survey(partition);
+                }
             }
-            // So that the next fetch does not start with a store that is dead or paused.
-            self.survey(partition);
         }
     }
 
     async fn ask_replica(
         &self,
-        node: NodeId,
+        route: Route,
+        link: Arc<Link>,
         partition: PartitionId,
         extents: &[Extent],
         patience: Duration,
     ) -> Result<Vec<Bytes>, Miss> {
-        let route = self.directory().route(node, size(extents) > MAX_BLOB_CONTENT_BYTES);
-        let route =
-            route.ok_or_else(|| Miss::Trouble(format!("store {node} is not in the cluster's map")))?;
-        let (link, sent_at) = (self.link(&route), Instant::now());
-        let answer =
-            match timeout(patience, link.ask(Ask::Fetch { partition, extents: extents.to_vec() })).await {
-                Ok(Ok(Ok(answer))) => answer,
+        let (mut since, place) = (Instant::now(), link.line.end());
+        let ask = Ask::Fetch { partition, extents: extents.to_vec() };
+        let mut answer =
+            pin!(link.ask_after(Stamp::default(), ask, if route.bulk { size(extents) } else { 0 }));
+        let answer = loop {
+            match timeout_at(since + patience, &mut answer).await {
+                Ok(Ok(Ok(answer))) => break answer,
                 Ok(Ok(Err(Refusal::NoBytes))) => return Err(Miss::NotThere),
                 Ok(Ok(Err(Refusal::Mending))) => return Err(Miss::Mending),
                 Ok(Ok(Err(refusal))) => return Err(Miss::Trouble(refusal.to_string())),
                 Ok(Err(broken)) => return Err(Miss::Trouble(broken.cause)),
-                Err(_) => {
-                    if link.heard_at().is_none_or(|at| at < sent_at) {
-                        self.retire(&link);
-                    }
-                    return Err(Miss::Trouble(format!("{} is silent", route.address)));
+                Err(_) => {}
+            }
+            let Some(moved_at) = link.line.moved_at(place).filter(|&at| at > since) else {
+                if link.heard_at().is_none_or(|at| at <= since) {
+                    self.retire(&link);
                 }
+                return Err(Miss::Trouble(format!("{} is silent", route.address)));
             };
+            since = moved_at;
+        };
         verified(&answer, extents)
             .ok_or_else(|| Miss::Trouble(format!("{} sent damaged bytes", route.address)))
     }

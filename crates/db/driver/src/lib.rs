@@ -16,6 +16,7 @@ pub mod task;
 
 // What a driver knows.
 mod clock;
+mod detours;
 mod epoch;
 mod sightings;
 mod unsaved;
@@ -29,6 +30,8 @@ pub mod network;
 
 mod tls;
 mod tunnel;
+
+mod line;
 
 mod link;
 
@@ -44,6 +47,9 @@ mod calls;
 mod fetch;
 
 pub mod content;
+
+#[cfg(test)]
+mod thin_links;
 
 pub use calls::{Envelope, Prepared};
 pub use clock::SharedEpoch;

@@ -4,6 +4,7 @@
 
 use crate::directory::Route;
 use crate::ears::{Ears, Push};
+use crate::line::Line;
 use crate::lock::lock;
 use crate::network::{Connection, Network};
 use crate::task::Owned;
@@ -40,6 +41,7 @@ pub(crate) struct Broken {
 }
 
 pub(crate) struct Link {
+    pub line: Arc<Line>,
     requests: mpsc::Sender<Request>,
     state: Arc<Mutex<State>>,
     ears: Arc<Ears>,
@@ -66,7 +68,8 @@ impl Link {
     pub fn open(network: Arc<dyn Network>, route: &Route, ears: Arc<Ears>) -> Link {
         let (requests, queue) = mpsc::channel(SEND_QUEUE);
         let state = Arc::<Mutex<State>>::default();
-        let carrier = Carrier { state: state.clone(), ears: ears.clone() };
+        let line = Arc::<Line>::default();
+        let carrier = Carrier { state: state.clone(), ears: ears.clone(), line: line.clone() };
         let (direct, route) = (network.connect(&route.address), route.clone());
         let carrying = Owned::spawn(async move {
             let mut queue = queue;
@@ -81,7 +84,7 @@ impl Link {
             };
             carrier.end(&route.address, &error);
         });
-        Link { requests, state, ears, _carrier: carrying }
+        Link { line, requests, state, ears, _carrier: carrying }
     }
 
     /// Whether the link is still worth a new request. A silent link is not, because TCP's retransmission backoff
@@ -111,11 +114,13 @@ impl Link {
 
     /// Sends one request, and waits for its answer for as long as the link lasts.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
-        self.ask_after(Stamp::default(), ask).await
+        self.ask_after(Stamp::default(), ask, 0).await
     }
 
-    /// Like [`ask`](Link::ask), for a call that must come after `stamp`.
-    pub async fn ask_after(&self, stamp: Stamp, ask: Ask) -> Result<Answer, Broken> {
+    /// Like [`ask`](Link::ask), for a call that must come after `stamp`, or a request that takes `bytes` of the
+    /// [window](crate::line).
+    pub async fn ask_after(&self, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
+        let standing = self.line.join(bytes).await;
         let closed = || Broken {
             cause: "the runtime has ended".into(),
             was_connected: true,
@@ -138,7 +143,8 @@ impl Link {
             room.send(Request { id, stamp, ask });
             Waiter { id, state: &self.state }
         };
-        answered.await.map_err(|_| lock(&self.state).broken.clone().unwrap_or_else(closed))
+        let answer = answered.await.map_err(|_| lock(&self.state).broken.clone().unwrap_or_else(closed))?;
+        Ok(answer.inspect(|_| standing.succeed()))
     }
 
     /// Asks the store who leads, without waiting for the answer.
@@ -177,6 +183,7 @@ impl Drop for Waiter<'_> {
 
 /// The link's own future.
 struct Carrier {
+    line: Arc<Line>,
     state: Arc<Mutex<State>>,
     ears: Arc<Ears>,
 }
@@ -239,6 +246,7 @@ impl Carrier {
         let mut state = lock(&self.state);
         (state.heard_at, state.surveyed_at) = (Some(now), None);
         match tell {
+            Tell::Progress { is_slow } => self.line.note_progress(is_slow),
             Tell::Push(news) => self.ears.push(Push::News(news)),
             Tell::Answer { id: SURVEY_ID, answer } => {
                 if let Some(status) = answer.ok().and_then(|bytes| codec::decode::<StoreStatus>(&bytes).ok())
@@ -295,7 +303,7 @@ mod tests {
         let (drain, sent) = channel::mpsc::unbounded();
         let (directory, epoch) = Default::default();
         let ears = Ears::new(directory, Clock::new(epoch));
-        let route = Route { address: "store".into(), bulk: false };
+        let route = Route::to("store");
         let link = Link::open(Arc::new(Drain(drain)), &route, Arc::new(ears));
         let mut ids = sent.map(|request| request.id);
 

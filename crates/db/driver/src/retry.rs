@@ -3,7 +3,7 @@
 //! A paused store looks just like a busy one. The client must leave a paused store quickly, but must not add to a
 //! busy store's load. So an overdue request is not repeated. The client asks the partition's replicas who leads,
 //! and moves when they name another. Only after a much longer silence, which grows each time, does it take the
-//! request for lost and send it to the same store again.
+//! request for lost and send it to the same store again. Time in which its [line](crate::line) moves is no silence.
 
 use crate::backoff::{Backoff, transfer_time};
 use crate::directory::Route;
@@ -36,6 +36,8 @@ const RECHECK: Duration = Duration::from_millis(100);
 const LOST: Duration = Duration::from_millis(1200);
 /// Like [`LOST`], for calls that bring new work. Those queue behind all others, and are costly to repeat.
 const LOST_GROWTH: Duration = Duration::from_secs(5);
+/// A vital call of at most this size does not wait behind large frames.
+const HEARTBEAT_BYTES: usize = 4 << 10;
 /// A stamp that a leader has not reached after this long is given up. Stores hear from each other sooner.
 const UNREACHED: Duration = Duration::from_millis(500);
 
@@ -45,10 +47,14 @@ pub(crate) struct Errand<'a> {
     partition: PartitionId,
     /// Whether it brings new work, and so queues behind all other calls.
     is_growth: bool,
+    is_vital: bool,
+    /// When the first try began, or last made progress.
     started: Instant,
     backoff: Backoff,
     /// Whether some try may have been logged without our hearing its answer.
     in_doubt: bool,
+    /// A block's refusal for lack of room. It outweighs any doubt, since a block has no effect until it is linked.
+    no_room: Option<Refusal>,
     /// The time and epoch that a leader must have reached before it logs the call. The stamp does not advance
     /// between tries, so a store whose clock is behind does reach it.
     stamp: Stamp,
@@ -69,16 +75,18 @@ impl<'a> Errand<'a> {
             driver,
             partition,
             is_growth: false,
+            is_vital: false,
             started: Instant::now(),
             backoff: Backoff::default(),
             in_doubt: false,
+            no_room: None,
             stamp: Stamp::default(),
             ahead_since: None,
         }
     }
 
     pub fn of_class(self, class: Class) -> Errand<'a> {
-        Errand { is_growth: class == Class::Growth, ..self }
+        Errand { is_growth: class == Class::Growth, is_vital: class == Class::Vital, ..self }
     }
 
     pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
@@ -87,8 +95,12 @@ impl<'a> Errand<'a> {
         self.stamp = self.driver.stamp();
         let mut has_broken = false;
         loop {
-            let (node, route) = self.find_leader().await?;
-            let link = self.driver.link(&route);
+            let (node, mut route) = self.find_leader().await?;
+            let mut link = self.driver.link(&route);
+            if self.is_vital && !route.bulk && size(&ask) <= HEARTBEAT_BYTES && link.line.is_crowded() {
+                route.spare = true;
+                link = self.driver.link(&route);
+            }
             if link.heard_at().is_none() {
                 hurry(&mut ask);
                 discovery::consult_list(self.driver).await;
@@ -127,6 +139,7 @@ impl<'a> Errand<'a> {
                             self.pause(refusal).await?;
                             continue;
                         }
+                        Refusal::Full(_) if route.bulk => self.no_room = Some(refusal.clone()),
                         Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
                         Refusal::Forgotten | Refusal::TooLarge(_) if self.in_doubt => {
                             return Err(self.give_up(refusal.to_string()));
@@ -217,12 +230,12 @@ impl<'a> Errand<'a> {
     /// Asks one store until it answers, or there is reason to turn elsewhere. The first copy of the request
     /// stays awaited beside the latest, so a store that is only slow is not made to start over.
     async fn try_store(&mut self, node: NodeId, route: &Route, link: &Arc<Link>, ask: &Ask) -> Try {
-        let sent_at = Instant::now();
+        let (mut sent_at, place) = (Instant::now(), link.line.end());
         let (held, mut lost) = patience(ask, self.is_growth);
         // After a first try the store may be a guess, whose silence is no sign that it holds the request.
         let overdue = if self.backoff.has_paused() { OVERDUE } else { held + OVERDUE };
         let (mut check_at, mut lost_at) = (sent_at + overdue, sent_at + held + lost);
-        let mut first = pin!(link.ask_after(self.stamp, ask.clone()));
+        let mut first = pin!(link.ask_after(self.stamp, ask.clone(), if route.bulk { size(ask) } else { 0 }));
         let mut repeat = Either::Left(future::pending());
         loop {
             let answer = future::select(&mut first, &mut repeat).map(|either| either.factor_first().0);
@@ -232,7 +245,17 @@ impl<'a> Errand<'a> {
                 Err(_) => {}
             }
             let now = Instant::now();
-            if self.out_of_time() || self.driver.directory().leader(self.partition) != Some(node) {
+            // Progress is no excuse once the request has been taken for lost, or its own repeats would excuse it for ever.
+            let moved_at = link.line.moved_at(place).filter(|_| matches!(repeat, Either::Left(_)));
+            if let Some(moved_at) = moved_at.filter(|&at| at > sent_at) {
+                (sent_at, lost_at) = (moved_at, lost_at + (moved_at - sent_at));
+                // Likewise for tries that are refused.
+                self.started = if self.backoff.has_paused() { self.started } else { moved_at };
+            }
+            let is_moving = moved_at.is_some_and(|at| now < at + DEAF);
+            if self.out_of_time() && !is_moving
+                || self.driver.directory().leader(self.partition) != Some(node)
+            {
                 return Try::Silent;
             }
             // A heartbeat cannot afford the wait for a second loss.
@@ -248,7 +271,7 @@ impl<'a> Errand<'a> {
                     return Try::Silent;
                 }
                 self.in_doubt |= matches!(ask, Ask::Call { .. });
-                repeat = Either::Right(Box::pin(link.ask_after(self.stamp, ask.clone())));
+                repeat = Either::Right(Box::pin(link.ask_after(self.stamp, ask.clone(), 0)));
                 lost += lost.min(LOST_GROWTH);
                 lost_at = now + held + lost;
             }
@@ -275,6 +298,9 @@ impl<'a> Errand<'a> {
     }
 
     fn give_up(&self, cause: String) -> Error {
+        if let Some(refusal) = &self.no_room {
+            return refusal.clone().into();
+        }
         match self.in_doubt {
             true => Error::OutcomeUnknown { partition: self.partition, cause },
             false => Error::Unavailable { partition: self.partition, cause },

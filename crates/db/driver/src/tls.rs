@@ -4,15 +4,17 @@ use crate::clock::SharedEpoch;
 use crate::lock::lock;
 use crate::network::{Connection, Network, Tunnels};
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{FutureExt, Sink, StreamExt, stream};
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
 use std::sync::Mutex;
 use std::task::{Context, Poll, ready};
-use tablestack_net::{Connector, FrameError, Writer};
-use tablestack_wire::frames::Request;
+use tablestack_net::{Connector, FrameError, FrameReader, Writer};
+use tablestack_wire::frames::{Request, Response};
 use tablestack_wire::{Name, NodeId};
+use tokio::io::AsyncRead;
 
 /// Requests are gathered into one write up to this size.
 const WRITE_BYTES: usize = 48 << 10;
@@ -45,12 +47,22 @@ impl Tunnels for Connector {
 
 impl From<tablestack_net::Connection> for Connection {
     fn from(connection: tablestack_net::Connection) -> Connection {
-        let responses = stream::unfold(connection.reader, |mut reader| async move {
-            Some((reader.receive().await.map_err(io::Error::other), reader))
-        });
         let requests = Requests { idle: Some(connection.writer), flushing: None };
-        Connection { requests: Box::pin(requests), responses: responses.boxed() }
+        Connection { requests: Box::pin(requests), responses: responses(connection.reader) }
     }
+}
+
+pub(crate) fn responses(
+    reader: FrameReader<impl AsyncRead + Unpin + Send + 'static>,
+) -> BoxStream<'static, io::Result<Response>> {
+    let next = |mut reader: FrameReader<_>| async move {
+        let response = match reader.progress().await.transpose() {
+            Some(progress) => progress,
+            None => reader.receive().await,
+        };
+        Some((response.map_err(io::Error::other), reader))
+    };
+    stream::unfold(reader, next).boxed()
 }
 
 /// The writer is in one field or the other, and in neither once it has failed.

@@ -6,15 +6,21 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
+use std::time::Duration;
+use tablestack_wire::Stamp;
 use tablestack_wire::codec::{self, DecodeError};
+use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::limits::MAX_FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 const HEADER_BYTES: usize = 8;
 /// The least room that a read is offered.
 const READ_BYTES: usize = 4 << 10;
 /// An empty buffer that is larger than this is given back.
 const IDLE_BYTES: usize = 64 << 10;
+/// Progress is told whenever so much time has been spent waiting for the rest of frames.
+const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -57,11 +63,22 @@ pub struct FrameReader<R> {
     buffer: Vec<u8>,
     /// How much of the buffer has been handed out.
     consumed: usize,
+    /// How long the rest of frames has been awaited since progress was last told, less the time in which none had begun. So
+    /// a connection that is mostly idle tells none.
+    untold: Duration,
+    /// The same for the next frame alone.
+    awaited: Duration,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(source: R) -> Self {
-        FrameReader { source, buffer: Vec::new(), consumed: 0 }
+        FrameReader {
+            source,
+            buffer: Vec::new(),
+            consumed: 0,
+            untold: Duration::ZERO,
+            awaited: Duration::ZERO,
+        }
     }
 
     pub(crate) fn into_source(self) -> R {
@@ -90,14 +107,44 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    /// Waits until the next frame can be [received](Self::receive) at once, or else there is [progress](Tell::Progress) to
+    /// tell. That is only ever told when bytes have just come.
+    pub async fn progress(&mut self) -> Result<Option<Response>, FrameError> {
+        let len = self.next_len().await?;
+        while let Some(missing @ 1..) = (HEADER_BYTES + len).checked_sub(self.unread_bytes())
+            && len <= MAX_FRAME_BYTES
+        {
+            if self.untold >= PROGRESS_EVERY {
+                self.untold = Duration::ZERO;
+                let tell = Tell::Progress { is_slow: self.awaited >= PROGRESS_EVERY };
+                return Ok(Some(Response { stamp: Stamp::default(), tell }));
+            }
+            let began = Instant::now();
+            self.fill(missing).await?;
+            let took = began.elapsed();
+            (self.untold, self.awaited) = (self.untold + took, self.awaited + took);
+        }
+        self.awaited = Duration::ZERO;
+        Ok(None)
+    }
+
     /// Waits until the next frame has begun, and says how long it claims to be.
     pub async fn next_len(&mut self) -> Result<usize, FrameError> {
         loop {
             match header(&self.buffer[self.consumed..]) {
                 Some((len, _)) => return Ok(len),
-                None => self.fill(HEADER_BYTES).await?,
+                None => {
+                    let began = Instant::now();
+                    self.fill(HEADER_BYTES).await?;
+                    self.untold = self.untold.saturating_sub(began.elapsed());
+                }
             }
         }
+    }
+
+    /// How much has arrived, and has not been handed out.
+    pub fn unread_bytes(&self) -> usize {
+        self.buffer.len() - self.consumed
     }
 
     /// Gives back the memory of a large frame that has been handed out.

@@ -20,6 +20,9 @@ const INTERVAL: Duration = Duration::from_millis(50);
 /// disk's reserve is used up. What remains is for the work that is under way, and for deleting.
 const SEVERE_MEMORY: f64 = 0.125;
 const SEVERE_DISK: f64 = 0.5;
+/// The reserve divided by this is [untouchable](untouchable_disk), or [`MOST_UNTOUCHABLE_BYTES`] if that is less.
+const UNTOUCHABLE_DIVISOR: u64 = 4;
+const MOST_UNTOUCHABLE_BYTES: u64 = 256 << 20;
 /// The memory limit divided by this is the room that each large transaction is [assured](Room::assured) of.
 const ASSURED_DIVISOR: u64 = 8;
 /// A checkpoint is small if it has no more than this share of the memory limit.
@@ -99,6 +102,11 @@ fn reserve(node: &Node) -> u64 {
 /// deletion that can be all of its pages, and nothing is given back until it is done.
 pub fn spare_disk(node: &Node) -> Option<u64> {
     Some(free_disk(&node.settings.data)?.saturating_sub(largest_checkpoints(node).sum()))
+}
+
+/// What a voter leaves free when it fetches what it lacks. It may use the rest of the reserve.
+pub fn untouchable_disk(settings: &Settings) -> u64 {
+    MOST_UNTOUCHABLE_BYTES.min(settings.disk_reserve / UNTOUCHABLE_DIVISOR)
 }
 
 /// The size of each replica thread's largest checkpoint.

@@ -123,3 +123,37 @@ async fn listen(address: &str) -> Result<TcpListener> {
         _ => StoreError::CannotListen { address: address.into(), cause },
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Log;
+    use crate::disk::tests::flip_byte;
+    use crate::disk::tests::recovery::Disk;
+    use std::os::unix::process::ExitStatusExt;
+
+    const IN_OWN_PROCESS: &str = "TABLESTACK_TEST_IN_OWN_PROCESS";
+    const SURVIVED: &str = "the copy has failed, and the process lives";
+
+    /// The hook is the whole process's, so the test runs itself again in another.
+    #[test]
+    fn a_panic_ends_the_process_unless_a_copy_of_the_log_has_met_damage() {
+        if std::env::var_os(IN_OWN_PROCESS).is_some() {
+            end_on_panic();
+            let (disk, file, block) = Disk::with_copies();
+            let log = Log::open(disk.folder.log(0)).unwrap();
+            flip_byte(&file, block);
+            assert!(log.move_to_new_files().unwrap_err().is_damage());
+            drop((log, disk));
+            eprintln!("{SURVIVED}");
+            panic!("Corruption(of another thread)");
+        }
+        let mut again = process::Command::new("sh");
+        again.args(["-c", r#"ulimit -c 0; exec "$@""#, "sh"]).arg(std::env::current_exe().unwrap());
+        again.args(["--exact", "--nocapture", thread::current().name().unwrap()]).env(IN_OWN_PROCESS, "");
+        let output = again.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains(SURVIVED), "{said}");
+        assert_eq!(output.status.signal(), Some(rustix::process::Signal::ABORT.as_raw()), "{said}");
+    }
+}

@@ -9,6 +9,7 @@ use crate::{Name, NodeId, PartitionId, Since, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -432,6 +433,8 @@ pub struct Gaps {
     pub lost: u64,
     /// The length and the checksum of the first few that are lost, by which SQL finds their files.
     pub some_lost: Vec<(u32, u32)>,
+    /// Every other store has denied all that are lost within this time.
+    pub denied_within: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,4 +62,10 @@ pub enum Tell {
     },
     /// News from a service, for a subscriber on this connection.
     Push(Bytes),
+    /// Frames are on their way over this connection, and that takes time. A store says so of requests, and the client's
+    /// own end of responses.
+    Progress {
+        /// Whether one frame alone has taken long.
+        is_slow: bool,
+    },
 }

@@ -150,6 +150,27 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
 }
 
 #[test]
+fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
+    for (wait, attempts) in [(100, 1), (200, 2)] {
+        tell(async |sim, client| {
+            let _workers = Workers::start(sim);
+            let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
+            let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
+            let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
+            while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < 20 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sim.world().store(shortage.node).set_shortage(Some(shortage));
+            sleep(Duration::from_secs(wait)).await;
+            assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
+            sim.world().store(shortage.node).set_shortage(None);
+            client.jobs().wait(&job, |_| {}).await.unwrap();
+            assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, attempts);
+        });
+    }
+}
+
+#[test]
 fn poison_tasks_do_not_all_queue_for_one_process() {
     tell(async |sim, client| {
         let workers = Workers::start(sim);

@@ -252,8 +252,8 @@ impl Attempt {
     }
 
     /// Whether to blame this task for stores that are full. An attempt that finds them full from the start
-    /// waits. One that has uploaded more than a window may itself have used up the room, and would do so
-    /// again on every retry.
+    /// waits without end. One that has uploaded more than a window, and has then waited in vain, may itself have used
+    /// up the room, and would do so again on every retry.
     fn has_filled_the_stores(&self) -> bool {
         self.draft.uploaded > WINDOW_BYTES && self.assignment.attempt > FREE_ATTEMPTS_AT_FILLING
     }

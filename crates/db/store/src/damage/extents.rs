@@ -3,8 +3,10 @@
 use crate::disk::{Gap, Partition, Span, runs};
 use crate::error::{Result, StoreError};
 use crate::node::{Miss, Node};
+use crate::pressure::{spare_disk, untouchable_disk};
 use std::iter;
 use std::ops::Range;
+use std::time::Instant;
 use tablestack_engine::Database;
 use tablestack_replica::Entry;
 use tablestack_wire::content::{Address, Extent, has_checksum};
@@ -23,8 +25,14 @@ pub fn mend(
     index: u64,
 ) -> Result<Option<Miss>> {
     let news = extents.iter().filter(|&&extent| files.unverified.want(Gap { extent, index })).count();
-    let (mut mended, mut lost, mut worst) = (Vec::new(), 0, None);
+    let (mut mended, mut lost, mut worst, asked_at) = (Vec::new(), 0, None, Instant::now());
+    let mut is_full = false;
     for run in runs(extents.iter().copied()) {
+        is_full = !has_room_for(node, &run);
+        if is_full {
+            worst = worst.max(Some(Miss::Absent));
+            break;
+        }
         if run.len() > 1 && copy(node, partition, files, &run)?.is_ok() {
             mended.extend(run);
             continue;
@@ -32,7 +40,7 @@ pub fn mend(
         for extent in run {
             let miss = copy(node, partition, files, &[extent])?.err();
             mended.extend(miss.is_none().then_some(extent));
-            lost += usize::from(miss == Some(Miss::Denied) && files.unverified.give_up(extent));
+            lost += usize::from(miss == Some(Miss::Denied) && files.unverified.give_up(extent, asked_at));
             worst = worst.max(miss);
         }
     }
@@ -45,9 +53,16 @@ pub fn mend(
     if lost > 0 {
         tracing::error!("{lost} extents in {folder} are damaged, and no store has them");
     } else if news > 0 && worst > Some(Miss::Denied) {
-        tracing::error!("extents in {folder} are damaged, and a store that may have them does not answer");
+        let why = if is_full { "the disk has no room" } else { "a store that may have them does not answer" };
+        tracing::error!("extents in {folder} are damaged, and {why}");
     }
     Ok(worst)
+}
+
+/// What is mended may be a hole, and a store that fills its disk would stop.
+pub fn has_room_for(node: &Node, extents: &[Extent]) -> bool {
+    let bytes: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
+    spare_disk(node).is_none_or(|spare| spare >= untouchable_disk(&node.settings) + bytes)
 }
 
 /// Copies a run from a store that has all of it. The outer error is this store's disk's.
@@ -95,6 +110,14 @@ pub fn still_live(node: &Node, partition: PartitionId, mut extents: Vec<Extent>)
         extents
     });
     live.unwrap_or_default()
+}
+
+/// Notes a live extent that could not be read, however many such there are. The refill mends it, and the scrub looks for more.
+pub fn note_damage(node: &Node, partition: PartitionId, gap: Gap) {
+    if let Some(files) = node.files(partition) {
+        files.unverified.want(gap);
+        node.replica_threads[node.replica_thread_of(partition)].suspicions.raise();
+    }
 }
 
 pub fn is_live(database: &Database, extent: Extent) -> bool {

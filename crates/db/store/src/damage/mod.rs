@@ -16,7 +16,7 @@ mod leftovers;
 mod refill;
 mod scrub;
 
-pub use extents::{is_live, mend, mend_entry};
+pub use extents::{is_live, mend, mend_entry, note_damage};
 pub use leftovers::delete_leftovers;
 pub use refill::refill;
 pub use scrub::scrub;

@@ -7,10 +7,10 @@
 //!
 //! The Raft log is sound meanwhile, so the replica votes and serves as any other.
 
-use super::extents::{STEP_EXTENTS, is_live, live_extents, mend, still_live};
+use super::extents::{STEP_EXTENTS, has_room_for, is_live, live_extents, mend, still_live};
 use crate::disk::{Gap, Partition};
 use crate::error::Result;
-use crate::node::{Node, Port};
+use crate::node::{Miss, Node, Port};
 use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_wire::PartitionId;
@@ -19,7 +19,7 @@ use tablestack_wire::content::Extent;
 /// How often what is wanted is asked for, and how long one partition is read before the next has its turn.
 const ROUND: Duration = Duration::from_secs(1);
 /// How often what is lost is asked for. A store may have been given its old disk back.
-pub const LOST_ROUND: Duration = Duration::from_secs(10);
+const LOST_ROUND: Duration = Duration::from_secs(10);
 
 pub fn refill(node: &Node, port: &Port) -> Result<()> {
     let (disk, mut sought_lost_at) = (port.disk.wait(), Instant::now());
@@ -30,7 +30,18 @@ pub fn refill(node: &Node, port: &Port) -> Result<()> {
             let lost = still_open(node, partition, files, &files.unverified.lost());
             sought.extend(lost.into_iter().filter(|_| seeks_lost));
             sought.sort_unstable();
-            sought.chunks(STEP_EXTENTS).try_for_each(|step| seek(node, partition, files, step))?;
+            let (asked_at, mut worst) = (Instant::now(), None);
+            for step in sought.chunks(STEP_EXTENTS) {
+                let has_room = has_room_for(node, &step[..1]);
+                worst = worst.max(if has_room {
+                    seek(node, partition, files, step)?
+                } else {
+                    Some(Miss::Absent)
+                });
+            }
+            if worst == Some(Miss::Denied) {
+                files.unverified.note_denied(&sought, asked_at);
+            }
             read_on(node, partition, files)?;
         }
         if seeks_lost {
@@ -80,9 +91,9 @@ fn still_open(node: &Node, partition: PartitionId, files: &Partition, gaps: &[Ga
 }
 
 /// Looks for extents on the disk, and then on other stores.
-fn seek(node: &Node, partition: PartitionId, files: &Partition, extents: &[Extent]) -> Result<()> {
+fn seek(node: &Node, partition: PartitionId, files: &Partition, extents: &[Extent]) -> Result<Option<Miss>> {
     let missing = files.blob_log.missing(extents)?;
     let intact = extents.iter().filter(|extent| missing.binary_search(extent).is_err());
     intact.for_each(|&extent| files.unverified.close(extent));
-    mend(node, partition, files, &still_live(node, partition, missing), 0).map(drop)
+    mend(node, partition, files, &still_live(node, partition, missing), 0)
 }

@@ -1,12 +1,11 @@
 //! The scrub: a slow walk over all that one replica thread has on disk, so that damage is found in what nobody reads.
 //!
-//! It asks the replica thread for a few rows at a time, and so keeps no frozen tables alive. Between steps it
-//! looks into the fetches that have failed.
+//! It asks the replica thread for a few rows at a time, and so keeps no frozen tables alive.
 
 use super::extents::{live_extents, mend, still_live};
 use crate::disk::{Partition, ReplicaThreadDisk, runs};
 use crate::error::{Result, StoreError};
-use crate::node::{Doubts, Input, Node, Port};
+use crate::node::{Input, Node, Port, Suspicions};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_wire::PartitionId;
@@ -18,13 +17,13 @@ const END: Address = Address { segment: Segment { term: u32::MAX, number: u32::M
 const STEP_LOG_BYTES: usize = 1 << 20;
 /// The rest before the first pass, and after one that left something to do.
 const SHORT_REST: Duration = Duration::from_secs(60);
-/// How long a doubt waits to be looked into.
+/// How long a suspicion waits to be looked into.
 const NAP: Duration = Duration::from_millis(250);
 
 struct Scrub<'a> {
     node: &'a Node,
     disk: &'a ReplicaThreadDisk,
-    doubts: &'a Doubts,
+    suspicions: &'a Suspicions,
     /// When the bytes that have been read so far would have been read at [`BYTES_A_SECOND`].
     paid_at: Instant,
     /// Whether this pass, or the rest before it, has met damage.
@@ -34,52 +33,38 @@ struct Scrub<'a> {
 }
 
 pub fn scrub(node: &Node, port: &Port) -> Result<()> {
-    let (disk, doubts, paid_at) = (port.disk.wait(), &port.doubts, Instant::now());
-    let mut scrub = Scrub { node, disk, doubts, paid_at, met_damage: false, log_is_soiled: false };
+    let (disk, suspicions, paid_at) = (port.disk.wait(), &port.suspicions, Instant::now());
+    let mut scrub = Scrub { node, disk, suspicions, paid_at, met_damage: false, log_is_soiled: false };
     let mut rest = SHORT_REST;
     loop {
-        scrub.rest(rest.min(node.settings.scrub_rest))?;
+        scrub.rest(rest.min(node.settings.scrub_rest));
         scrub.pass()?;
-        rest = if mem::take(&mut scrub.met_damage) { SHORT_REST } else { Duration::MAX };
+        rest = if mem::take(&mut scrub.met_damage) | suspicions.take() { SHORT_REST } else { Duration::MAX };
     }
 }
 
 impl Scrub<'_> {
     /// Waits between passes. Damage seldom comes alone, so finding any ends the wait.
-    fn rest(&mut self, time: Duration) -> Result<()> {
+    fn rest(&mut self, time: Duration) {
         let began = Instant::now();
         while began.elapsed() < time && !self.met_damage {
             thread::sleep(NAP);
-            self.settle_doubts()?;
+            self.met_damage = self.suspicions.take();
         }
-        Ok(())
     }
 
-    fn pace(&mut self, bytes: usize) -> Result<()> {
+    fn pace(&mut self, bytes: usize) {
         let now = Instant::now();
         self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND);
         if self.paid_at > now + NAP {
             thread::sleep(self.paid_at - now);
         }
-        self.settle_doubts()
-    }
-
-    fn settle_doubts(&mut self) -> Result<()> {
-        let doubts = self.doubts.take();
-        for (partition, address) in doubts {
-            if let Some(files) = self.node.files(partition)
-                && let Some(Some(extent)) =
-                    self.node.inspect(partition, move |_, it| it.content.extent_at(address))
-            {
-                self.check_run(partition, files, &[extent])?;
-            }
-        }
-        Ok(())
     }
 
     fn pass(&mut self) -> Result<()> {
         self.node.folder.mend_small_files()?;
         self.disk.log.mend_small_files()?;
+        self.log_is_soiled |= self.suspicions.take_for_log();
         let mut log_is_whole = true;
         for (&partition, files) in &self.disk.partitions {
             self.check_checkpoint(partition, files)?;
@@ -102,7 +87,7 @@ impl Scrub<'_> {
         for step in live_extents(self.node, partition, Address::default()..END) {
             for run in runs(step.into_iter()) {
                 self.check_run(partition, files, &run)?;
-                self.pace(run.iter().map(|extent| extent.len as usize).sum())?;
+                self.pace(run.iter().map(|extent| extent.len as usize).sum());
             }
         }
         Ok(())
@@ -119,7 +104,7 @@ impl Scrub<'_> {
         let pages = files.checkpoints.lock().reopen();
         let checked = pages.and_then(|mut pages| {
             while let Some((_, page)) = pages.next()? {
-                self.pace(page.len())?;
+                self.pace(page.len());
             }
             Ok(())
         });
@@ -148,7 +133,7 @@ impl Scrub<'_> {
             let batch = log.read(partition, unread.start.max(held()?.start)..unread.end, STEP_LOG_BYTES)?;
             let Some(last) = batch.last() else { return Ok(()) };
             unread.start = last.entry.index + 1;
-            self.pace(batch.iter().map(|it| it.entry.size()).sum())?;
+            self.pace(batch.iter().map(|it| it.entry.size()).sum());
         }
     }
 

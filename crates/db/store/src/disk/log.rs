@@ -81,13 +81,7 @@ pub struct Log {
 impl Log {
     /// Cuts off a torn tail. Damage elsewhere is an error, now or when it is read.
     pub fn open(folder: PathBuf) -> Result<Log> {
-        Log::try_to_open(folder.clone()).map_err(|error| match &error {
-            // Opening writes too, and a write that fails is no reason to give up a log.
-            StoreError::Disk { cause, .. } if is_unreadable(cause) => {
-                find_bad_sector(&folder).unwrap_or(error)
-            }
-            _ => error,
-        })
+        Log::try_to_open(folder.clone()).map_err(|error| blame_bad_sector(error, &folder))
     }
 
     fn try_to_open(folder: PathBuf) -> Result<Log> {
@@ -222,11 +216,13 @@ impl Log {
         self.files.spares.clear().at(&self.folder)
     }
 
-    /// Frees old files, and returns the partitions whose entries keep more from being freed.
+    /// Frees old files, and returns the partitions whose entries keep more from being freed. If it meets damage, the
+    /// originals stay in use.
     pub fn purge(&self) -> Result<Vec<PartitionId>> {
         let mut copied = self.rewriting.lock();
         self.compactions.store(0, Ordering::Relaxed);
-        let groups = self.engine.purge_expired_files().map_err(|error| translate(error, &self.folder))?;
+        let purged = self.engine.purge_expired_files().map_err(|error| translate(error, &self.folder));
+        let groups = purged.map_err(|error| blame_bad_sector(error, &self.folder))?;
         copied.note(&self.folder)?;
         Ok(groups.into_iter().filter_map(|group| group.try_into().ok()).map(PartitionId).collect())
     }
@@ -317,11 +313,16 @@ fn save_together<'a>(mut blob_logs: impl Iterator<Item = (&'a BlobLog, &'a Piece
     })
 }
 
-fn find_bad_sector(folder: &Path) -> Option<StoreError> {
-    engine_flaws::files(folder).ok()?.into_iter().find_map(|path| {
+/// For work that both reads and writes. A write that fails is no damage, and no reason to give up a log.
+fn blame_bad_sector(error: StoreError, folder: &Path) -> StoreError {
+    if !matches!(&error, StoreError::Disk { cause, .. } if is_unreadable(cause)) {
+        return error;
+    }
+    let bad_sector = engine_flaws::files(folder).into_iter().flatten().find_map(|path| {
         let error = std::fs::read(&path).err().filter(is_unreadable)?;
         Some(StoreError::damaged(&path, error))
-    })
+    });
+    bad_sector.unwrap_or(error)
 }
 
 fn group(partition: PartitionId) -> u64 {

@@ -35,7 +35,7 @@ mod runs;
 mod serial;
 mod spares;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod throttle;
 mod unverified;
 

@@ -34,7 +34,7 @@ pub struct Partition {
 }
 
 /// What this incarnation of the store has verified while receiving a checkpoint: the blob log has every extent before
-/// `below` that was live at entry `index`.
+/// `below` that was live at entry `index`, or is known to lack it.
 #[derive(Default)]
 pub struct Verified {
     pub below: Address,

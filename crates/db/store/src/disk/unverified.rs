@@ -5,6 +5,7 @@
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Instant;
 use tablestack_wire::cluster::Gaps;
 use tablestack_wire::content::{Address, Extent};
 
@@ -31,6 +32,8 @@ struct State {
     wanted: BTreeMap<Address, Gap>,
     /// Every store has said that it lacks these.
     lost: BTreeMap<Address, Gap>,
+    /// They were asked for each of those after this.
+    denied_after: Option<Instant>,
 }
 
 impl Unverified {
@@ -77,9 +80,15 @@ impl Unverified {
     }
 
     pub fn describe(&self) -> Gaps {
-        let State { wanted, lost, .. } = &*self.0.lock();
+        let State { wanted, lost, denied_after, .. } = &*self.0.lock();
         let some = lost.values().take(LOST_DESCRIBED).map(|gap| (gap.extent.len, gap.extent.checksum));
-        Gaps { wanted: wanted.len() as u64, lost: lost.len() as u64, some_lost: some.collect() }
+        let denied_within = denied_after.map(|at| at.elapsed()).unwrap_or_default();
+        Gaps {
+            wanted: wanted.len() as u64,
+            lost: lost.len() as u64,
+            some_lost: some.collect(),
+            denied_within,
+        }
     }
 
     /// Returns whether it is news. What is lost stays so until it is [closed](Self::close).
@@ -88,10 +97,22 @@ impl Unverified {
         !state.lost.contains_key(&address) && state.wanted.insert(address, gap).is_none()
     }
 
-    /// Returns whether it is news.
-    pub fn give_up(&self, extent: Extent) -> bool {
+    /// Every store has denied an extent, after `asked_at`. Returns whether it is news.
+    pub fn give_up(&self, extent: Extent, asked_at: Instant) -> bool {
         let mut state = self.0.lock();
-        state.wanted.remove(&extent.address).map(|gap| state.lost.insert(extent.address, gap)).is_some()
+        let Some(gap) = state.wanted.remove(&extent.address) else { return false };
+        let of_others = state.denied_after.filter(|_| !state.lost.is_empty());
+        state.denied_after = Some(of_others.map_or(asked_at, |at| at.min(asked_at)));
+        state.lost.insert(extent.address, gap);
+        true
+    }
+
+    /// Every store has denied these again, after `asked_at`. They are in order of address.
+    pub fn note_denied(&self, extents: &[Extent], asked_at: Instant) {
+        let mut state = self.0.lock();
+        if state.lost.values().all(|gap| extents.binary_search(&gap.extent).is_ok()) {
+            state.denied_after = Some(asked_at);
+        }
     }
 
     /// The extent is on the disk, or nobody needs it any more.

@@ -1,6 +1,5 @@
 //! What all the threads of a store share. The modules here are the parts of a [`Node`], and none of them knows it.
 
-mod doubts;
 mod hello;
 mod inbox;
 mod intake;
@@ -8,12 +7,13 @@ mod maps;
 mod outbox;
 mod peers;
 mod space;
+mod suspicions;
 mod tunnels;
 
-pub use doubts::Doubts;
 pub use hello::{Hello, Offer, Purpose};
 pub use inbox::{Inbox, Input, Payer, SnapshotReply};
 pub use outbox::Outbox;
+pub use suspicions::Suspicions;
 
 use crate::Settings;
 use crate::admission::Admission;
@@ -33,7 +33,6 @@ use std::time::{Instant, SystemTime};
 use tablestack_engine::Database;
 use tablestack_net::Gate;
 use tablestack_wire::cluster::{Ailment, ClusterMap, PartitionKind, ReplicaStatus, Resource};
-use tablestack_wire::content::Address;
 use tablestack_wire::histogram::Histogram;
 use tablestack_wire::{PartitionId, Stamp};
 use tokio::runtime::Handle;
@@ -66,7 +65,7 @@ pub struct Node {
 pub struct Port {
     pub inbox: Inbox,
     pub report: Mutex<Report>,
-    pub doubts: Doubts,
+    pub suspicions: Suspicions,
     /// How long each write to its log took.
     pub syncs: Mutex<Histogram>,
     /// Held while its inbox has a question from the [instruments](crate::Instruments).
@@ -177,11 +176,6 @@ impl Node {
     pub fn ailment(&self) -> Option<Ailment> {
         let stopping = self.is_stopping.load(Ordering::Relaxed).then_some(Ailment::Stopping);
         stopping.or_else(|| self.disk_hangs().then_some(Ailment::DiskHangs))
-    }
-
-    /// Has the scrub look at an address next.
-    pub fn doubt(&self, partition: PartitionId, address: Address) {
-        self.replica_threads[self.replica_thread_of(partition)].doubts.raise(partition, address);
     }
 
     /// Waits for a partition's replica thread to show `look` the last entry applied, and the tables.

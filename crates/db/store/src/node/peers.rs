@@ -10,19 +10,23 @@ use crate::error::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use tablestack_net::{Connection, Connector, Gate, Service};
+use tablestack_net::{Connection, Connector, FrameReader, Gate, Service};
 use tablestack_wire::cluster::{Health, StoreStatus};
 use tablestack_wire::content::Extent;
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::{Name, NodeId, PartitionId, Refusal, Stamp, codec};
+use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 const CONNECTIONS_A_PEER: usize = 4;
-/// A peer that takes longer than this is left alone for a while, so that it delays only one fetch.
+/// A peer whose answer makes no progress for this long is left alone for a while, so that it delays only one fetch.
 const PATIENCE: Duration = Duration::from_secs(3);
 const LEFT_ALONE: Duration = Duration::from_secs(10);
 
@@ -124,7 +128,7 @@ impl Peers {
     /// The same with its map, for as long as the caller cares to wait.
     pub async fn status_with_map(&self, of: NodeId) -> Option<StoreStatus> {
         let request = Request { id: 0, stamp: Stamp::default(), ask: Ask::Status { known_map: 0 } };
-        codec::decode(&Peer::default().ask(self, of, &request).await?.ok()?).ok()
+        codec::decode(&Peer::default().ask(self, of, &request, &Patience::default()).await?.ok()?).ok()
     }
 
     async fn ask(&self, id: NodeId, ask: Ask) -> Option<Answer> {
@@ -138,32 +142,92 @@ impl Peer {
         if self.silent_at.lock().is_some_and(|at| at.elapsed() < LEFT_ALONE) {
             return None;
         }
-        let answer = timeout(PATIENCE, self.ask(peers, id, request)).await;
+        let patience = Patience::default();
+        let answer = patience.limit(self.ask(peers, id, request, &patience)).await;
         answer.inspect_err(|_| *self.silent_at.lock() = Some(Instant::now())).ok()?
     }
 
-    async fn ask(&self, peers: &Peers, id: NodeId, request: &Request) -> Option<Answer> {
+    async fn ask(&self, peers: &Peers, id: NodeId, request: &Request, patience: &Patience) -> Option<Answer> {
         let _turn = self.turns.acquire().await;
         // An idle connection may have broken since it was used, which says nothing about a new one.
         while let Some(kept) = self.take_idle() {
-            if let Some(answer) = self.ask_on(kept, request).await {
+            if let Some(answer) = self.ask_on(kept, request, patience).await {
                 return Some(answer);
             }
         }
-        self.ask_on(peers.dial(id, Purpose::Fetch).await.ok()?, request).await
+        self.ask_on(peers.dial(id, Purpose::Fetch).await.ok()?, request, patience).await
     }
 
     fn take_idle(&self) -> Option<Connection> {
         self.idle.lock().pop()
     }
 
-    async fn ask_on(&self, mut connection: Connection, request: &Request) -> Option<Answer> {
+    async fn ask_on(
+        &self,
+        mut connection: Connection,
+        request: &Request,
+        patience: &Patience,
+    ) -> Option<Answer> {
         connection.writer.send(request).await.ok()?;
-        let Response { tell: Tell::Answer { answer, .. }, .. } = connection.reader.receive().await.ok()?
-        else {
+        let Tell::Answer { answer, .. } = patience.receive(&mut connection.reader).await?.tell else {
             return None;
         };
         self.idle.lock().push(connection);
         Some(answer)
+    }
+}
+
+/// Times one request from its last progress.
+#[derive(Default)]
+struct Patience {
+    has_moved: AtomicBool,
+}
+
+impl Patience {
+    async fn limit<T>(&self, asking: impl Future<Output = T>) -> Result<T, Elapsed> {
+        let mut asking = pin!(asking);
+        loop {
+            let answer = timeout(PATIENCE, &mut asking).await;
+            if answer.is_ok() || !self.has_moved.swap(false, Ordering::Relaxed) {
+                return answer;
+            }
+        }
+    }
+
+    async fn receive(&self, reader: &mut FrameReader<impl AsyncRead + Unpin>) -> Option<Response> {
+        while reader.progress().await.ok()?.is_some() {
+            self.has_moved.store(true, Ordering::Relaxed);
+        }
+        reader.receive().await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tablestack_net::append_frame;
+    use tokio::io::{AsyncWriteExt, duplex};
+    use tokio::time::sleep;
+
+    /// Whether an answer is received, of which a byte comes each second until `unsent` are left.
+    async fn is_received(unsent: usize) -> bool {
+        let tell = Tell::Answer { id: 0, answer: Ok(vec![1; 100].into()) };
+        let (mut frame, (mut near, far)) = (Vec::new(), duplex(1000));
+        append_frame(&Response { stamp: Stamp::default(), tell }, &mut frame).unwrap();
+        let (first, rest) = frame[..frame.len() - unsent].split_at(20);
+        let trickle = async {
+            for piece in [first].into_iter().chain(rest.chunks(1)) {
+                near.write_all(piece).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let (patience, mut reader) = (Patience::default(), FrameReader::new(far));
+        let ((), answer) = tokio::join!(trickle, patience.limit(patience.receive(&mut reader)));
+        matches!(answer, Ok(Some(_)))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_waited_for_as_long_as_its_answer_keeps_coming() {
+        assert!(is_received(0).await && !is_received(1).await);
     }
 }

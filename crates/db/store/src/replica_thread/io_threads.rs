@@ -12,7 +12,7 @@
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
-use crate::disk::{ReplicaThreadDisk, Span};
+use crate::disk::Span;
 use crate::error::{Result, StoreError};
 use crate::machine::free_disk;
 use crate::node::{Input, Node, Port};
@@ -186,27 +186,29 @@ fn is_short_of_disk(node: &Node) -> bool {
 }
 
 fn read(node: &Node, port: &Port, reads: Receiver<LogRead>) -> Result<()> {
-    let (disk, inbox) = (port.disk.wait(), &port.inbox);
     for read in tidy::between(&reads) {
-        let entries = match disk.read_log(&read, |entry| damage::mend_entry(node, read.partition, entry)) {
-            // A checkpoint can stand in for entries that have been applied, and for no others.
-            Err(error) if error.is_damage() && is_applied(node, &read) => {
-                tracing::error!("{error}; a new checkpoint will take its place");
-                inbox.push(Input::LogDamaged(read.partition));
-                Vec::new()
-            }
-            // The start has found this, in an entry that is committed and will soon be applied.
-            Err(error) if error.is_damage() && is_left_to_refill(disk, &read) => Vec::new(),
-            entries => entries?,
-        };
-        inbox.push(Input::LogRead(read, entries));
+        let entries =
+            port.disk.wait().read_log(&read, |entry| damage::mend_entry(node, read.partition, entry));
+        let entries = entries.or_else(|error| do_without(port, &read, error, is_applied(node, &read)))?;
+        port.inbox.push(Input::LogRead(read, entries));
     }
     Ok(())
 }
 
-fn is_left_to_refill(disk: &ReplicaThreadDisk, read: &LogRead) -> bool {
-    let (unread, index) = disk.partitions[&read.partition].unverified.unread();
-    read.follower.is_some() && !unread.is_empty() && read.range.start <= index
+/// Answers a read that has failed with no entries, if the store can go on without them.
+fn do_without(port: &Port, read: &LogRead, error: StoreError, is_applied: bool) -> Result<Vec<Entry>> {
+    if !error.is_damage() {
+        return Err(error);
+    }
+    // A checkpoint can stand in for entries that have been applied, and for no others.
+    if is_applied {
+        tracing::error!("{error}; a new checkpoint will take its place");
+        port.inbox.push(Input::LogDamaged(read.partition));
+        return Ok(Vec::new());
+    }
+    // Applying needs no blobs, so a follower can wait until a committed entry has been applied.
+    let committed = port.disk.wait().log.state(read.partition)?.map_or(0, |state| state.committed());
+    if read.follower.is_some() && read.range.start <= committed { Ok(Vec::new()) } else { Err(error) }
 }
 
 fn is_applied(node: &Node, read: &LogRead) -> bool {
@@ -214,12 +216,7 @@ fn is_applied(node: &Node, read: &LogRead) -> bool {
 }
 
 fn sweep(node: &Node, port: &Port) -> Result<()> {
-    let (disk, inbox) = (port.disk.wait(), &port.inbox);
-    let purge = || {
-        let laggards = disk.log.purge()?;
-        laggards.into_iter().for_each(|partition| inbox.push(Input::CheckpointWanted(partition)));
-        Ok::<_, StoreError>(())
-    };
+    let disk = port.disk.wait();
     let mut was_busy = false;
     loop {
         let before = disk.log.written_bytes();
@@ -230,15 +227,75 @@ fn sweep(node: &Node, port: &Port) -> Result<()> {
                 .filter(|blob_log| blob_log.unsynced_bytes() >= UNSYNCED_BLOB_LOG_BYTES)
                 .try_for_each(|blob_log| blob_log.sync())?;
             if was_busy && disk.log.is_worth_purging() {
-                purge()?;
+                purge(port)?;
             }
         }
         was_busy = disk.log.written_bytes() >= before + BUSY_GROWTH_BYTES;
         if !was_busy || is_short_of_disk(node) || disk.log.size() > BUSY_LOG_BYTES {
-            purge()?;
+            purge(port)?;
         }
         if !was_busy || is_short_of_disk(node) {
             disk.log.drop_spares()?;
         }
+    }
+}
+
+fn purge(port: &Port) -> Result<()> {
+    let (disk, inbox) = (port.disk.wait(), &port.inbox);
+    match disk.log.purge() {
+        Ok(laggards) => laggards.into_iter().for_each(|id| inbox.push(Input::CheckpointWanted(id))),
+        // The engine does not say whose entry it could not copy, and the log grows until that is dropped.
+        Err(error) if error.is_damage() => {
+            tracing::error!("{error}; new checkpoints will take its place");
+            disk.partitions.keys().for_each(|&id| inbox.push(Input::LogDamaged(id)));
+            port.suspicions.raise_for_log();
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::tests::flip_byte;
+    use crate::disk::tests::recovery::{BULK, Disk, LARGE, SMALL, append};
+    use tablestack_wire::NodeId;
+
+    fn open(disk: &Disk) -> Port {
+        Port { disk: disk.recover(3).unwrap().0.into(), ..Port::default() }
+    }
+
+    #[test]
+    fn a_purge_that_meets_damage_asks_for_checkpoints_and_works_once_that_entry_is_dropped() {
+        let disk = Disk::in_files(&[SMALL; 3], 3);
+        let port = open(&disk);
+        flip_byte(&disk.log_file(), disk.position_of(0));
+        purge(&port).unwrap();
+        let mut inputs = Vec::new();
+        port.inbox.take(&mut inputs, Instant::now(), false);
+        assert!(matches!(inputs[..], [Input::LogDamaged(BULK)]) && port.suspicions.take_for_log());
+
+        let last = disk.entries.last().unwrap().index;
+        append(&port.disk.wait().log, last, last + 1..last + 3);
+        let damaged_file = disk.log_file();
+        purge(&port).unwrap();
+        assert!(!damaged_file.exists() && !port.suspicions.take_for_log());
+        drop(port);
+        assert_eq!(disk.recover(3).unwrap().1.log.unwrap().range(), last + 1..last + 3);
+    }
+
+    #[test]
+    fn only_damage_that_would_keep_an_entry_from_being_committed_or_applied_stops_the_store() {
+        let disk = Disk::with_blocks(&[LARGE, SMALL]);
+        let first = disk.entries.iter().find(|entry| entry.placement().is_some()).unwrap().index;
+        let goes_on = |follower, is_applied| {
+            let read = LogRead { partition: BULK, range: first..first + 1, max_bytes: 1, follower };
+            let error = StoreError::damaged("blob_logs".as_ref(), "an entry's blobs have changed");
+            do_without(&open(&disk), &read, error, is_applied).is_ok()
+        };
+        assert!(goes_on(Some(NodeId(2)), true) && goes_on(Some(NodeId(2)), false) && !goes_on(None, false));
+        disk.forget_commits();
+        assert!(!goes_on(Some(NodeId(2)), false));
     }
 }

@@ -6,7 +6,7 @@
 use super::fetch::Fetcher;
 use crate::node::{Input, Node, Outbox, Payer};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tablestack_net::{Allowance, Budget, Connection, FrameError, Reader};
 use tablestack_replica::{ConnectionId, Weighed};
 use tablestack_wire::cluster::StoreStatus;
@@ -22,9 +22,11 @@ use tokio::time::timeout;
 const IDLE_BYTES: usize = 16 << 10;
 /// A larger frame is paid for from its credential's allowance, and must keep coming.
 const SMALL_BYTES: usize = 64 << 10;
-/// A large frame is given this long, and a second more for each [`SLOWEST_BYTES`].
+/// A large frame is given this long for each [`SLOWEST_BYTES`].
 const PATIENCE: Duration = Duration::from_secs(30);
-const SLOWEST_BYTES: usize = 1 << 20;
+const SLOWEST_BYTES: usize = 128 << 10;
+/// How often it is looked at meanwhile.
+const RECHECK: Duration = Duration::from_secs(5);
 
 struct Client {
     node: Arc<Node>,
@@ -78,9 +80,9 @@ impl Client {
             self.outbox.room().await;
             let bytes = reader.next_len().await?;
             let (mut request, _room) = match bytes {
-                ..=SMALL_BYTES => (receive(reader).await?, None),
+                ..=SMALL_BYTES => (self.receive(reader).await?, None),
                 _ if bytes > largest => return Err(FrameError::TooLarge(bytes)),
-                _ => Box::pin(receive_large(reader, bytes, arriving)).await?,
+                _ => Box::pin(self.receive_large(reader, bytes, arriving)).await?,
             };
             let cost = match self.node.settings.application.weigh(self.peer.role, &request.ask) {
                 Ok(cost) => cost,
@@ -131,25 +133,41 @@ impl Client {
         }
         inbox.send(Input::Request(self.id, weighed), Payer::Client, bytes).await;
     }
-}
 
-async fn receive(reader: &mut Reader) -> Result<Request, FrameError> {
-    let frame = reader.receive_bytes().await?;
-    let request = codec::decode_at_most(frame, MAX_REQUEST_VALUES).map_err(FrameError::Undecodable)?;
-    request.ok_or(FrameError::TooLarge(frame.len()))
-}
+    /// A client cannot see how far its request has come, so it is told. Stores and observers upload nothing.
+    async fn receive(&self, reader: &mut Reader) -> Result<Request, FrameError> {
+        while let Some(progress) = reader.progress().await? {
+            if !matches!(self.peer.role, Role::Store | Role::Observer) {
+                self.outbox.send(&progress);
+            }
+        }
+        let frame = reader.receive_bytes().await?;
+        let request = codec::decode_at_most(frame, MAX_REQUEST_VALUES).map_err(FrameError::Undecodable)?;
+        request.ok_or(FrameError::TooLarge(frame.len()))
+    }
 
-/// Reads a large frame. The caller must keep the permit until the request has been passed on.
-async fn receive_large<'a>(
-    reader: &mut Reader,
-    bytes: usize,
-    arriving: &'a Semaphore,
-) -> Result<(Request, Option<SemaphorePermit<'a>>), FrameError> {
-    let room = arriving.acquire_many(bytes as u32).await.ok();
-    let patience = PATIENCE + Duration::from_secs((bytes / SLOWEST_BYTES) as u64);
-    let request = timeout(patience, receive(reader)).await.map_err(|_| FrameError::TooSlow)??;
-    reader.shrink();
-    Ok((request, room))
+    /// Reads a large frame. The caller must keep the permit until the request has been passed on.
+    async fn receive_large<'a>(
+        &self,
+        reader: &mut Reader,
+        bytes: usize,
+        arriving: &'a Semaphore,
+    ) -> Result<(Request, Option<SemaphorePermit<'a>>), FrameError> {
+        let room = arriving.acquire_many(bytes as u32).await.ok();
+        let (mut had, mut moved_at) = (0, Instant::now());
+        let request = loop {
+            match timeout(RECHECK, self.receive(reader)).await {
+                Ok(request) => break request?,
+                Err(_) if reader.unread_bytes() >= had + SLOWEST_BYTES => {
+                    (had, moved_at) = (reader.unread_bytes(), Instant::now());
+                }
+                Err(_) if moved_at.elapsed() >= PATIENCE => return Err(FrameError::TooSlow),
+                Err(_) => {}
+            }
+        };
+        reader.shrink();
+        Ok((request, room))
+    }
 }
 
 fn status(node: &Node, id: u64, known_map: u64) -> Response {

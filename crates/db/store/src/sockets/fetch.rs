@@ -7,10 +7,12 @@
 //! A small fetch from a partition that is elsewhere is passed on, so that a client needs no connection
 //! to every store whose files it reads.
 
-use crate::damage::is_live;
-use crate::disk::{Partition, Span};
+use crate::damage::{is_live, note_damage};
+use crate::disk::{Gap, Span};
+use crate::error::{StoreError, is_unreadable};
 use crate::node::{Node, Outbox};
 use bytes::Bytes;
+use std::cell::Cell;
 use std::sync::Arc;
 use tablestack_net::Role;
 use tablestack_wire::content::{Extent, has_checksum};
@@ -34,7 +36,7 @@ pub struct Fetcher {
     /// What may yet be read for all connections of the asker's credential.
     budget: Arc<Semaphore>,
     /// Whether another store is asking. It is served from leftovers too. Its fetch is not passed on, and raises no
-    /// doubt about what is known to be missing, or two stores could ask each other for ever.
+    /// suspicion over what is known to be missing, or two stores would keep each other's scrubs from resting.
     for_store: bool,
 }
 
@@ -79,30 +81,42 @@ impl Fetcher {
         }
         let paid = self.budget.clone().acquire_many_owned(cost as u32).await;
         tokio::task::spawn_blocking(move || {
-            let read = |span| {
-                let read = node.files(partition)?.blob_log.read(span);
-                read.inspect_err(|error| tracing::warn!("{error}")).ok()
-            };
-            let answer = gather(&extents, read).map_err(|extent| refuse(&node, partition, extent, for_store));
-            respond(&outbox, id, answer);
+            respond(&outbox, id, read(&node, partition, &extents, for_store));
             drop((permit, paid));
         });
     }
 }
 
-/// Has the scrub look at an extent that could not be read. A client is told that there are no such bytes only if they
-/// have been freed, or every store has denied them.
-fn refuse(node: &Node, partition: PartitionId, extent: Extent, for_store: bool) -> Refusal {
-    let Some(Partition { unverified, .. }) = node.files(partition) else { return Refusal::NoBytes };
-    if !(for_store && unverified.lacks(extent.address)) {
-        node.doubt(partition, extent.address);
+/// Reads from the disk. An error that says nothing of the bytes, such as a lack of descriptors, must not pass for a denial:
+/// the asker would take them for lost, and the last good copy could then be deleted.
+fn read(node: &Node, partition: PartitionId, extents: &[Extent], for_store: bool) -> Answer {
+    let files = node.files(partition).ok_or(Refusal::NoBytes)?;
+    let is_inconclusive = Cell::new(false);
+    let read = |span| {
+        let read = files.blob_log.read(span).inspect_err(|error| {
+            tracing::warn!("{error}");
+            is_inconclusive.set(!matches!(error, StoreError::Disk { cause, .. } if is_unreadable(cause)));
+        });
+        read.ok()
+    };
+    let extent = match gather(extents, read) {
+        Ok(answer) => return Ok(answer),
+        Err(_) if is_inconclusive.get() => return Err(Refusal::Mending),
+        Err(extent) => extent,
+    };
+    if files.unverified.is_lost(extent.address) || for_store && files.unverified.lacks(extent.address) {
+        return Err(Refusal::NoBytes);
     }
-    let is_live = || node.inspect(partition, move |_, database| is_live(database, extent)) == Some(true);
-    if for_store || unverified.is_lost(extent.address) || !is_live() {
-        Refusal::NoBytes
-    } else {
-        Refusal::Mending
+    if node.inspect(partition, move |_, database| is_live(database, extent)) != Some(true) {
+        return Err(Refusal::NoBytes);
     }
+    // The bytes may have been on their way at the first read. What the tables have is on the disk.
+    if gather(&[extent], read).is_ok() {
+        return Err(Refusal::Mending);
+    }
+    note_damage(node, partition, Gap { extent, index: 0 });
+    // A client is told that there are no such bytes only if they have been freed, or every store has denied them.
+    Err(if for_store && !is_inconclusive.get() { Refusal::NoBytes } else { Refusal::Mending })
 }
 
 /// The encoded answer, or else the first extent that cannot be read or does not match its checksum.

@@ -1,7 +1,7 @@
 mod blob_log;
 mod checkpoints;
 mod folder;
-mod recovery;
+pub mod recovery;
 
 use crate::disk::listing::list;
 use std::fs;
@@ -14,7 +14,7 @@ fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
     paths
 }
 
-fn flip_byte(path: &Path, position: usize) {
+pub fn flip_byte(path: &Path, position: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[position] ^= 0x55;
     fs::write(path, bytes).unwrap();

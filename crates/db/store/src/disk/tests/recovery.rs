@@ -54,7 +54,7 @@ impl Disk {
     }
 
     /// Logs a block of each size, in an entry of its own.
-    fn with_blocks(sizes: &[usize]) -> Disk {
+    pub fn with_blocks(sizes: &[usize]) -> Disk {
         Disk::in_files(sizes, 1)
     }
 
@@ -82,7 +82,7 @@ impl Disk {
     }
 
     /// A purge has copied all entries. Also returns the file of copies, and where in it the last block is.
-    fn with_copies() -> (Disk, std::path::PathBuf, usize) {
+    pub fn with_copies() -> (Disk, std::path::PathBuf, usize) {
         let disk = Disk::with_blocks(&[SMALL; 3]);
         let log = Log::open(disk.folder.log(0)).unwrap();
         log.move_to_new_files().and_then(|()| log.forget(&[])).unwrap();
@@ -129,7 +129,7 @@ impl Disk {
     }
 
     /// As if the replica had stopped before it learnt that any entry is committed.
-    fn forget_commits(&self) {
+    pub fn forget_commits(&self) {
         let log = Log::open(self.folder.log(0)).unwrap();
         let mut state = serde_json::to_value(log.state(BULK).unwrap()).unwrap();
         state["committed"] = 0.into();
@@ -138,7 +138,7 @@ impl Disk {
         log.append(&[write], |_| unreachable!()).unwrap();
     }
 
-    fn log_file(&self) -> std::path::PathBuf {
+    pub fn log_file(&self) -> std::path::PathBuf {
         files(&self.folder.log(0), ".raftlog").remove(0)
     }
 
@@ -147,7 +147,7 @@ impl Disk {
     }
 
     /// Where in the log's file a small block is.
-    fn position_of(&self, block: usize) -> usize {
+    pub fn position_of(&self, block: usize) -> usize {
         let wanted = content(block, SMALL);
         fs::read(self.log_file()).unwrap().windows(SMALL).position(|bytes| bytes == wanted).unwrap()
     }
@@ -358,7 +358,7 @@ fn holding(base: u64, last: u64) -> LogState {
     serde_json::from_value(state).unwrap()
 }
 
-fn append(log: &Log, base: u64, indexes: std::ops::Range<u64>) {
+pub fn append(log: &Log, base: u64, indexes: std::ops::Range<u64>) {
     let state = holding(base, indexes.end - 1);
     let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: Default::default() };
     let write =

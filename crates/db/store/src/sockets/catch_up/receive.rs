@@ -6,7 +6,7 @@
 use super::room::Room;
 use super::stream::{Failure, Piece, Request, Stream};
 use crate::damage;
-use crate::disk::{Partition, Verified};
+use crate::disk::{Gap, Partition, Verified};
 use crate::node::{Input, Miss, Node, Offer};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -126,8 +126,10 @@ impl Receiver<'_> {
         let from = if holds { verified.below } else { Address::default() };
         self.files.unverified.go_back_to(index);
         for batch in batches(database.content.extents_from(from)) {
-            let missing = self.files.blob_log.missing(&batch)?;
-            room.take(missing.iter().map(|extent| u64::from(extent.len)).sum())?;
+            let mut missing = self.files.blob_log.missing(&batch)?;
+            if !room.take(missing.iter().map(|extent| u64::from(extent.len)).sum())? {
+                missing.drain(..).for_each(|extent| _ = self.files.unverified.want(Gap { extent, index }));
+            }
             self.receive_extents(missing)?;
             let below = batch[batch.len() - 1].end();
             *verified = Verified { below, index, unsafe_recoveries };

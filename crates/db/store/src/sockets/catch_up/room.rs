@@ -1,28 +1,32 @@
 //! Making sure that a checkpoint and its extents fit on the disk, before any of them is written.
 //!
 //! A learner leaves the whole reserve alone, and its move is given up if it does not fit. A voter may use most of the
-//! reserve, since its partition may need it for a majority, and needs that even to delete.
+//! reserve, since its partition may need it for a majority, and needs that even to delete. If that is not enough, and the
+//! partition does need it, it takes the checkpoint alone. It then votes, and the [refill](crate::damage) fetches its
+//! extents as deletions make room.
 
 use super::stream::Failure;
 use crate::disk::{Partition, Span};
 use crate::machine::free_disk;
 use crate::node::Node;
-use crate::pressure::spare_disk;
+use crate::pressure::{spare_disk, untouchable_disk};
+use std::mem;
 use tablestack_engine::Database;
 use tablestack_replica::Mark;
 use tablestack_wire::PartitionId;
-
-/// A voter leaves the reserve divided by this, or [`MOST_LEFT_BYTES`] if that is less.
-const LEFT_DIVISOR: u64 = 4;
-const MOST_LEFT_BYTES: u64 = 256 << 20;
+use tablestack_wire::cluster::{ReplicaRole, ReplicaStatus};
 
 /// The disk that one transfer has been promised, until this is dropped.
 pub struct Room<'a> {
     node: &'a Node,
     partition: PartitionId,
+    /// The checkpoint's last entry.
+    index: u64,
     page_bytes: u64,
     /// About how much of the blob log is yet to come.
     blob_log_bytes: u64,
+    /// Only the pages fit, and the partition cannot do without this replica.
+    is_for_pages_only: bool,
 }
 
 impl<'a> Room<'a> {
@@ -34,25 +38,50 @@ impl<'a> Room<'a> {
         page_bytes: u64,
     ) -> Result<Room<'a>, Failure> {
         let live: u64 = database.content.extents().map(|extent| u64::from(extent.len)).sum();
-        let mut room = Room { node, partition: mark.partition, page_bytes, blob_log_bytes: live };
+        let Mark { partition, index, .. } = *mark;
+        let mut room =
+            Room { node, partition, index, page_bytes, blob_log_bytes: live, is_for_pages_only: false };
         if !room.fits() {
             room.release_dead(files, mark, database)?;
         }
         room.blob_log_bytes = live.saturating_sub(files.blob_log.disk_bytes()?);
-        room.take(0).map(|()| room)
+        room.take(0).map(|_| room)
     }
 
-    /// Comes before so many bytes are written to the blob log. Others may have used the room up meanwhile.
-    pub fn take(&mut self, bytes: u64) -> Result<(), Failure> {
-        self.blob_log_bytes = self.blob_log_bytes.max(bytes);
-        if !self.fits() {
-            if self.is_learner() {
-                self.node.space.decline(self.partition);
-            }
-            return Err(Failure::NoRoom(self.page_bytes + self.blob_log_bytes));
+    /// Comes before so many bytes are written to the blob log. Others may have used the room up meanwhile. Returns false if
+    /// the replica is to go on without them.
+    pub fn take(&mut self, bytes: u64) -> Result<bool, Failure> {
+        if self.is_for_pages_only {
+            return Ok(false);
         }
-        self.blob_log_bytes -= bytes;
-        Ok(())
+        self.blob_log_bytes = self.blob_log_bytes.max(bytes);
+        if self.fits() {
+            self.blob_log_bytes -= bytes;
+            return Ok(true);
+        }
+        let no_room = Failure::NoRoom(self.page_bytes + mem::take(&mut self.blob_log_bytes));
+        if self.is_learner() {
+            self.node.space.decline(self.partition);
+            return Err(no_room);
+        }
+        if !self.is_needed() || !self.fits() {
+            return Err(no_room);
+        }
+        tracing::warn!(partition = %self.partition, "catching up without the bytes of files, to make a majority: {no_room}");
+        self.is_for_pages_only = true;
+        Ok(false)
+    }
+
+    /// Whether the voters that have come as far as the checkpoint are no majority.
+    fn is_needed(&self) -> bool {
+        let (node, map) = (self.node, self.node.maps.kept());
+        let is_level = |it: &ReplicaStatus| {
+            it.partition == self.partition && it.role != ReplicaRole::Recovering && it.committed >= self.index
+        };
+        let voters = &map.partitions[&self.partition].replicas;
+        let others = voters.iter().filter(|&&voter| voter != node.settings.node);
+        let statuses = others.filter_map(|&voter| node.runtime.block_on(node.peers.status(voter)));
+        statuses.filter(|status| status.replicas.iter().any(is_level)).count() <= voters.len() / 2
     }
 
     /// Frees what has been deleted while this replica was away. Its old tables are on their way out, and nobody reads
@@ -71,7 +100,7 @@ impl<'a> Room<'a> {
         // The pages of a new replica are also added to what the store keeps free for checkpoints.
         let (free, left) = match self.is_learner() {
             true => (spare_disk(self.node), reserve.saturating_add(self.page_bytes)),
-            false => (free_disk(&self.node.settings.data), MOST_LEFT_BYTES.min(reserve / LEFT_DIVISOR)),
+            false => (free_disk(&self.node.settings.data), untouchable_disk(&self.node.settings)),
         };
         let free = free.map_or(u64::MAX, |free| free.saturating_sub(left));
         self.node.space.promise(self.partition, self.page_bytes + self.blob_log_bytes, free)

@@ -2,7 +2,8 @@
 
 use super::pace::Pace;
 use super::stream::{Failure, Piece, Request, Stream};
-use crate::disk::{Partition, runs};
+use crate::damage::note_damage;
+use crate::disk::{Gap, Partition, runs};
 use crate::node::{Input, Node, Offer, Purpose};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -94,7 +95,7 @@ impl Sender<'_> {
             changed
         });
         for extent in damaged.ok_or_else(|| Failure::Stream("this replica has been dropped".into()))? {
-            node.doubt(partition, extent.address);
+            note_damage(node, partition, Gap { extent, index });
             self.push(Piece::Lacking(extent))?;
         }
         Ok(())

@@ -38,7 +38,7 @@ pub enum Piece {
 pub enum Failure {
     #[error("{0}")]
     Stream(String),
-    #[error("the disk here has no room for {} MiB more; give it more, or delete files while other stores make a majority", .0.div_ceil(1 << 20))]
+    #[error("the disk here has no room for {} MiB more; give it more, or delete files", .0.div_ceil(1 << 20))]
     NoRoom(u64),
     #[error(transparent)]
     Frame(#[from] FrameError),
