@@ -197,6 +197,7 @@ impl Cluster {
                     lent,
                     reserve: 0,
                     leaving: false,
+                    goes_on: false,
                     resend_from: None,
                     renewals: 0,
                     reports,

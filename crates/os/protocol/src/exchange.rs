@@ -20,7 +20,7 @@ use crate::limits::MAX_ERROR_BYTES;
 use crate::mail::{Message, Outgoing};
 use crate::programs::Log;
 use crate::tasks::{TaskRefs, Work};
-use crate::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber, Time, WorkerId};
+use crate::{JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -44,6 +44,9 @@ pub struct Exchange {
     pub reserve: u32,
     /// The worker wants no more tasks from this session, and its slots back.
     pub leaving: bool,
+    /// This is not the worker's last session. So if it is `leaving`, that does not mean the cluster.
+    #[serde(with = "Since::<9>")]
+    pub goes_on: bool,
     /// The worker has missed assignments, and wants those from this lease id on again.
     pub resend_from: Option<LeaseId>,
     /// The latest answer for this session, or 0.

@@ -15,6 +15,19 @@ pub struct Worker {
     pub slots: u32,
 }
 
+impl Worker {
+    /// The name of a worker's incarnation of this number, from 0, such as `node/17.k3f9x-2`.
+    pub fn later_name(first_name: &str, number: u64) -> Name {
+        if number == 0 { first_name.into() } else { format!("{first_name}-{number}").into() }
+    }
+
+    /// The reverse of [`later_name`](Worker::later_name).
+    pub fn split_name(name: &str) -> (&str, u64) {
+        let split = name.rsplit_once('-').and_then(|(first, number)| Some((first, number.parse().ok()?)));
+        split.unwrap_or((name, 0))
+    }
+}
+
 /// The secret of one incarnation of a worker. The worker's id is a hash of this key. So workers that share a credential
 /// still cannot speak for each other, and a store has nothing to remember.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

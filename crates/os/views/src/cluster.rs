@@ -68,7 +68,7 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
     let mut nodes = Vec::new();
     if wanted.keys.allow("role", "worker") {
         let mut processes: BTreeMap<Name, bool> = BTreeMap::new();
-        for worker in workers::named(&wanted.snapshot, None).await? {
+        for worker in workers::find(&wanted.snapshot, workers::WorkerRows::All).await? {
             *processes.entry(worker.worker_row.worker.node.clone()).or_default() |=
                 matches!(worker.state(), "active" | "set aside" | "draining");
         }

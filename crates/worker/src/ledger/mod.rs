@@ -67,6 +67,9 @@ pub trait Task {
 pub struct Ledger<T> {
     identity: Identity,
     random: SmallRng,
+    /// The first incarnation's name, such as `node/17.k3f9x`, and how many incarnations have ended.
+    first_name: Name,
+    rebirths: u64,
     /// The latest session of the current incarnation.
     last_stay: SessionId,
     key: WorkerKey,
@@ -77,6 +80,8 @@ pub struct Ledger<T> {
     destination: PartitionId,
     reopen_at: Option<Instant>,
     leaving: bool,
+    /// An operator has dismissed it, and waits to see in its last stay's row that it leaves.
+    owes_farewell: bool,
     pace: Pace,
 }
 
@@ -85,7 +90,11 @@ impl<T: Task> Ledger<T> {
     pub fn new(identity: Identity, partitions: Vec<PartitionId>, seed: u64) -> Ledger<T> {
         let mut random = SmallRng::seed_from_u64(seed);
         let key = WorkerKey(random.random());
+        let digit = |place| char::from_digit((key.worker().0 / 36u64.pow(place) % 36) as u32, 36);
+        let token: String = (0..5).filter_map(digit).collect();
         Ledger {
+            first_name: format!("{}/{}.{token}", identity.node, identity.index).into(),
+            rebirths: 0,
             identity,
             last_stay: SessionId { worker: key.worker(), stay: 0 },
             key,
@@ -95,15 +104,14 @@ impl<T: Task> Ledger<T> {
             partitions,
             reopen_at: None,
             leaving: false,
+            owes_farewell: false,
             pace: Pace::default(),
         }
     }
 
-    /// The name of the current incarnation, such as `node/17.k3f9x`.
+    /// The name of the current incarnation.
     pub fn name(&self) -> Name {
-        let digit = |place| char::from_digit((self.last_stay.worker.0 / 36u64.pow(place) % 36) as u32, 36);
-        let incarnation: String = (0..5).filter_map(digit).collect();
-        format!("{}/{}.{incarnation}", self.identity.node, self.identity.index).into()
+        Worker::later_name(&self.first_name, self.rebirths)
     }
 
     pub fn has(&self, session: SessionId) -> bool {
@@ -116,7 +124,7 @@ impl<T: Task> Ledger<T> {
 
     /// Whether it was leaving, and has nothing left to tell anyone.
     pub fn has_left(&self) -> bool {
-        self.leaving && self.sessions.is_empty()
+        self.leaving && !self.owes_farewell && self.sessions.is_empty()
     }
 
     pub fn running(&self) -> usize {
@@ -148,6 +156,8 @@ impl<T: Task> Ledger<T> {
             self.sessions.iter_mut().for_each(Session::leave);
             self.key = WorkerKey(self.random.random());
             self.last_stay = SessionId { worker: self.key.worker(), stay: 0 };
+            self.rebirths += 1;
+            tracing::info!(worker = %self.name(), "has lost a session, and so takes this new name");
         }
     }
 
@@ -160,7 +170,8 @@ impl<T: Task> Ledger<T> {
         }
         let dismissed = assignments.dismissed;
         session.on_assignments(assignments, now);
-        if dismissed {
+        if dismissed && !self.leaving {
+            self.owes_farewell = true;
             self.leave();
         }
     }
@@ -210,6 +221,9 @@ impl<T: Task> Ledger<T> {
 
     /// The exchange that was dispatched last for this session has been answered.
     pub fn answered(&mut self, session: SessionId, renewals: u64, now: Instant) {
+        if session == self.last_stay && self.session(session).is_some_and(|last| last.has_said_leaving()) {
+            self.owes_farewell = false;
+        }
         if let Some(took) = self.session(session).and_then(|session| session.answered(renewals, now)) {
             self.pace.note_round_trip(took);
         }
@@ -237,7 +251,9 @@ impl<T: Task> Ledger<T> {
         if self.session(session).is_some_and(|session| session.is_opening()) {
             self.reopen_at = Some(now + REOPEN);
         }
-        if let Some(lost) = self.session(session).filter(|session| session.is_on_hold()) {
+        if let Some(lost) =
+            self.session(session).filter(|session| session.is_on_hold() && !session.is_spent())
+        {
             let (partition, stopped) = (lost.partition, lost.running());
             if stopped > 0 {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "leases have expired; stopped their tasks");
@@ -264,7 +280,7 @@ impl<T: Task> Ledger<T> {
         self.sessions.iter_mut().for_each(Session::hurry);
     }
 
-    /// Asks for no more tasks, and opens no more sessions.
+    /// Asks for no more tasks.
     pub fn leave(&mut self) {
         self.leaving = true;
         self.sessions.iter_mut().for_each(Session::leave);
@@ -273,6 +289,7 @@ impl<T: Task> Ledger<T> {
     /// Leaves, and gives back the tasks that still run.
     pub fn abandon(&mut self) {
         self.leave();
+        self.owes_farewell = false;
         self.sessions.iter_mut().for_each(Session::fence);
     }
 
@@ -292,10 +309,11 @@ impl<T: Task> Ledger<T> {
         let position =
             self.sessions.iter().position(|session| session.due(linger).is_some_and(|due| due <= now))?;
         let more = self.to_lend(position);
+        let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let session = &mut self.sessions[position];
         let reserve =
             if session.is_current() { self.pace.reserve(self.identity.slots, linger, now) } else { 0 };
-        Some(session.dispatch(more, reserve, now))
+        Some(session.dispatch(more, reserve, session.id != self.last_stay && has_later_stay, now))
     }
 
     /// How many more slots to lend to a session. The current one gets all that are left when each earlier one has as many
@@ -328,20 +346,24 @@ impl<T: Task> Ledger<T> {
         let in_the_way = |session: &Session<T>| {
             session.is_current() || (session.is_opening() && session.id.worker == self.last_stay.worker)
         };
-        !self.leaving && self.reopen_at.is_none() && !self.sessions.iter().any(in_the_way)
+        self.needs_a_stay() && self.reopen_at.is_none() && !self.sessions.iter().any(in_the_way)
+    }
+
+    /// A worker that leaves needs one only to say so, if it has lost its last stay before it could.
+    fn needs_a_stay(&self) -> bool {
+        !self.leaving || (self.owes_farewell && !self.has(self.last_stay))
     }
 
     fn open(&mut self, now: Instant, at: Time) {
         self.last_stay.stay += 1;
         let worker =
             Worker { name: self.name(), node: self.identity.node.clone(), slots: self.identity.slots };
-        self.sessions.push(Session::new(
-            self.last_stay,
-            self.key,
-            self.destination,
-            Opening { worker, at },
-            now,
-        ));
+        let mut session =
+            Session::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now);
+        if self.leaving {
+            session.leave();
+        }
+        self.sessions.push(session);
     }
 
     fn linger(&self) -> Duration {

@@ -47,6 +47,8 @@ pub struct Session<T> {
 
     sent_on: bool,
     leaving: bool,
+    /// Whether the latest exchange has said that it is leaving.
+    said_leaving: bool,
     /// While its tasks are held still: when to give up on them.
     held_until: Option<Instant>,
     fenced: bool,
@@ -116,6 +118,7 @@ impl<T: Task> Session<T> {
             unsent: VecDeque::new(),
             sent_on: false,
             leaving: false,
+            said_leaving: false,
             held_until: None,
             fenced: false,
             sent_at: now,
@@ -137,6 +140,15 @@ impl<T: Task> Session<T> {
 
     pub fn is_fenced(&self) -> bool {
         self.fenced
+    }
+
+    pub fn has_said_leaving(&self) -> bool {
+        self.said_leaving
+    }
+
+    /// Whether it is over but for its last exchanges, so that the partition closes it without any loss.
+    pub fn is_spent(&self) -> bool {
+        self.sent_on && self.running.is_empty()
     }
 
     pub fn running(&self) -> usize {
@@ -330,12 +342,12 @@ impl<T: Task> Session<T> {
     }
 
     /// The next exchange, which lends `more` slots and asks for a `reserve` of that size.
-    pub fn dispatch(&mut self, more: u64, reserve: u32, now: Instant) -> Dispatch {
+    pub fn dispatch(&mut self, more: u64, reserve: u32, goes_on: bool, now: Instant) -> Dispatch {
         let can_wait = !self.urgent && self.news_since.is_none();
         let count = batch_len(self.unsent.iter().map(|piece| piece.size));
         let packed = piece::pack(self.unsent.drain(..count).collect());
         self.lent += more;
-        self.sent_at = now;
+        (self.sent_at, self.said_leaving) = (now, self.leaving);
         self.in_flight = Some(match packed.reports[..] {
             _ if can_wait => InFlight::Heartbeat,
             [Report { lease_id, part, .. }] => InFlight::Report { lease_id, part },
@@ -348,6 +360,7 @@ impl<T: Task> Session<T> {
             lent: self.lent,
             reserve,
             leaving: self.leaving,
+            goes_on,
             resend_from: (self.heard < self.issued).then_some(self.heard),
             renewals: self.renewals,
             reports: packed.reports,
@@ -371,6 +384,7 @@ impl<T: Task> Session<T> {
             lent: self.lent,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: self.renewals,
             reports: Vec::new(),

@@ -428,6 +428,57 @@ fn an_exchange_repeats_the_last_answer_and_an_undone_session_ends_the_incarnatio
     assert_ne!(next.session.worker, old.worker);
 }
 
+#[test]
+fn a_worker_keeps_its_name_if_a_session_that_it_had_moved_on_from_closes_after_a_stall() {
+    let (mut scenario, old) = Scenario::running(0..0);
+    scenario.on_assignments(sent_on(old, 0, 0));
+    let name = scenario.ledger.name();
+    scenario.pass(SELF_FENCE);
+    scenario.ledger.closed(old, scenario.now);
+    assert_eq!(scenario.ledger.name(), name);
+}
+
+#[test]
+fn a_worker_that_is_reborn_says_that_it_goes_on_and_under_a_name_that_leads_back() {
+    let (mut scenario, _) = Scenario::running(0..1);
+    let first_name = scenario.ledger.name();
+    assert_eq!(Worker::split_name(&first_name), (&*first_name, 0));
+    scenario.pass(SELF_FENCE);
+    let [last_words, opening] = [scenario.exchange(), scenario.exchange()];
+    assert!(last_words.leaving && last_words.goes_on);
+    assert_eq!(Worker::split_name(&opening.opening.unwrap().worker.name), (&*first_name, 1));
+}
+
+#[test]
+fn a_worker_that_is_dismissed_as_its_stay_ends_opens_another_to_say_that_it_leaves() {
+    for has_heard_of_the_end in [true, false] {
+        let (mut scenario, old) = Scenario::running(0..0);
+        if has_heard_of_the_end {
+            scenario.on_assignments(Assignments { dismissed: true, ..sent_on(old, 0, SLOTS) });
+        } else {
+            scenario.on_assignments(Assignments { dismissed: true, ..assignments(old, 0..0) });
+            scenario.send().unwrap();
+            scenario.ledger.closed(old, scenario.now);
+        }
+        assert!(!scenario.ledger.has_left());
+        let farewell = scenario.exchange();
+        assert_eq!((farewell.session.stay, farewell.lent, farewell.reserve), (2, 0, 0));
+        assert!(farewell.leaving && !farewell.goes_on);
+        scenario.on_assignments(Assignments { drained: true, ..assignments(farewell.session, 0..0) });
+        assert!(scenario.send().is_none() && scenario.ledger.has_left());
+    }
+}
+
+#[test]
+fn a_worker_that_has_said_that_it_leaves_does_not_take_that_back_when_it_is_fenced() {
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.on_assignments(Assignments { dismissed: true, ..assignments(session, 1..1) });
+    assert!(scenario.exchange().leaving);
+    scenario.pass(SELF_FENCE);
+    let last_words = scenario.exchange();
+    assert!(last_words.leaving && !last_words.goes_on);
+}
+
 fn returned(exchange: &Exchange) -> Vec<LeaseId> {
     let returned = exchange.reports.iter().filter(|report| matches!(report.outcome, Some(Outcome::Returned)));
     returned.map(|report| report.lease_id).collect()

@@ -167,6 +167,7 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
             lent: 0,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports,

@@ -3,6 +3,7 @@
 mod clients;
 mod cookbook;
 mod crowding;
+mod draining;
 mod instants;
 mod limits;
 mod order;

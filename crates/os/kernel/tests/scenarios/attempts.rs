@@ -48,6 +48,7 @@ impl Workshop {
             lent: 1,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports,

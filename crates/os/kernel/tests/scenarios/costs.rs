@@ -189,6 +189,7 @@ fn a_cramped_partition_takes_only_so_many_new_workers() {
             lent: 1,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports: vec![],

@@ -152,6 +152,7 @@ impl Crew {
             lent,
             reserve,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports,

@@ -20,6 +20,7 @@ fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) ->
         lent: 8,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports,

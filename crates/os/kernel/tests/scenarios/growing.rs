@@ -86,6 +86,7 @@ impl World {
             lent: 1,
             reserve: 0,
             leaving,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports,

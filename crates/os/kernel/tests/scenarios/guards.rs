@@ -28,6 +28,7 @@ fn a_worker_that_lends_more_than_it_has_gets_no_session() {
         lent: 2,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports: Vec::new(),

@@ -21,6 +21,7 @@ fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
         lent: 2,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports,

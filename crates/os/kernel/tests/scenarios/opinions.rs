@@ -57,6 +57,7 @@ impl Doubt {
             lent: 1,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports,

@@ -29,6 +29,7 @@ fn exchange(
         lent: 1,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports,

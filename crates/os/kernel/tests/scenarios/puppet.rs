@@ -69,6 +69,7 @@ impl Puppet {
             lent,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: 0,
             reports,

@@ -17,6 +17,7 @@ fn exchange(scenario: &mut Scenario, renewals: u64, reports: Vec<Report>) -> Res
         lent: 1,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals,
         reports,

@@ -49,6 +49,7 @@ fn exchange(reports: Vec<Report>) -> Call {
         lent: 8,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports,

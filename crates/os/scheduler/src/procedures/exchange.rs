@@ -38,7 +38,7 @@ impl Run<Scheduler> for Exchange {
         let renewals = session.renewals;
         notify(cx.txn, id, self.resend_from.unwrap_or(LeaseId::MAX).min(session.next_lease_id));
         if self.leaving {
-            scheduler.note_presence(id, Presence::Left);
+            scheduler.note_presence(id, if self.goes_on { Presence::WentOn } else { Presence::Left });
         }
         for report in self.reports {
             scheduler.on_report(&mut cx, id, report);

@@ -18,6 +18,7 @@ use std::borrow::Cow;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::OrBroken;
+use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::jobs::{JobMisuse, JobRefusal, Progress};
 use tablestack_protocol::{
     JobId, LeaseId, PartitionId, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure,
@@ -220,6 +221,15 @@ impl Scheduler {
 
     pub fn worker_rows_named<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (WorkerId, &'a WorkerRow)> {
         named(&self.worker_row_names, name).filter_map(|id| Some((id, self.worker_rows.get(&id)?)))
+    }
+
+    /// The rows of the worker that has or had this name, under all its names.
+    pub fn incarnations_of<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (WorkerId, &'a WorkerRow)> {
+        let (first_name, _) = Worker::split_name(name);
+        let names = self.worker_row_names.iter_from(&(first_name.into(), WorkerId(0))).map(|(key, ())| key);
+        let alike = names.take_while(move |(other, _)| other.starts_with(first_name));
+        let own = alike.filter(move |(other, _)| Worker::split_name(other).0 == first_name);
+        own.filter_map(|(_, id)| Some((*id, self.worker_rows.get(id)?)))
     }
 
     /// Notes how a stay has ended, unless the worker has begun a later stay here.

@@ -14,7 +14,7 @@ pub struct WorkerRow {
     pub stay: u64,
     /// When that stay began, by the worker's account.
     pub since: Time,
-    /// Whether it is active, has left, or was lost.
+    /// Whether it is active, has left, was lost, or went on elsewhere.
     pub presence: Presence,
     /// When it last opened or closed a session here.
     pub seen_at: Time,
@@ -26,4 +26,6 @@ pub enum Presence {
     Active,
     Left,
     Lost,
+    /// It has ended this stay, but not its work. Its next stay may be under a new name.
+    WentOn,
 }

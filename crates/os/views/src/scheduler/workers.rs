@@ -17,7 +17,8 @@ use tablestack_sql::{GlobalSnapshot, Question, Result, view};
 
 view! {
     /// One row for each worker, until ten minutes after it has gone. One that restarts, or loses its
-    /// leases, goes on under a new name. A filter on `worker` reads only its rows.
+    /// leases, goes on under a new name. In the second case, that is its first name with `-1`, `-2` and so on.
+    /// A filter on `worker` reads only its rows.
     WORKERS = "workers", gathered(gather) |row: Worker| {
         /// Its name.
         worker: Text = &row.worker_row.worker.name,
@@ -104,20 +105,20 @@ impl Worker {
             Presence::Active if !self.overdue && self.fault.is_some() => "set aside",
             Presence::Active if !self.overdue => "active",
             Presence::Active | Presence::Lost => "lost",
-            Presence::Left if self.busy > 0 || self.reserved > 0 => "draining",
-            Presence::Left => "left",
+            Presence::Left | Presence::WentOn if self.busy > 0 || self.reserved > 0 => "draining",
+            Presence::Left | Presence::WentOn => "left",
         }
     }
 }
 
 async fn gather(wanted: &Wanted) -> Result<Vec<Worker>> {
-    named(&wanted.snapshot, wanted.keys.text("worker")).await
+    let which = wanted.keys.text("worker").map_or(WorkerRows::All, |name| WorkerRows::Named(name.into()));
+    find(&wanted.snapshot, which).await
 }
 
-/// The worker of this name, or all workers.
-pub async fn named(snapshot: &GlobalSnapshot, only: Option<&str>) -> Result<Vec<Worker>> {
+pub async fn find(snapshot: &GlobalSnapshot, which: WorkerRows) -> Result<Vec<Worker>> {
     let mut workers: BTreeMap<WorkerId, Worker> = BTreeMap::new();
-    let answers = snapshot.ask_work_partitions(WorkerRows(only.map(Name::new))).await?;
+    let answers = snapshot.ask_work_partitions(which).await?;
     for seen in answers.into_iter().flat_map(|(_, seen)| seen) {
         match workers.entry(seen.id) {
             Entry::Vacant(entry) => _ = entry.insert(seen),
@@ -134,7 +135,11 @@ pub async fn named(snapshot: &GlobalSnapshot, only: Option<&str>) -> Result<Vec<
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct WorkerRows(Option<Name>);
+pub enum WorkerRows {
+    All,
+    Named(Name),
+    IncarnationsOf(Name),
+}
 
 impl Question for WorkerRows {
     const NAME: &str = "WorkerRows";
@@ -153,9 +158,10 @@ impl Question for WorkerRows {
                 overdue: snapshot.scheduler().is_overdue(id, worker_row, snapshot.now()),
             }
         };
-        match &self.0 {
-            Some(name) => snapshot.scheduler().worker_rows_named(name).map(see).collect(),
-            None => snapshot
+        match &self {
+            WorkerRows::Named(name) => snapshot.scheduler().worker_rows_named(name).map(see).collect(),
+            WorkerRows::IncarnationsOf(name) => snapshot.scheduler().incarnations_of(name).map(see).collect(),
+            WorkerRows::All => snapshot
                 .scheduler()
                 .worker_rows
                 .iter()

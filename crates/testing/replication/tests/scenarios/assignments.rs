@@ -20,6 +20,7 @@ pub fn idle_worker() -> Cluster {
         lent: 1,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports: Vec::new(),

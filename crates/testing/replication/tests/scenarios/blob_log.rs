@@ -109,6 +109,7 @@ fn the_bytes_that_a_dead_worker_had_staged_do_not_stay_on_the_blob_log() {
         lent: 1,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports,

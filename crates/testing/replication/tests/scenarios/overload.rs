@@ -23,6 +23,7 @@ fn heartbeat() -> Exchange {
         lent: 0,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports: Vec::new(),

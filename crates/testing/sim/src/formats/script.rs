@@ -116,6 +116,7 @@ fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
         lent: 1,
         reserve: 0,
         leaving: false,
+        goes_on: false,
         resend_from: None,
         renewals: 0,
         reports,

@@ -1,0 +1,36 @@
+//! `CALL drain_worker` reaches a worker whatever it is called by now.
+
+use crate::driving::FOR_EVER;
+use crate::harness::Cluster;
+use rustix::process::Signal;
+use serde_json::json;
+
+#[test]
+fn a_worker_is_drained_by_its_former_name_and_its_namesake_is_not() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let mut session = cluster.session();
+    let worker = cluster.start_worker(&["--name=host", "--slots=2"]);
+    session.await_rows("select count(*) > 0 from workers", "t");
+    let former = session.query("select min(worker) from workers");
+    let _namesake = cluster.start_worker(&["--name=host", "--slots=1"]);
+    let states =
+        |slots: u32| format!("select count(*) from workers where slots = {slots} and state = 'active'");
+
+    worker.pause();
+    session.await_rows(&states(2), "0");
+    worker.signal(Signal::CONT);
+    cluster
+        .with_job("submit", "before", [json!({"id": "t", "slots": 2, "sim": {"sleep_ms": FOR_EVER}})])
+        .ok();
+    cluster.await_state("before", "t", "running");
+    assert_ne!(cluster.explain("before", "t")["worker"], former);
+
+    session.query(&format!("call drain_worker('{former}')"));
+    assert_eq!(session.query(&states(2)), "0");
+    session.await_rows(&states(1), "1");
+    session.query("call cancel_job('before')");
+    session.await_rows("select sum(busy) from workers", "0");
+    session.query(&format!("call drain_worker('{former}')"));
+    cluster.with_job("run", "after", [json!({"id": "t", "sim": {}})]).ok();
+    assert!(!cluster.explain("after", "t")["worker"].as_str().unwrap().starts_with(&former));
+}
