@@ -16,5 +16,3 @@ mapping that passes errors on.
 
 **Cost.** A transaction's files wait in memory, or over 5 MiB in temporary files, and are sent at its end. It holds as many files as [one call
 may](../../docs/limits.md#what-a-call-may-cost).
-
-**Open.** `fsspec.get_mapper(url)` makes fsspec's own mapping without asking the file system, so its `clear` still hides errors.

@@ -11,5 +11,3 @@ A task that has replaced `sys.stdout` no longer silences the next.
 **Test.** `python/tests/test_isolation.py`: `the_log_is_of_the_last_attempt`, `what_a_task_has_buffered`, `silences_no_other`.
 
 **Cost.** One row for each function that runs again.
-
-**Open.** A finalizer that a task leaves can print into the next task's log: `finalizer-prints-into-next-log`.

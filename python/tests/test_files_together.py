@@ -263,7 +263,6 @@ def test_a_mapping_removes_just_what_it_is_told_or_raises(files, name, monkeypat
     assert not mapping
 
 
-@pytest.mark.xfail(strict=True, reason="fsspec makes this mapping itself, and its `clear` catches everything")
 def test_a_mapping_that_is_made_from_a_url_passes_an_outage_on(cluster, name, monkeypatch):
     def fail(*_):
         raise tablestack.Unavailable
@@ -272,3 +271,14 @@ def test_a_mapping_that_is_made_from_a_url_passes_an_outage_on(cluster, name, mo
     monkeypatch.setattr(mapping.fs, "_change_names", fail)
     with pytest.raises(tablestack.Unavailable):
         mapping.clear()
+    with pytest.raises(tablestack.Unavailable):
+        del mapping["key"]
+
+
+def test_a_mapping_stays_ours_when_it_is_pickled_and_those_of_others_stay_theirs(cluster, name):
+    mapping = pickle.loads(pickle.dumps(fsspec.get_mapper(f"tablestack:///{name}")))
+    mapping.update({"a1": b"plain", "a[1]": b"odd"})
+    assert mapping.pop("a[1]") == b"odd" and dict(mapping) == {"a1": b"plain"}
+    mapping.clear()
+    assert not mapping
+    assert type(fsspec.get_mapper(f"memory://{name}")) is fsspec.FSMap

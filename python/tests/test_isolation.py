@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import gc
 import gzip
 import io
 import multiprocessing
@@ -12,6 +13,7 @@ import sys
 import threading
 import time
 import types
+import weakref
 
 import cloudpickle
 import pytest
@@ -215,7 +217,7 @@ def test_a_function_that_becomes_a_program_fails_once(lone, tmp_path):
 
 def test_no_function_reads_a_key_after_a_credential_was_issued(lone, executor, tmp_path):
     def readable_keys(folder, pattern):
-        return [path.name for path in folder.glob(pattern) if "PRIVATE KEY" in path.read_text()]
+        return [it.name for it in folder.glob(pattern) if it.exists() and "PRIVATE KEY" in it.read_text()]
 
     def lie_in_wait(folder):
         (tmp_path / "began").touch()
@@ -233,21 +235,21 @@ def test_no_function_reads_a_key_after_a_credential_was_issued(lone, executor, t
     assert {"maria", "worker"} <= set(subprocess.check_output([*credentials, "list"], text=True).split())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only files that exist when it starts are covered"
-)
 def test_a_running_function_cannot_read_a_credential_that_is_issued_beside_it(lone, executor, tmp_path):
     def lie_in_wait(folder):
         (tmp_path / "began").touch()
         until((tmp_path / "issued").exists)
-        return "PRIVATE KEY" in (folder / "late.toml").read_text()
+        return [it for it in folder.rglob("late.toml") if it.exists() and "PRIVATE KEY" in it.read_text()]
 
+    if subprocess.run(["unshare", "--user", "--mount", "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
     running = executor.submit(lie_in_wait, lone.folder)
     until((tmp_path / "began").exists)
     issue = [lone.program, "--cluster", lone.access_file, "credentials", "issue", "admin", "late"]
     subprocess.run(issue, check=True, capture_output=True)
     (tmp_path / "issued").touch()
     assert not running.result()
+    assert "PRIVATE KEY" in (lone.folder / "late.toml").read_text()
 
 
 def test_a_submitter_cannot_make_up_the_results_of_an_admins_open_job(lone, executor):
@@ -269,3 +271,43 @@ def test_a_task_that_redirects_its_output_silences_no_other(executor):
     later = executor.submit(lambda: [print("heard", file=stream) for stream in (sys.stdout, sys.stderr)])
     later.result()
     assert executor.log(later) == (0, b"heard\n", b"heard\n")
+
+
+def test_a_finalizer_prints_into_the_log_of_the_task_that_left_it_and_into_no_other(executor):
+    class Noisy:
+        def __init__(self, words):
+            self.words, self.cycle = words, self
+
+        def __del__(self):
+            print(self.words)
+
+    def leave():
+        gc.collect()
+        Noisy("left")
+        sys.kept = Noisy("kept")
+
+    def drop():
+        vars(sys).pop("kept", None)
+
+    def collect():
+        gc.collect()
+        print("own")
+
+    for _ in range(3):
+        futures = [executor.submit(leave)]
+        for function in (drop, collect):
+            futures.append(executor.options(after=futures[-1:]).submit(function))
+        futures[-1].result()
+        assert [executor.log(future).stdout for future in futures[::2]] == [b"left\n", b"own\n"]
+
+
+def test_what_one_task_keeps_and_another_drops_is_freed_in_the_end(executor):
+    def is_freed():
+        if not hasattr(sys, "watched"):
+            sys.kept = type("Cycle", (), {})
+            sys.watched = weakref.ref(sys.kept)
+            return False
+        sys.kept = None
+        return sys.watched() is None
+
+    until(lambda: executor.submit(is_freed).result())

@@ -378,3 +378,22 @@ class _Mapping(FSMap):  # type: ignore[misc]
                 self.fs.ls("/", detail=False) if self.root == "/" else [self.root], recursive=True
             )
         self.fs.makedirs(self.root, exist_ok=True)
+
+
+def _make_plain_mappings_ours() -> None:
+    """`fsspec.get_mapper`, Zarr and unpickling make a plain `FSMap`, and never ask the file system.
+
+    Its `clear` swallows every exception, so nothing that the file system does could make it fail.
+    """
+    plain_init = FSMap.__init__
+
+    @functools.wraps(plain_init)
+    def init(self: Any, *args: Any, **kwargs: Any) -> None:
+        plain_init(self, *args, **kwargs)
+        if type(self) is FSMap and isinstance(self.fs, FileSystem):
+            self.__class__ = _Mapping
+
+    FSMap.__init__ = init
+
+
+_make_plain_mappings_ours()

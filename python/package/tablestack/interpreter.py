@@ -9,12 +9,14 @@ from __future__ import annotations
 import _thread
 import contextlib
 import functools
+import gc
 import io
 import os
 import pickle
 import signal
 import sys
 import threading
+import time
 import traceback
 from typing import Any
 
@@ -24,6 +26,10 @@ from . import _native, pickling, task
 _FUNCTIONS = 32
 _SUMMARY_CHARACTERS = 1000
 _TRACEBACK_CHARACTERS = 6000
+# How much longer tasks run than it takes to look through all objects for garbage, at the least.
+_WORK_PER_SWEEP = 20
+# A finalizer may leave new garbage.
+_COLLECTIONS = 8
 
 
 class _Stream(io.RawIOBase):
@@ -54,6 +60,32 @@ class _Stream(io.RawIOBase):
     def take(self) -> tuple[int, bytes]:
         taken, self._kept, self.size = (self.size, bytes(self._kept)), bytearray(), 0
         return taken
+
+
+class _Garbage:
+    """Keeps the finalizers of what one task has left from running in another, and in its name.
+
+    To look through all objects takes far longer than a short task. So what outlives such a task is frozen,
+    which hides it from the collector, and is swept only now and then, between two tasks.
+    """
+
+    def __init__(self) -> None:
+        self._swept_at = self._sweep_takes = 0.0
+
+    def collect(self) -> None:
+        for _ in range(_COLLECTIONS):
+            if not gc.collect():
+                break
+
+    def put_away(self, task_took: float) -> None:
+        began = time.monotonic()
+        if began - self._swept_at >= _WORK_PER_SWEEP * self._sweep_takes:
+            gc.unfreeze()
+            self.collect()
+            self._swept_at = time.monotonic()
+            self._sweep_takes = self._swept_at - began
+        if task_took < _WORK_PER_SWEEP * self._sweep_takes:
+            gc.freeze()
 
 
 def _account_of(error: BaseException) -> tuple[str, bytes]:
@@ -102,8 +134,9 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         task.require_no_forked_use()
         return value
 
-    process, texts = os.getpid(), (sys.stdout, sys.stderr)
+    process, texts, garbage = os.getpid(), (sys.stdout, sys.stderr), _Garbage()
     while (next_task := worker.next()) is not None:
+        began = time.monotonic()
         try:
             error, value = None, run(*next_task)
         except BaseException as raised:
@@ -111,13 +144,18 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         if os.getpid() != process:
             # The function has forked, and only its parent may speak for it.
             os._exit(1 if error else 0)
+        garbage.collect()
         if (sys.stdout, sys.stderr) != texts:
             texts = _take_back_streams(stdout, stderr)
         with task.lock:
-            task.running = None
+            task.end()
             if stdout.size or stderr.size:
                 worker.log(stdout.take(), stderr.take())
-            worker.end(error, value, _is_still_active())
+        garbage.put_away(time.monotonic() - began)
+        if stdout.size or stderr.size:
+            # Nobody can tell whose objects have printed this.
+            stdout.take(), stderr.take()
+        worker.end(error, value, _is_still_active())
 
 
 def main() -> None:

@@ -48,6 +48,11 @@ def begin(task: _Running) -> None:
     running, _number = task, _number + 1
 
 
+def end() -> None:
+    global running, _made
+    running = _made = None
+
+
 def require_no_forked_use() -> None:
     """A child's exception often goes unnoticed, and the task would then be done without that child's effects."""
     if _refused[0] == _number:
