@@ -22,6 +22,12 @@ def is_alive(pid):
         return False
 
 
+def has_stopped(pid):
+    threads = Path(f"/proc/{pid}/task").glob("*/stat")
+    with contextlib.suppress(OSError):
+        return all(stat.read_text().rpartition(")")[2].split()[0] == "T" for stat in threads)
+
+
 def kill(cluster, name):
     (pid,) = [node["pid"] for node in cluster.nodes() if node["name"] == name]
     os.kill(pid, signal.SIGKILL)

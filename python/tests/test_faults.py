@@ -2,12 +2,15 @@
 
 import collections
 import concurrent.futures
+import contextlib
+import operator
 import os
 import signal
 import subprocess
 import time
 
-from helpers import is_alive, kill, scalar, until
+import pytest
+from helpers import has_stopped, is_alive, kill, scalar, until
 
 import tablestack
 from tablestack import current_task
@@ -123,3 +126,30 @@ def test_a_paused_worker_loses_its_interpreters_and_fails_no_task(tmp_path):
         until(lambda: not is_alive(note.name) and not is_alive(idle))
         os.kill(worker, signal.SIGCONT)
         assert list(executor.map(abs, range(100))) == list(range(100)) and future.result() == "second"
+
+
+def test_an_executor_goes_on_after_an_outage_longer_than_its_timeout_and_leaves_no_gap():
+    def patiently(step):
+        while True:
+            with contextlib.suppress(tablestack.Unavailable):
+                return step()
+
+    with tablestack.LocalCluster(stores=1, interpreters=1) as cluster:
+        owner = cluster.executor("outage")
+        client = patiently(lambda: tablestack.Client(cluster.access_file, timeout=2))
+        job = patiently(lambda: client.attach("outage"))
+        (store,) = [node["pid"] for node in cluster.nodes() if node["role"] == "store"]
+        os.kill(store, signal.SIGSTOP)
+        try:
+            until(lambda: has_stopped(store))
+            during = job.options(id="during").submit(abs, -1)
+            with pytest.raises(tablestack.OutcomeUnknown):
+                job.flush()
+            assert isinstance(during.exception(), tablestack.Unavailable)
+        finally:
+            os.kill(store, signal.SIGCONT)
+        job.options(id="after").submit(operator.add, during, 2)
+        patiently(job.flush)
+        assert patiently(lambda: job.future("after").result()) == 3
+        patiently(client.close)
+        assert owner.wait().done == 2

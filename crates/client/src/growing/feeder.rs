@@ -3,6 +3,9 @@
 //! One call is in flight at a time, and takes all that has queued up behind the last. So a lone task leaves
 //! at once, a flood goes in large batches, and the tasks that are saved are always the first so many: a
 //! program that dies leaves no task waiting for another that it never got to send.
+//!
+//! So a batch is never given up because of an outage. Whoever waits for it is told, and it is sent again. That is safe,
+//! since a second task or constant of the same id is taken for a repeat.
 
 use super::WINDOW;
 use crate::content::{Blob, Uploads};
@@ -12,20 +15,24 @@ use bytes::Bytes;
 use futures::future::Shared;
 use futures::{FutureExt, stream};
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{Additions, ConstantId, Grow, NamedTask, ValueName, home};
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::{JobId, PartitionId};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::time::sleep;
 
 /// How many bytes may be queued. A caller that adds more waits for room.
 const QUEUE_BYTES: usize = 4 * CALL_BYTES;
 /// Each task in an `after` counts as this much more, so that a call of short ids is not too heavy.
 const MENTION_BYTES: usize = 8;
+/// The pause before a batch is sent again, since some calls fail at once.
+const SEND_AGAIN: Duration = Duration::from_millis(200);
 
-/// After one failure it adds nothing more, and gives that error to every caller.
+/// After one refusal it adds nothing more, and gives that error to every caller.
 pub struct Feeder {
     client: Client,
     job: JobId,
@@ -34,6 +41,8 @@ pub struct Feeder {
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
     failure: Shared<Owned<Arc<Error>>>,
+    /// Why the batch in flight has had to be sent again, if it has.
+    outage: watch::Receiver<Option<Arc<Error>>>,
 }
 
 enum Queued {
@@ -55,9 +64,18 @@ impl Queued {
 impl Feeder {
     pub fn new(client: &Client, job: &Job) -> Feeder {
         let ((queue, queued), room) = (mpsc::unbounded_channel(), Arc::new(Semaphore::new(QUEUE_BYTES)));
-        let sending = send_queued(client.clone(), job.id, job.partitions.clone(), queued, room.clone());
+        let (tell, outage) = watch::channel(None);
+        let sending = send_queued(client.clone(), job.id, job.partitions.clone(), queued, room.clone(), tell);
         let failure = Owned::spawn(sending.map(Arc::new)).shared();
-        Feeder { client: client.clone(), job: job.id, homes: job.partitions.clone(), queue, room, failure }
+        Feeder {
+            client: client.clone(),
+            job: job.id,
+            homes: job.partitions.clone(),
+            queue,
+            room,
+            failure,
+            outage,
+        }
     }
 
     /// Queues a task, which should have been [checked](NamedTask::check).
@@ -85,33 +103,47 @@ impl Feeder {
     pub async fn flush(&self) -> Result<(), Arc<Error>> {
         let (confirm, confirmed) = oneshot::channel();
         self.enqueue(Queued::Flush(confirm)).await?;
-        match confirmed.await {
+        match self.unless_stalled(confirmed).await? {
             Ok(()) => Ok(()),
             Err(_) => Err(self.failure().await),
         }
     }
 
-    /// Waits until the feeder fails, and returns the error.
+    /// Waits until the feeder fails for good, and returns the error.
     pub async fn failure(&self) -> Arc<Error> {
         self.failure.clone().await
     }
 
     async fn enqueue(&self, item: Queued) -> Result<(), Arc<Error>> {
-        let room = self.room.acquire_many(item.bytes() as u32).await;
+        let room = self.unless_stalled(self.room.acquire_many(item.bytes() as u32)).await?;
         match room.map(|room| room.forget()).is_ok() && self.queue.send(item).is_ok() {
             true => Ok(()),
             false => Err(self.failure().await),
         }
     }
+
+    /// Gives up only after the client's whole timeout, since the outage may have ended just now.
+    async fn unless_stalled<T>(&self, waiting: impl Future<Output = T>) -> Result<T, Arc<Error>> {
+        let stalled = async {
+            sleep(self.client.timeout()).await;
+            self.outage.clone().wait_for(Option::is_some).await.ok()?.clone()
+        };
+        tokio::select! {
+            biased;
+            done = waiting => Ok(done),
+            Some(error) = stalled => Err(error),
+        }
+    }
 }
 
-/// Sends what is queued, one call at a time. It returns only when a call fails.
+/// Sends what is queued, one call at a time. It returns only when a call is refused.
 async fn send_queued(
     client: Client,
     job: JobId,
     homes: Vec<PartitionId>,
     mut queued: mpsc::UnboundedReceiver<Queued>,
     room: Arc<Semaphore>,
+    outage: watch::Sender<Option<Arc<Error>>>,
 ) -> Error {
     loop {
         let (mut additions, mut blob) = (Additions::default(), Blob::default());
@@ -132,11 +164,20 @@ async fn send_queued(
         }
         if !additions.tasks.is_empty() || !additions.constants.is_empty() {
             let partition = home(&homes, additions.tasks.first().map_or("", |task| &task.id));
-            if let Err(error) = client.call_with(partition, Grow { job, additions }, blob.into_bytes()).await
-            {
-                room.close();
-                return error;
+            let (grow, blob) = (Grow { job, additions }, blob.into_bytes());
+            while let Err(error) = client.call_with(partition, grow.clone(), blob.clone()).await {
+                if !error.is_unavailable() {
+                    room.close();
+                    return error;
+                }
+                let cause = match error {
+                    Error::Unavailable { cause, .. } | Error::OutcomeUnknown { cause, .. } => cause,
+                    error => error.to_string(),
+                };
+                outage.send_replace(Some(Arc::new(Error::OutcomeUnknown { partition, cause })));
+                sleep(SEND_AGAIN).await;
             }
+            outage.send_replace(None);
         }
         room.add_permits(bytes);
         flushes.into_iter().for_each(|confirm| _ = confirm.send(()));
