@@ -11,6 +11,3 @@ each function the worker looks whether a secret is new or replaced, and then tak
 **Test.** `python/tests/test_isolation.py`: `no_function_reads_a_key_after_a_credential_was_issued`.
 
 **Cost.** A few `stat` calls for each function. The authority's folder has one more file; the list in an older `authority.toml` is still read.
-
-**Open.** A program or function that is running at that moment can read the *new* credential, if that is written beside its worker's file and there is
-no `--run-as`. Only a cover over the whole folder would prevent it, and that folder may be the user's home.

@@ -6,6 +6,7 @@ use crate::Exit;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
 use tablestack_net::{Access, Authority, Credential, Role, private};
@@ -13,6 +14,9 @@ use tablestack_net::{Access, Authority, Credential, Role, private};
 pub const AUTHORITY_FILE: &str = "authority.toml";
 /// The list has a file of its own, since to replace the authority's file would uncover it for programs that are running.
 pub const ISSUED_FILE: &str = "authority.issued";
+/// A program that runs can read a file that is put beside its worker's. So such a worker makes this folder and hides it from
+/// the start, and new credentials go there.
+const HIDDEN_FOLDER: &str = "issued-credentials";
 
 #[derive(Serialize, Deserialize)]
 pub struct Issuer {
@@ -58,6 +62,17 @@ impl Issuer {
         Ok(access)
     }
 
+    /// Has `write` make a credential's file, or the file that it links to.
+    pub fn save(&self, file: &str, write: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let (path, hidden) = (self.folder.join(file), Path::new(HIDDEN_FOLDER).join(file));
+        let saved = match self.folder.join(HIDDEN_FOLDER).is_dir() {
+            true => write(&self.folder.join(&hidden))
+                .and_then(|()| Ok(symlink(hidden, path).and_then(|()| private::sync_folder(&self.folder))?)),
+            false => write(&path),
+        };
+        saved.with_context(|| format!("cannot write {file}"))
+    }
+
     /// It comes before the file is written, so that no credential exists that is not listed.
     pub fn record(&mut self, file: &str, access: &Access) -> anyhow::Result<()> {
         self.issued.insert(file.trim_end_matches(".toml").into(), access.credential()?.to_string());
@@ -71,6 +86,15 @@ impl Issuer {
         let written = private::write(&self.folder.join(file), toml::to_string(value)?.as_bytes());
         written.with_context(|| format!("cannot write {file}"))
     }
+}
+
+/// Where credentials will be issued, if that is in this access file's folder.
+pub fn folder_to_hide(access_file: &Path) -> Option<PathBuf> {
+    let hidden = access_file.with_file_name(HIDDEN_FOLDER);
+    // A worker may have no right to write there.
+    let is_ready =
+        access_file.with_file_name(AUTHORITY_FILE).exists() && private::create_folder(&hidden).is_ok();
+    is_ready.then_some(hidden)
 }
 
 fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {

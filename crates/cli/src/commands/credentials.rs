@@ -88,10 +88,13 @@ fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Resu
         let mut store = StoreFile::load(&folder.join(STORE_FILE)).or_exit(Exit::Usage)?;
         store.access = issuer.authority.issue(role, store.access.stores)?;
         issuer.record(&file, &store.access)?;
-        store.save(&path)?;
+        issuer.save(&file, |path| store.save(path))?;
         store.access
     } else {
-        issuer.issue(role, &file, global.access()?.stores)?
+        let access = issuer.authority.issue(role, global.access()?.stores)?;
+        issuer.record(&file, &access)?;
+        issuer.save(&file, |path| Ok(access.save(path)?))?;
+        access
     };
     match global.json {
         true => output::json(&json!({ "name": name, "id": access.credential()?.to_string(), "file": path })),

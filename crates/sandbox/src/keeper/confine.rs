@@ -65,7 +65,10 @@ fn become_user(name: &str) -> io::Result<()> {
 pub fn hide(settings: &Settings) -> io::Result<Covers> {
     let mounts = File::open("/proc/self/mountinfo")?;
     enter_namespaces()?;
-    let covered = secrets(settings).into_iter().map(|secret| cover(&secret).map(|cover| (secret, cover)));
+    // Folders come first, since a link into one leads elsewhere once that is covered.
+    let (folders, files): (Vec<_>, Vec<_>) =
+        secrets(settings).into_iter().partition(|secret| secret.is_dir());
+    let covered = folders.into_iter().chain(files).map(|secret| cover(&secret).map(|cover| (secret, cover)));
     let identities = covered.collect::<io::Result<_>>()?;
     // Mounts that a namespace inherits are locked, even against its root.
     enter_namespaces()?;

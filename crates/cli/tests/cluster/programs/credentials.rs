@@ -5,10 +5,11 @@
 
 use super::{error, log, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, Outcome, report_untested};
+use crate::harness::{Cluster, Outcome, eventually, report_untested};
 use serde_json::json;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -55,6 +56,29 @@ fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
     assert_nothing_is_stolen(&cluster, "renewed");
     fs::copy(cluster.path("access.toml"), cluster.path("another.toml")).unwrap();
     assert_nothing_is_stolen(&cluster, "another");
+}
+
+#[test]
+fn a_credential_that_is_issued_while_a_program_runs_is_hidden_from_it() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1"]);
+    let env = json!({"ACCESS": cluster.path("access.toml"), "NOTE": cluster.path("note")});
+    let wait = r#"touch "$NOTE"; until [ -e "$NOTE.go" ]; do sleep 0.05; done"#;
+    let text = format!(r#"{wait}; grep -l 'PRIVATE[ ]KEY' "$(dirname "$ACCESS")"/*.toml; {THIEF}"#);
+    cluster.with_job("submit", "early", [script("thief", &text, json!({"env": env}))]).ok();
+    eventually("the program runs", || Path::new(&cluster.path("note")).exists());
+    for (role, name) in [("admin", "anna"), ("store", "second"), ("worker", "zoe")] {
+        cluster.run(&["credentials", "issue", role, name]).ok();
+    }
+    fs::write(cluster.path("note.go"), "").unwrap();
+    cluster.run(&["job", "wait", "early", "--cluster", &cluster.path("anna.toml")]).ok();
+    assert_eq!(log(&cluster, "early", "thief")["stdout"], "end\n");
+
+    cluster.terminate("worker-1");
+    let _worker = cluster.start_worker(&["--cluster", &cluster.path("zoe.toml")]);
+    assert_nothing_is_stolen(&cluster, "late");
 }
 
 #[test]
