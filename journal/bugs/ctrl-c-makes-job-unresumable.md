@@ -8,4 +8,4 @@
 
 **Test.** `cli`: `the_death_of_the_producer_is_not_taken_for_the_end_of_the_file`. Without the fix it failed in the eighth of its 20 rounds.
 
-**Cost.** None. A producer that dies alone, at the end of a line, still passes for the end of its file: a pipe cannot tell the two apart.
+**Cost.** None. A producer that dies alone is [another matter](dead-producer-passes-for-whole.md).

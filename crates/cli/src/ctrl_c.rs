@@ -7,8 +7,9 @@ use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
+use std::io;
 use std::os::fd::AsFd;
-use std::{io, thread};
+use tablestack_jobfile::threads;
 use tokio::sync::oneshot;
 
 /// Keeps Ctrl-C from ending the process. Call it before any other thread is started.
@@ -20,7 +21,7 @@ pub fn hold() -> io::Result<()> {
 pub async fn pressed() -> io::Result<()> {
     // A thread of the runtime would hold up its end.
     let (tell, told) = oneshot::channel();
-    thread::Builder::new().spawn(|| tell.send(is_pending(PollTimeout::NONE)))?;
+    threads::detach(|| _ = tell.send(is_pending(PollTimeout::NONE)));
     Ok(told.await.map_err(io::Error::other)?.map(drop)?)
 }
 

@@ -13,6 +13,8 @@ use std::sync::OnceLock;
 use tablestack_protocol::Time;
 
 const READER_HAS_LEFT: i32 = 141;
+/// A pipe takes up to so many bytes whole, or not at all.
+const PIPE_BUF: usize = 4096;
 
 /// Standard output, for streams of data. Wrap it in a `BufWriter` if the writes are small.
 /// A terminal gets no control character but newlines and tabs, and all else gets the bytes as they are.
@@ -43,6 +45,42 @@ fn is_terminal() -> io::Result<bool> {
         local_file::refuse_if_only(OFlags::RDONLY, io::stdout())?;
     }
     Ok(*KNOWN.get_or_init(|| io::stdout().is_terminal()))
+}
+
+/// Standard output, for a job file. A pipe's reader cannot tell its writer's death from the file's end, so what is
+/// written before the last `flush` always ends within a line. That makes a job invalid.
+#[derive(Default)]
+pub struct JobFile {
+    unwritten: Vec<u8>,
+}
+
+impl Write for JobFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.unwritten.extend_from_slice(bytes);
+        let mut written = 0;
+        while let Some(most) = self.unwritten.get(written..written + PIPE_BUF) {
+            let last = most.iter().rposition(|byte| !b"}\n".contains(byte)).unwrap_or(PIPE_BUF - 1);
+            written += write_unbuffered(&most[..=last])?;
+        }
+        self.unwritten.drain(..written);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while !self.unwritten.is_empty() {
+            let written = write_unbuffered(&self.unwritten)?;
+            self.unwritten.drain(..written);
+        }
+        Ok(())
+    }
+}
+
+/// `io::stdout` would cut the bytes at the end of a line.
+fn write_unbuffered(bytes: &[u8]) -> io::Result<usize> {
+    if is_terminal()? {
+        return Stdout.write(bytes);
+    }
+    insist(|| Ok(nix::unistd::write(io::stdout(), bytes)?))
 }
 
 /// Whoever shares the output, as ssh and Node.js do, may have told it not to block. This waits all the same.

@@ -22,6 +22,7 @@ mod names;
 mod placement;
 pub mod plan;
 mod source;
+pub mod threads;
 
 pub use exec::parse_exec;
 pub use flaw::{Error, Flaw, Problem};

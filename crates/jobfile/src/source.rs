@@ -5,8 +5,8 @@
 
 use crate::plan::PLAN_VERSION;
 use std::io::{self, BufRead};
+use std::iter;
 use std::sync::mpsc;
-use std::{iter, thread};
 use tablestack_protocol::jobs::BlockHash;
 use tablestack_protocol::limits::{MAX_LINE_BYTES, MAX_STRING_BYTES};
 
@@ -130,7 +130,7 @@ pub(crate) fn in_parallel<T: Send + 'static>(
     work: fn(&Text) -> T,
 ) -> impl Iterator<Item = io::Result<T>> {
     let (queue, turns) = mpsc::sync_channel(BLOCKS_AHEAD);
-    thread::spawn(move || {
+    crate::threads::detach(move || {
         for text in texts(input, block_lines) {
             let (outcome, turn) = mpsc::sync_channel(1);
             rayon::spawn(move || drop(outcome.send(text.map(|text| work(&text)))));

@@ -12,8 +12,8 @@ use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
-use std::thread;
 use std::time::Duration;
+use tablestack_jobfile::threads;
 
 /// Run a command, or an array of them, as a job
 ///
@@ -68,14 +68,14 @@ type Items = Box<dyn Iterator<Item = (u64, Option<String>)> + Send>;
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let items = args.items()?;
     if args.print {
-        return Ok(args.write(items, output::Stdout)?);
+        return Ok(args.write(items, output::JobFile::default())?);
     }
     let submission =
         submit::Args { job: args.command[0].clone().into(), name: args.name.clone(), rate: None };
     let proceed = if args.no_wait { submit::submit } else { run::submit_and_wait };
     let (reader, writer) = io::pipe()?;
     // Writing fails only if the submission has stopped reading, and that says why.
-    thread::spawn(move || args.write(items, writer));
+    threads::detach(move || _ = args.write(items, writer));
     proceed(&submission, BufReader::new(OwnedFd::from(reader).into()), global)
 }
 

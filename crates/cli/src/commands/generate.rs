@@ -50,5 +50,5 @@ pub fn shape() -> impl TypedValueParser<Value = Shape> {
 }
 
 pub fn run(args: Args, _: &Global) -> anyhow::Result<()> {
-    Ok(args.measures.recipe(args.shape).write(&mut output::Stdout)?)
+    Ok(args.measures.recipe(args.shape).write(&mut output::JobFile::default())?)
 }

@@ -33,9 +33,9 @@ use pinning::Pinner;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::pin::pin;
-use std::thread;
 use tablestack_jobfile::Flaw;
 use tablestack_jobfile::plan::{self, Parsed, Placed, Planner};
+use tablestack_jobfile::threads;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, Spared, StopJob};
 use tokio::sync::{mpsc, watch};
@@ -107,7 +107,7 @@ fn to_the_end(blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator
 /// Placing never waits for long, and would keep a thread of the runtime from its sockets.
 fn on_its_own_thread(placing: Placing) -> Placing {
     let (work, outcome) = placing.remote_handle();
-    thread::spawn(|| executor::block_on(work));
+    threads::detach(|| executor::block_on(work));
     outcome.boxed()
 }
 
@@ -136,10 +136,10 @@ impl<'a> Submission<'a> {
     pub async fn send_checked(self, file: BufReader<File>, check: fn() -> io::Result<()>) -> Result<Job> {
         let file_bytes = file.get_ref().metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
         let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(BLOCKS_BETWEEN));
-        thread::spawn(move || {
+        threads::detach(move || {
             let file = file.chain(BufReader::new(CheckedEnd(check)));
-            to_the_end(plan::parse_in_parallel(file, block_lines))
-                .try_for_each(|next| parsed.blocking_send(next).ok())
+            let _ = to_the_end(plan::parse_in_parallel(file, block_lines))
+                .try_for_each(|next| parsed.blocking_send(next).ok());
         });
         self.follow(stream::poll_fn(|context| blocks.poll_recv(context)), file_bytes, on_its_own_thread).await
     }

@@ -1,0 +1,19 @@
+# Half a job file passed for whole when its producer died
+
+**How it showed.** `dead-producer-passes-for-whole`: in `producer | tablestack run -`, a producer that is killed at the end of a line leaves a job that is `done`, with only the tasks so far.
+`tablestack generate` and `exec --print` always died there, since standard output is buffered by lines.
+
+**Cause.** A pipe ends in the same way whether its writer has finished or died.
+
+**Fix.** Our own producers write pieces that a pipe takes whole, and end each but the last within a line. So their death leaves a bad line, and the job is invalid. The manual shows how any producer can be made to do that.
+
+**Test.** `cli`: `what_our_own_producers_leave_when_they_are_killed_is_no_job`.
+
+**Cost.** Those two write 4 KiB at a time.
+
+**Open.** For another producer, or one that dies before its first byte, no fix is possible. The first lines of a valid job are often a valid job, which the format obliges us to run, and it has no last line that could be demanded.
+The reader gets the same bytes and the same end in both cases. Nor can it ask how the producer ended: that is the shell's child, or behind `cat` or `ssh`, and may have been reaped before the reader starts.
+
+**Tried.** A prototype looked in `/proc` for the process whose standard output is the pipe, and asked how it had ended. Of 30 producers that were killed at once, it saw none.
+Of 30 that were killed after half a second, `/proc` told of 2, since the shell reaps them first. A pidfd's `PIDFD_GET_INFO` told of all 30, but it needs Linux 6.15 and `unsafe`, which the workspace denies.
+Nor would it help with a producer that fails by an exit code: a sound `for …; do test … && echo …; done` can end with 1 too.
