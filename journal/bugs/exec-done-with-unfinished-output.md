@@ -11,4 +11,4 @@
 
 **Cost.** A look through `/proc`, only when a program leaves a process. A program that leaves a daemon whose log is an output now fails.
 
-**Open.** A process that does not have the output open at that moment, such as a loop of `echo >> out`, cannot be told from an idle daemon.
+A child that opens the output anew for each line needed [another fix](exec-done-while-a-child-appends.md).

@@ -8,6 +8,6 @@
 
 **Test.** `cli`: `a_tree_that_has_stopped_its_keeper_ends_all_the_same`, and `…_ends_though_its_worker_is_paused_or_killed`.
 
-**Cost.** A keeper wakes ten times a second while its program runs. A program that stops its keeper in a loop still outlives its lease if the worker is paused or dead as well.
+**Cost.** A keeper wakes ten times a second while its program runs.
 
-**Open.** `program-holds-its-keeper-stopped` shows that loop.
+A program that stops its keeper in a loop needed [another fix](program-holds-its-keeper-stopped.md).

@@ -11,7 +11,7 @@
 //! - `talk` is what the two say to each other.
 //! - `timer` tells the keeper when the lease may have ended.
 //! - `keeper` is the keeper's side.
-//! - `reaper` does the duties of a keeper that is killed or stopped.
+//! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
 //! - `secrets` finds the files that programs must not read.
 
@@ -23,9 +23,11 @@ mod remains;
 mod secrets;
 mod talk;
 mod timer;
+mod warden;
 
 pub use keeper::keep;
 pub use pool::{Keepers, SettingsError};
+pub use warden::ward;
 
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;

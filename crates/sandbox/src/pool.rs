@@ -6,6 +6,7 @@ use crate::reaper::Process;
 use crate::secrets::Survey;
 use crate::talk::{self, Request};
 use crate::timer::{self, Timer};
+use crate::warden::Warden;
 use crate::{Confinement, Settings};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -72,12 +73,14 @@ struct Pool {
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     expects_signals: AtomicBool,
     sweeper: Once,
+    warden: Warden,
     /// Whether this system allows secrets to be hidden, as the first keeper found.
     can_hide: OnceLock<bool>,
 }
 
 impl Keepers {
-    /// When this executable is started with `arguments`, it must call [`keep`](crate::keep).
+    /// When this executable is started with `arguments`, it must call [`keep`](crate::keep); and with `--warden`
+    /// after those, [`ward`](crate::ward).
     pub fn new(arguments: &[&str], mut settings: Settings) -> Result<Keepers, SettingsError> {
         for path in settings.hidden.iter_mut().chain([&mut settings.scratch, &mut settings.access_file]) {
             *path = path::absolute(&path)?;
@@ -100,6 +103,7 @@ impl Keepers {
             idle: Mutex::default(),
             expects_signals: AtomicBool::new(false),
             sweeper: Once::new(),
+            warden: Warden::new()?,
             can_hide: OnceLock::new(),
         })))
     }
@@ -198,14 +202,22 @@ impl Pool {
         let (ours, theirs) = socket_pair()?;
         let (answers, requests) = ours.into_split();
         let (timer, life) = Timer::new()?;
+        self.warden.rouse(|| self.command("task-warden", &["--warden"]))?;
+        let child =
+            self.command("task-keeper", &[]).stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
+        let (mut process, timer) =
+            (Process::new(child, life, self.settings.scratch.join(name)), Arc::new(timer));
+        process.put_under(&self.warden, timer.clone())?;
+        let (answers, thread) = (BufReader::new(answers), thread::current().id());
+        Ok(Keeper { requests, answers, timer, owes_answer: false, thread, process })
+    }
+
+    fn command(&self, name: &str, more_arguments: &[&str]) -> process::Command {
         // This is the worker's own version, even after an upgrade.
         let mut command = process::Command::new("/proc/self/exe");
-        command.arg0("task-keeper").args(&self.arguments).current_dir("/");
+        command.arg0(name).args(&self.arguments).args(more_arguments).current_dir("/");
         command.env_clear().envs(self.environment.iter().cloned()).env(SMALL_PAGES, "0");
-        let child = command.stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
-        let process = Process::new(child, life, self.settings.scratch.join(name));
-        let (answers, thread) = (BufReader::new(answers), thread::current().id());
-        Ok(Keeper { requests, answers, timer: Arc::new(timer), owes_answer: false, thread, process })
+        command
     }
 
     async fn was_told_to_stop(&self) -> bool {

@@ -3,15 +3,17 @@
 
 use crate::litter::remove_folder;
 use crate::remains::kill_all;
-use crate::timer::Life;
+use crate::timer::{Life, Timer};
+use crate::warden::{Ward, Warden};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use std::path::PathBuf;
 use std::process::Child;
+use std::sync::Arc;
 use std::sync::mpsc::{self, SendError};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 /// How long a keeper is left to end its program by itself.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -20,13 +22,20 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_s
 
 /// A keeper's process. Dropping this makes sure that the process ends.
 pub struct Process {
-    child: Option<(Child, Life)>,
+    child: Option<(Child, Life, Option<Ward>)>,
     pub folder: PathBuf,
 }
 
 impl Process {
     pub fn new(child: Child, life: Life, folder: PathBuf) -> Process {
-        Process { child: Some((child, life)), folder }
+        Process { child: Some((child, life, None)), folder }
+    }
+
+    pub fn put_under(&mut self, warden: &Warden, timer: Arc<Timer>) -> io::Result<()> {
+        if let Some((child, _, ward)) = &mut self.child {
+            *ward = Some(warden.watch(child, timer)?);
+        }
+        Ok(())
     }
 }
 
@@ -43,7 +52,7 @@ impl Drop for Process {
     }
 }
 
-fn reap((mut keeper, life): (Child, Life), folder: PathBuf) {
+fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf) {
     let session = Pid::from_raw(keeper.id() as i32);
     if was_cut_short(await_exit(session)) {
         while kill_all(|process| process.session == session) {
@@ -51,6 +60,7 @@ fn reap((mut keeper, life): (Child, Life), folder: PathBuf) {
         }
         drop(life);
     }
+    drop(ward);
     // Even a keeper that ended well has left the folders on which its programs had mounted something.
     remove_folder(&folder);
     let _ = keeper.wait();

@@ -2,12 +2,15 @@
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use std::collections::BTreeSet;
 use std::fs;
 
 pub struct Process {
     pub id: Pid,
     pub parent: Pid,
+    pub group: Pid,
     pub session: Pid,
+    is_stopped: bool,
 }
 
 /// Kills the living processes that are `wanted`. Returns whether there were any.
@@ -20,13 +23,35 @@ pub fn living() -> impl Iterator<Item = Process> {
     names.filter_map(|name| describe(name.to_str()?.parse().ok()?))
 }
 
+pub fn descendants(ancestor: Pid, processes: &[Process]) -> BTreeSet<Pid> {
+    let (mut found, mut others) = (BTreeSet::new(), processes.iter().collect::<Vec<_>>());
+    loop {
+        let is_ours = |process: &mut &Process| process.parent == ancestor || found.contains(&process.parent);
+        let children: Vec<_> = others.extract_if(.., is_ours).map(|process| process.id).collect();
+        if children.is_empty() {
+            return found;
+        }
+        found.extend(children);
+    }
+}
+
+pub fn is_stopped_or_dead(id: Pid) -> bool {
+    describe(id.as_raw()).is_none_or(|process| process.is_stopped)
+}
+
 fn describe(id: i32) -> Option<Process> {
     let status = fs::read(format!("/proc/{id}/stat")).ok()?;
     // The name, in brackets, may hold any bytes.
     let rest = str::from_utf8(status.rsplit(|&byte| byte == b')').next()?).ok()?;
     let fields: Vec<_> = rest.split_whitespace().collect();
-    let (&[state, parent, _, session], threads) = (fields.first_chunk()?, *fields.get(17)?);
+    let (&[state, parent, group, session], threads) = (fields.first_chunk()?, *fields.get(17)?);
     let pid = |text: &str| text.parse().ok().map(Pid::from_raw);
     let is_dead = state == "Z" && threads == "1";
-    (!is_dead).then_some(Process { id: Pid::from_raw(id), parent: pid(parent)?, session: pid(session)? })
+    (!is_dead).then_some(Process {
+        id: Pid::from_raw(id),
+        parent: pid(parent)?,
+        group: pid(group)?,
+        session: pid(session)?,
+        is_stopped: matches!(state, "T" | "t"),
+    })
 }

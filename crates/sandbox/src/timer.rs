@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use nix::time::{self, clock_gettime};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 use tablestack_worker::sandbox::{SandboxError, Watchdog};
 use tokio::sync::watch;
@@ -35,6 +35,12 @@ impl Timer {
     /// The keeper's end, which is readable while the deadline has passed.
     pub fn share(&self) -> io::Result<OwnedFd> {
         self.timer.as_fd().try_clone_to_owned()
+    }
+}
+
+impl AsFd for Timer {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.timer.as_fd()
     }
 }
 

@@ -1,6 +1,6 @@
 //! `tablestack keeper`, which a worker starts to run its programs, and the worker's flags for them.
 
-use crate::{Exit, Global, OrExit};
+use crate::{Exit, Global, OrExit, issuer};
 use std::num::NonZeroU32;
 use std::path::{self, PathBuf};
 use std::{env, thread};
@@ -10,10 +10,14 @@ use tablestack_worker::Python;
 /// Run one worker's programs, one at a time
 #[derive(clap::Args)]
 #[command(hide = true)]
-pub struct Args {}
+pub struct Args {
+    /// Only end the programs that have stopped or killed their keepers
+    #[arg(long)]
+    warden: bool,
+}
 
-pub fn run(Args {}: Args, _: &Global) -> anyhow::Result<()> {
-    Ok(tablestack_sandbox::keep()?)
+pub fn run(Args { warden }: Args, _: &Global) -> anyhow::Result<()> {
+    Ok(if warden { tablestack_sandbox::ward() } else { tablestack_sandbox::keep() }?)
 }
 
 #[derive(clap::Args)]
@@ -55,12 +59,15 @@ impl Programs {
     }
 
     pub fn keepers(&self, global: &Global) -> anyhow::Result<Keepers> {
-        let (access_file, hidden) = (global.access_file()?, self.hide.clone());
+        let (access_file, mut hidden) = (global.access_file()?, self.hide.clone());
         let confinement = match &self.run_as {
             Some(user) => Confinement::User(user.clone()),
             None if self.trust_programs => Confinement::None,
             None => Confinement::Hiding,
         };
+        if matches!(confinement, Confinement::Hiding) {
+            hidden.extend(issuer::folder_to_hide(&access_file));
+        }
         let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
         Keepers::new(&["keeper"], Settings { scratch, access_file, hidden, confinement }).or_exit(Exit::Usage)
     }

@@ -24,6 +24,16 @@ impl Process {
         Process { id, started: field(stat, START_TIME).parse().unwrap() }
     }
 
+    /// Its child of this name.
+    pub fn child(&self, name: &str) -> Option<Process> {
+        let ids =
+            fs::read_dir("/proc").ok()?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+        let (name, parent) = (format!("({name})"), self.id.to_string());
+        let stat =
+            ids.filter_map(read_stat).find(|stat| stat.contains(&name) && field(stat, PARENT) == parent)?;
+        Some(Process::described_by(&stat))
+    }
+
     /// A zombie counts.
     pub fn exists(&self) -> bool {
         self.stat().is_some()
@@ -60,6 +70,7 @@ impl Process {
 
 /// The fields of `/proc/PID/stat`, as proc(5) numbers them.
 const STATE: usize = 3;
+const PARENT: usize = 4;
 const THREADS: usize = 20;
 const START_TIME: usize = 22;
 const EXIT_SIGNAL: usize = 38;

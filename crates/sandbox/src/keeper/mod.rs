@@ -54,7 +54,7 @@ pub fn keep() -> io::Result<()> {
 }
 
 /// Whoever started the worker may have left it files open, and even its access file.
-fn close_inherited_files() -> io::Result<()> {
+pub(crate) fn close_inherited_files() -> io::Result<()> {
     let names = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
     let open: Vec<i32> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
     open.into_iter().filter(|&file| file > 2).for_each(|file| _ = nix::unistd::close(file));

@@ -6,7 +6,7 @@
 use super::alarms::{Alarms, SNOOZE};
 use super::capture::Capture;
 use super::folder::is_full;
-use super::writers::{Unfinished, may_be_written};
+use super::writers::{Outputs, Unfinished};
 use super::{Line, cannot};
 use crate::remains::kill_all;
 use nix::errno::Errno;
@@ -20,7 +20,7 @@ use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{self, Stdio};
 use std::time::{Duration, Instant};
 use tablestack_protocol::programs::Command;
@@ -32,6 +32,8 @@ const PIPE_BYTES: usize = 64 << 10;
 const LAST_READS: usize = 16;
 /// How long the outputs may still be written after their program has exited.
 const LAST_WRITES: Duration = Duration::from_secs(10);
+/// How long they must then stay as they are, before what the program has left counts as idle.
+const QUIET: Duration = Duration::from_secs(10);
 
 pub struct Watch {
     /// Becomes readable when a child has ended.
@@ -71,7 +73,7 @@ impl Watch {
         folder: &Path,
         line: &Line,
     ) -> Result<Ended, SandboxError> {
-        if poll(&mut [PollFd::new(self.timer.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1) {
+        if self.has_expired() {
             return Err(SandboxError::Interrupted);
         }
         self.alarms.snooze();
@@ -83,13 +85,14 @@ impl Watch {
         let mut exit = self.follow(program, deadline, &mut streams, line);
         self.unfinished = Unfinished::default();
         if matches!(exit, Ok(Exit::Code(0))) && !outputs.is_empty() && has_children() {
-            let outputs: Vec<_> = outputs.iter().map(|name| folder.join(name)).collect();
-            exit = self.await_writers(program, &outputs, deadline, &mut streams, line).and(exit);
-            self.unfinished = Unfinished::left_by(program);
+            let mut outputs = Outputs::new(outputs.iter().map(|name| folder.join(name)));
+            exit = self.await_writers(program, &mut outputs, deadline, &mut streams, line).and(exit);
+            self.unfinished = outputs.unfinished(program, QUIET);
         }
         end_tree(program);
         self.alarms.switch_off();
-        let exit = exit?;
+        // The warden may have killed a part of the tree, and what is left tells nothing.
+        let exit = if self.has_expired() { Err(SandboxError::Interrupted) } else { exit }?;
         let [stdout, stderr] = streams.map(|stream| stream.finish(&mut self.buffer).finish());
         Ok(Ended {
             exit,
@@ -99,18 +102,26 @@ impl Watch {
         })
     }
 
+    fn has_expired(&self) -> bool {
+        poll(&mut [PollFd::new(self.timer.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
+    }
+
     /// A shell does not wait for the `tee` or `gzip` in a `>(…)`, which mostly needs only a moment more.
+    /// It returns when nothing is left, or the outputs have been quiet, or they are written for too long.
     fn await_writers(
         &mut self,
         program: Pid,
-        outputs: &[PathBuf],
+        outputs: &mut Outputs,
         deadline: Option<Instant>,
         streams: &mut [Stream; 2],
         line: &Line,
     ) -> Result<(), SandboxError> {
         let began = Instant::now();
-        let end = deadline.map_or(began + LAST_WRITES, |deadline| deadline.min(began + LAST_WRITES));
-        while Instant::now() < end && has_children() && may_be_written(outputs) {
+        while has_children() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            let changed_at = outputs.last_change().unwrap_or(began);
+            if changed_at.elapsed() >= QUIET || changed_at > began + LAST_WRITES {
+                break;
+            }
             let pause = began.elapsed().min(LAST_WRITES / 20);
             self.follow(program, Some(Instant::now() + pause), streams, line)?;
         }

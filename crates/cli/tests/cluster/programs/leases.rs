@@ -69,6 +69,8 @@ impl Scene {
         for pid in [self.program, self.keeper] {
             kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
         }
+        let worker = Process::with_id(self.first.0.id() as i32).unwrap();
+        worker.child("task-warden").unwrap().signal(signal);
     }
 
     fn output(&self) -> String {

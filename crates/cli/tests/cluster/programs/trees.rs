@@ -168,6 +168,34 @@ fn a_tree_that_has_stopped_its_keeper_ends_though_its_worker_is_paused_or_killed
 }
 
 #[test]
+fn a_tree_that_holds_its_keeper_stopped_ends_though_its_worker_is_paused_or_killed() {
+    // The program has the keeper stopped again at once, so it gets no time to act.
+    let hold = r#"
+        for _ in 1 2 3 4; do setsid timeout 90 sh -c "while kill -STOP $PPID; do :; done" & done
+        touch "$NOTE.stopped"; wait"#;
+    for signal in [Signal::STOP, Signal::KILL] {
+        let tree = Tree::plant(hold, json!({}));
+        eventually("the keeper is held", || {
+            Path::new(&tree.cluster.path("note.stopped")).exists() && tree.keeper.has_stopped()
+        });
+        tree.worker.signal(signal);
+        tree.await_end();
+        tree.worker.signal(Signal::KILL);
+        tree.await_removal();
+    }
+}
+
+#[test]
+fn the_tree_of_a_keeper_that_is_killed_ends_though_its_worker_is_paused() {
+    let tree = Tree::plant("wait", json!({"env": {"NO_DAEMON": "yes"}}));
+    tree.worker.pause();
+    tree.keeper.try_signal(Signal::KILL);
+    tree.await_end();
+    tree.worker.signal(Signal::CONT);
+    tree.await_removal();
+}
+
+#[test]
 fn no_task_waits_for_a_keeper_that_is_busy_with_the_last_ones_folder() {
     let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
     cluster.with_job("run", "first", [script("t", "cat /proc/$PPID/stat", json!({}))]).ok();

@@ -31,3 +31,25 @@ fn the_writer_of_an_output_is_waited_for_and_fails_its_task_if_it_must_be_killed
     assert!(cluster.get("/late").ends_with(b"\n100000\nend\n"));
     assert_eq!(cluster.get("/reader"), b"start\n");
 }
+
+#[test]
+fn a_child_that_opens_an_output_for_each_line_is_waited_for_and_fails_its_task_if_it_must_be_killed() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=4"]);
+    // The child goes on only when the program has gone, and is then all that writes.
+    let leave = |id: &str, child: &str| {
+        let text = format!("echo 0 > out; (while kill -0 $$; do sleep 0.01; done; {child}) &");
+        script(id, &text, json!({"outputs": {"out": format!("/{id}")}}))
+    };
+    let tasks = [
+        leave("ends", "for n in 1 2 3; do sleep 0.3; echo $n >> out; done"),
+        leave("endless", "while sleep 0.3; do echo more >> out; done"),
+        leave("replaces", "while sleep 0.3; do date +%N > draft; mv draft out; done"),
+        leave("rests", "sleep 0.3; echo 1 >> out; sleep 1000"),
+    ];
+    cluster.with_job("run", "left", tasks).fails(1, "failed");
+    for task in ["endless", "replaces"] {
+        assert!(error(&cluster, "left", task).contains("was still writing the output \"out\""));
+    }
+    assert_eq!(cluster.get("/ends"), b"0\n1\n2\n3\n");
+    assert_eq!(cluster.get("/rests"), b"0\n1\n");
+}
