@@ -7,22 +7,27 @@
 use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, Stat, fstat, openat, unlinkat};
 use rustix::io::{Errno, Result};
 use rustix::path::Arg;
-use rustix::process::geteuid;
 use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 
 /// Removes all that it can, and returns whether the folder has gone.
 pub fn remove_folder(folder: &Path) -> bool {
+    remove_folder_of(None, folder)
+}
+
+/// Enters only this owner's folders, if one is given. Root, in the place of a keeper, must not remove what the program
+/// could only move here.
+pub fn remove_folder_of(owner: Option<u32>, folder: &Path) -> bool {
     match remove(CWD, folder) {
-        Err(Errno::NOTEMPTY) => empty_folder(folder) && remove(CWD, folder).is_ok(),
+        Err(Errno::NOTEMPTY) => empty(folder, owner) == Ok(true) && remove(CWD, folder).is_ok(),
         removed => removed.is_ok(),
     }
 }
 
 /// Returns whether it is empty now. The caller knows that it is no mount point.
 pub fn empty_folder(folder: &Path) -> bool {
-    empty(folder) == Ok(true)
+    empty(folder, None) == Ok(true)
 }
 
 /// A folder on the way down, and those in it that are yet to be emptied.
@@ -31,10 +36,8 @@ struct Level {
     folders: Vec<CString>,
 }
 
-fn empty(top: &Path) -> Result<bool> {
-    let (mut folder, found) = enter(CWD, top, None)?;
-    // Root, in the place of a keeper that was killed, must not remove what the program could only move here.
-    let owner = Some(found.st_uid).filter(|&owner| owner != geteuid().as_raw());
+fn empty(top: &Path, owner: Option<u32>) -> Result<bool> {
+    let (mut folder, found) = enter(CWD, top, owner)?;
     let mut is_clean = true;
     let mut levels = vec![Level { found, folders: sweep(&folder, &mut is_clean)? }];
     while let Some(level) = levels.last_mut() {

@@ -74,6 +74,8 @@ struct Pool {
     expects_signals: AtomicBool,
     sweeper: Once,
     warden: Warden,
+    /// Whom programs run as, if that is not the worker's user.
+    user: Option<u32>,
     /// Whether this system allows secrets to be hidden, as the first keeper found.
     can_hide: OnceLock<bool>,
 }
@@ -87,12 +89,14 @@ impl Keepers {
         }
         let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"TABLESTACK_");
         let mut environment: Vec<_> = env::vars_os().filter(|(name, _)| !is_ours(name)).collect();
+        let mut user_id = None;
         if let Confinement::User(name) = &settings.confinement {
             let user = User::from_name(name).map_err(io::Error::from)?;
             let user = user.ok_or_else(|| SettingsError::NoSuchUser(name.clone()))?;
             if !unistd::geteuid().is_root() {
                 return Err(SettingsError::NotRoot);
             }
+            user_id = Some(user.uid.as_raw());
             environment.push(("HOME".into(), user.dir.into()));
             environment.extend(["USER", "LOGNAME"].map(|variable| (variable.into(), name.into())));
         }
@@ -104,6 +108,7 @@ impl Keepers {
             expects_signals: AtomicBool::new(false),
             sweeper: Once::new(),
             warden: Warden::new()?,
+            user: user_id,
             can_hide: OnceLock::new(),
         })))
     }
@@ -205,8 +210,8 @@ impl Pool {
         self.warden.rouse(|| self.command("task-warden", &["--warden"]))?;
         let child =
             self.command("task-keeper", &[]).stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
-        let (mut process, timer) =
-            (Process::new(child, life, self.settings.scratch.join(name)), Arc::new(timer));
+        let mut process = Process::new(child, life, self.settings.scratch.join(name), self.user);
+        let timer = Arc::new(timer);
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
         Ok(Keeper { requests, answers, timer, owes_answer: false, thread, process })

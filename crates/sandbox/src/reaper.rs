@@ -1,7 +1,7 @@
 //! The end of a keeper that has been hung up on. It should end its program and remove its folder, but that program may
 //! have killed it or stopped it. Then a thread of the worker does so.
 
-use crate::litter::remove_folder;
+use crate::litter::remove_folder_of;
 use crate::remains::kill_all;
 use crate::timer::{Life, Timer};
 use crate::warden::{Ward, Warden};
@@ -24,11 +24,13 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_s
 pub struct Process {
     child: Option<(Child, Life, Option<Ward>)>,
     pub folder: PathBuf,
+    /// Whom it runs as, if that is not the worker's user.
+    user: Option<u32>,
 }
 
 impl Process {
-    pub fn new(child: Child, life: Life, folder: PathBuf) -> Process {
-        Process { child: Some((child, life, None)), folder }
+    pub fn new(child: Child, life: Life, folder: PathBuf, user: Option<u32>) -> Process {
+        Process { child: Some((child, life, None)), folder, user }
     }
 
     pub fn put_under(&mut self, warden: &Warden, timer: Arc<Timer>) -> io::Result<()> {
@@ -41,18 +43,18 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let (Some(child), folder) = (self.child.take(), &self.folder) else { return };
+        let (Some(child), folder, user) = (self.child.take(), &self.folder, self.user) else { return };
         let (hand_over, take_over) = mpsc::channel();
-        let reaper = move || take_over.recv().map(|(child, folder)| reap(child, folder));
+        let reaper = move || take_over.recv().map(|(child, folder)| reap(child, folder, user));
         let _ = thread::Builder::new().name("reaper".into()).spawn(reaper);
         // No thread starts if the program has used up all the processes that its user may have.
         if let Err(SendError((child, folder))) = hand_over.send((child, folder.clone())) {
-            reap(child, folder);
+            reap(child, folder, user);
         }
     }
 }
 
-fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf) {
+fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf, user: Option<u32>) {
     let session = Pid::from_raw(keeper.id() as i32);
     if was_cut_short(await_exit(session)) {
         while kill_all(|process| process.session == session) {
@@ -62,7 +64,7 @@ fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf) 
     }
     drop(ward);
     // Even a keeper that ended well has left the folders on which its programs had mounted something.
-    remove_folder(&folder);
+    remove_folder_of(user, &folder);
     let _ = keeper.wait();
 }
 

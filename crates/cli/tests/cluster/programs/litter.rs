@@ -2,8 +2,10 @@
 
 use super::script;
 use crate::harness::{Cluster, eventually, files_under, report_untested};
+use crate::process::Process;
 use serde_json::json;
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 #[test]
@@ -41,4 +43,27 @@ for _ in range(20_000): os.mkdir('d'); os.chdir('d')";
         cluster.explain("deep", "deep")["state"] == "failed" && is_clear()
     });
     cluster.run(&["exec", "--", "true"]).ok();
+}
+
+#[test]
+fn root_does_not_empty_a_folder_that_a_program_has_put_in_the_place_of_its_own() {
+    if !rustix::process::geteuid().is_root() {
+        return report_untested("root");
+    }
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let scratch = cluster.path("scratch");
+    fs::create_dir_all(format!("{scratch}/roots")).unwrap();
+    fs::write(format!("{scratch}/roots/precious"), "kept").unwrap();
+    fs::set_permissions(cluster.path(""), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(&scratch, Permissions::from_mode(0o777)).unwrap();
+    let worker = cluster.start_worker(&["--scratch", &scratch, "--run-as=nobody"]);
+    let swap = r#"
+        home=$(dirname $PWD); cd $home/..; mv $home aside; mv roots $home
+        cat /proc/$PPID/stat > keeper; kill -9 $PPID"#;
+    cluster.with_job("run", "swap", [script("t", swap, json!({}))]).fails(1, "failed");
+    let keeper = Process::described_by(&fs::read_to_string(format!("{scratch}/keeper")).unwrap());
+    // It is reaped only after its folder has been seen to.
+    eventually("the keeper has gone", || !keeper.exists());
+    assert!(worker.terminate() && !Path::new(&scratch).join("roots").exists());
+    assert_eq!(files_under(Path::new(&scratch)).len(), 2);
 }
