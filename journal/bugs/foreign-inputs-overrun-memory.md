@@ -10,4 +10,16 @@
 
 **Cost.** A job fetches the inputs of at most 512 tasks at a time on each partition. In an outage, it pauses for three seconds whenever that many more are stuck. Parts have two new fields in format 8.
 
-**Open.** On a very busy machine the job now goes on, with 502 MiB and no failed query, but there were still 19 elections. The plans of one entry have no bound, and loans do not go back sooner when memory is short.
+**The rest of it.** On a very busy machine that left 502 MiB and 19 elections, for three reasons. Each level of a path plans its task anew, so 512 tasks with 40 directories each were still far too many for an entry.
+The bound was for each job alone. And under load a healthy partition seems down, so tasks let go of their loans, which then fell idle and had to be borrowed again.
+
+Now the fetching tasks have at most 2,048 directories to pass in all, but are never fewer than 64. Jobs that fetch share these bounds. And the loans that a transaction lets go of stay for 20 s more, unless they are recalled.
+The tests are `fewer_tasks_fetch_their_inputs_at_once_if_those_lie_deep`, `many_jobs_do_not_fetch_their_inputs_all_at_once_either` and `what_a_transaction_has_let_go_of_stays_at_hand_for_a_while`, in `outages`.
+The script, once each, with a load average of about 400 on 32 cores:
+
+| | parked at once | memory, with a limit of 400 MiB | elections | tasks done in 70 s |
+| --- | --- | --- | --- | --- |
+| before | 13,499 | 456 MiB | 15 | 6,447 |
+| after | 1,583 | 388 MiB | 3 | 14,871 |
+
+That costs a job with deep inputs speed where round trips are long, since fewer of its tasks wait for them side by side. Format 9 has one more counter.

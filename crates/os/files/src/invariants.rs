@@ -44,6 +44,7 @@ impl Files {
             ("lent names", self.lent.len()),
             ("loans", self.names.loans().len()),
             ("held-up names", self.held_up.len() + self.held_up_askers.len()),
+            ("second-hand names", self.names.second_hand().len() + self.passed_on.len()),
             ("read locks", self.names.read_locks().len()),
             ("parked transactions", self.parked.len()),
             ("lock requests", self.lock_requests.len()),

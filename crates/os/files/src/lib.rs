@@ -48,6 +48,9 @@ impl Service for Files {
                 self.return_idle_read_locks(txn);
                 if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS) {
                     self.review_stalls(txn);
+                    if txn.format().has::<9>() {
+                        self.review_top(txn);
+                    }
                 }
             }
             Occasion::Resume => self.resume(txn),

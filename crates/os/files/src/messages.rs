@@ -68,8 +68,19 @@ pub enum FileMessage {
         name_exists: bool,
     },
     NoLongerHeldUp(Key),
-    /// Asks a name's home to recall the sender's shared loan for this transaction, and so to show that it is up.
-    Upgrade(Key, TxnTimestamp),
+    /// Asks a name's home to recall the sender's loan for this transaction, and so to show that it is up.
+    AskForRecall(Key, TxnTimestamp),
+
+    /// Asks for a second-hand copy of a name in the root. Only a partition that can give one answers.
+    AskAround(Key),
+    SecondHand {
+        key: Key,
+        node: Node,
+        /// Of how many unsafe recoveries of the name's home the sender has heard. Each ends the loans from before it.
+        losses_heard: u64,
+    },
+    RecallSecondHand(Key),
+    ReturnSecondHand(Key),
 }
 
 impl FileMessage {

@@ -294,6 +294,11 @@ impl Spread {
         }
     }
 
+    /// Whether this name has stayed with the directory's maker.
+    pub fn keeps(&self, name: &str) -> bool {
+        self.stays(stable_hash(name) as u32)
+    }
+
     /// Which of so many partitions gets a new name with this [`stable_hash`].
     pub fn position(hash: u64, partitions: usize) -> usize {
         (hash >> 32) as usize % partitions

@@ -12,12 +12,13 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_files::{Key, Loan};
 use tablestack_protocol::admin::Abandon;
 use tablestack_protocol::cluster::ReplicaRole;
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::{Inode, NodeId, PartitionId};
 use tablestack_sim_core::chance::a_while;
 use tablestack_sim_core::record::{count, ensure, violate};
-use tablestack_sim_core::world::{Disk, Endpoint, Store};
+use tablestack_sim_core::world::{Disk, Endpoint, Store, World};
 use tokio::time::{sleep, timeout};
 
 /// Longer than a lease, as any operator is.
@@ -64,7 +65,12 @@ pub async fn story(sim: &Arc<Sim>) {
     let world = sim.world();
     for database in world.databases() {
         let (files, partition) = (&os(database).files, database.here());
-        let left = [files.lent.len(), files.names.loans().len(), files.parked.len()];
+        let lent = files.lent.iter().filter(
+            |(key, lent)| !matches!(lent.holders[..], [holder] if stands(&world, key, partition, holder)),
+        );
+        let loans =
+            files.names.loans().iter().filter(|(key, loan)| !stands(&world, key, loan.lender, partition));
+        let left = [lent.count(), loans.count(), files.parked.len()];
         ensure!(PROGRESS, left == [0; 3], "partition {partition} has {left:?} lent, loans and parked");
         let read_locks = files.names.read_locks().len()
             + files.read_locked.iter().map(|row| row.1.readers.len()).sum::<usize>();
@@ -74,6 +80,18 @@ pub async fn story(sim: &Arc<Sim>) {
             "partition {partition} holds or has given {read_locks} read locks"
         );
     }
+}
+
+/// Whether both sides agree on a standing loan: the name of a directory at the top, shared with its maker alone.
+fn stands(world: &World, key: &Key, home: PartitionId, holder: PartitionId) -> bool {
+    let files = |partition| world.databases().find(|it| it.here() == partition).map(|it| &os(it).files);
+    let (Some(at_home), Some(at_holder)) = (files(home), files(holder)) else { return false };
+    let node = at_home.names.entries().get(key);
+    let held = at_holder.names.loans().get(key).and_then(Loan::held);
+    key.directory == Inode::ROOT
+        && node.is_some_and(|node| node.is_directory() && node.inode.maker() == holder)
+        && held.is_some_and(|held| !held.exclusive && held.recalled.is_none() && held.node.as_ref() == node)
+        && at_home.lent.get(key).is_some_and(|lent| lent.holders[..] == [holder] && lent.requests.is_empty())
 }
 
 /// The survivors are cut off first, so that they lack the last entries.

@@ -142,6 +142,11 @@ impl Streams {
         backed_up.chain(self.full_until.iter().map(|&(full, _)| full)).collect()
     }
 
+    /// Of how many unsafe recoveries of another partition this one has heard.
+    pub fn losses_heard(&self, of: PartitionId) -> u64 {
+        self.received.get(&of).map_or(0, |next| next >> SKIP_BITS)
+    }
+
     pub(crate) fn silence(&self, to: PartitionId, now: Time) -> Duration {
         self.outboxes.get(&to).map_or(Duration::ZERO, |outbox| outbox.silence(now))
     }

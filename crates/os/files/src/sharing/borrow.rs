@@ -3,11 +3,12 @@
 //! A loan is kept until it is recalled or falls idle. So the directories at the top of every path are
 //! at hand everywhere, and a file is usually still here when the task after its writer reads it.
 
+use super::top::is_own_top;
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, Held, Key, Loan, LoanState, TxnTimestamp};
 use tablestack_engine::Txn;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, PartitionId};
 
 /// Each tick reviews an eighth of the loans, within these bounds.
 const REVIEWED_A_TICK: (usize, usize) = (256, 16 << 10);
@@ -18,9 +19,10 @@ const KEPT_FOR_CLIENTS: usize = 2 << 10;
 const DIRECTORIES_KEPT_FOR_CLIENTS: usize = 32 << 10;
 
 impl Files {
-    /// Whether there are more loans than an entry is sure to review.
+    /// Whether there are more loans than an entry is sure to review. Those in the root may [stand](super::top) for good.
     pub(crate) fn has_many_loans(&self) -> bool {
-        self.names.loans().len() > REVIEWED_A_TICK.0
+        let below_root = || self.names.loans().iter_from(&Key::first_in(Inode(Inode::ROOT.0 + 1)));
+        self.names.loans().len() > REVIEWED_A_TICK.0 && below_root().nth(REVIEWED_A_TICK.0).is_some()
     }
 
     /// Notes that the lender wants a row back. If the loan is not held, the recall has crossed with its return.
@@ -84,9 +86,11 @@ impl Files {
                 if let Some(ours) = demand.filter(|_| held.recalled.is_none() && held.is_shared_directory())
                     && txn.format().has::<9>()
                 {
-                    return txn.send(*held_of, &FileMessage::Upgrade(key.clone(), ours.timestamp));
+                    return txn.send(*held_of, &FileMessage::AskForRecall(key.clone(), ours.timestamp));
                 }
-                self.give_back(txn, key);
+                if !self.give_back(txn, key) {
+                    return;
+                }
             }
             Some(&Loan { lender: asked_of, state: LoanState::Asked(asked) }) => {
                 // To ask for too much is harmless, unless the name is held up.
@@ -110,8 +114,9 @@ impl Files {
         let is_crowded = self.names.loans().len() > CROWDED;
         let mut loans = self.names.loans().iter_from(&self.next_to_review);
         let is_idle = |(key, loan): &&(Key, Loan)| {
-            loan.held().is_some_and(|held| txn.ticks() > held.used + held.idle_ticks(is_crowded))
-                && self.demand(key).is_none()
+            loan.held().is_some_and(|held| {
+                txn.ticks() > held.used + held.idle_ticks(is_crowded) && !self.stands(txn, key, held)
+            }) && self.demand(key).is_none()
                 && !txn.is_stalled(loan.lender)
         };
         let reviewed =
@@ -119,7 +124,18 @@ impl Files {
         let idle: Vec<Key> = reviewed.filter(is_idle).map(|(key, _)| key.clone()).collect();
         let next = loans.map(|(key, _)| key.clone()).next().unwrap_or_default();
         self.next_to_review = next;
-        idle.iter().for_each(|key| self.give_back(txn, key));
+        idle.into_iter().for_each(|key| self.return_idle_loan(txn, key));
+    }
+
+    fn return_idle_loan(&mut self, txn: &mut Txn, key: Key) {
+        match self.names.loans().get(&key) {
+            // It is to come back as a standing loan, so it must not go to a home that is down.
+            Some(&Loan { lender, state: LoanState::Held(ref held) }) if is_own_top(txn, &key, held) => {
+                self.names.use_loan(&key, txn.ticks());
+                txn.send(lender, &FileMessage::AskForRecall(key, TxnTimestamp::default()));
+            }
+            _ => _ = self.give_back(txn, &key),
+        }
     }
 
     /// Returns at once what a client's call has borrowed, if there are many loans. Otherwise a client could fill the
@@ -132,7 +148,16 @@ impl Files {
         }
     }
 
-    pub(crate) fn give_back(&mut self, txn: &mut Txn, key: &Key) {
+    /// Returns whether the loan has gone. If not, it must wait for its second-hand copies.
+    pub(crate) fn give_back(&mut self, txn: &mut Txn, key: &Key) -> bool {
+        let can_go = !self.recall_second_hand(txn, key);
+        if can_go {
+            self.end_loan(txn, key);
+        }
+        can_go
+    }
+
+    pub(super) fn end_loan(&mut self, txn: &mut Txn, key: &Key) {
         if let Some(Loan { lender, state: LoanState::Held(held) }) = self.names.write_loan(key, None) {
             txn.send(lender, &FileMessage::Return(key.clone(), held.node.filter(|_| held.exclusive)));
         }

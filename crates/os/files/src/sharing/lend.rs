@@ -12,8 +12,8 @@ use super::purge::destroy;
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, Key, Lent, Need, TxnTimestamp};
 use tablestack_engine::{OrBroken, System, Txn};
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, PartitionId};
 
 impl Lent {
     fn conflicts_with(&self, exclusive: bool) -> bool {
@@ -71,6 +71,9 @@ impl Files {
             self.touched.push(key.clone());
         } else if is_back {
             self.lent.remove(&key);
+        }
+        if key.directory == Inode::ROOT && txn.format().has::<9>() {
+            self.unsettled.push(key.clone());
         }
         match node {
             Some(node) if purged => destroy(txn, node),

@@ -8,7 +8,7 @@
 //! and a [read lock](read_locks) on the whole directory keeps the copy valid. To change the name, its commit has an
 //! [intent](intents) at the home. If either fails, the task borrows. Names that many tasks are about to read are lent
 //! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge). A partition that is down
-//! may [hold names up](held_up).
+//! may [hold names up](held_up), but not those at the [top] of all paths.
 
 mod ahead;
 mod borrow;
@@ -20,6 +20,7 @@ mod purge;
 mod read_locks;
 mod recount;
 mod spread;
+mod top;
 
 pub(crate) use ahead::likely_readers;
 pub(crate) use intents::release;
@@ -28,6 +29,7 @@ pub(crate) use purge::destroy;
 use crate::messages::FileMessage;
 use crate::tables::{Files, take_distinct};
 use tablestack_engine::{Handle, Sender, Txn};
+use tablestack_protocol::Inode;
 
 impl Handle<Files> for FileMessage {
     fn handle(self, files: &mut Files, txn: &mut Txn, Sender { partition: from, .. }: Sender) {
@@ -60,7 +62,14 @@ impl Handle<Files> for FileMessage {
 
             FileMessage::HeldUp { key, name_exists } => files.on_held_up(from, key, name_exists),
             FileMessage::NoLongerHeldUp(key) => files.on_no_longer_held_up(key),
-            FileMessage::Upgrade(key, timestamp) => txn.send(from, &FileMessage::Recall(key, timestamp)),
+            FileMessage::AskForRecall(key, timestamp) => txn.send(from, &FileMessage::Recall(key, timestamp)),
+
+            FileMessage::AskAround(key) => files.on_ask_around(txn, from, key),
+            FileMessage::SecondHand { key, node, losses_heard } => {
+                files.on_second_hand(txn, from, key, node, losses_heard)
+            }
+            FileMessage::RecallSecondHand(key) => files.return_second_hand(txn, from, key),
+            FileMessage::ReturnSecondHand(key) => files.on_second_hand_return(from, key),
         }
     }
 }
@@ -76,6 +85,9 @@ impl Files {
             self.settle_lending(txn, &key, demand.filter(|_| is_at_home));
             let on_lender = self.demand_on_lender(&key, demand).filter(|_| !is_at_home);
             self.settle_borrowing(txn, &key, home, on_lender);
+            if key.directory == Inode::ROOT && txn.format().has::<9>() {
+                self.settle_top(txn, key);
+            }
         }
     }
 }

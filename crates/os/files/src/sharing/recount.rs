@@ -18,6 +18,7 @@ impl Files {
         self.inodes_made = self.inodes_made.max(txn.serials_skipped());
         self.recounting.extend(txn.other_partitions());
         self.give_up_loans(txn, |_| true);
+        self.forget_second_hand(|_| true);
         self.give_up_intents(txn, |_| true);
         self.drop_read_locks(|_| true);
         self.forget_what_is_held_up(txn, |_| true);
@@ -36,6 +37,8 @@ impl Files {
         if !self.recounting.remove(&other) {
             return;
         }
+        self.forget_second_hand(|partition| partition == other);
+        self.return_second_hand_of(txn, |_, home| home == other);
         self.give_up_loans(txn, |loan| loan.lender == other);
         self.give_up_intents(txn, |home| home == other);
         self.drop_read_locks(|home| home == other);
@@ -67,7 +70,11 @@ impl Files {
         let loans = self.names.loans().iter().filter(|(_, loan)| which(loan));
         for (key, loan) in loans.cloned().collect::<Vec<_>>() {
             match loan.state {
-                LoanState::Held(_) => self.give_back(txn, &key),
+                LoanState::Held(_) => {
+                    // The lender is about to write the loan off, so it cannot wait for its second-hand copies.
+                    self.recall_second_hand(txn, &key);
+                    self.end_loan(txn, &key);
+                }
                 LoanState::Asked(_) => _ = self.names.write_loan(&key, None),
             }
             self.touched.push(key);

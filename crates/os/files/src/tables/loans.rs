@@ -93,6 +93,16 @@ impl Held {
     }
 }
 
+/// A copy of the name of a directory at the top, which has not come from the name's home.
+#[derive(Clone, Debug, Serialize, Deserialize, Row)]
+pub struct SecondHand {
+    /// The partition that made the directory, and has a loan of its name.
+    pub maker: PartitionId,
+    /// What the name stands for.
+    #[column(flatten)]
+    pub node: Node,
+}
+
 /// What a home has said of a name that waits for a partition that seems down.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
 pub struct HeldUp {

@@ -10,7 +10,7 @@ mod waiting;
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
 pub(crate) use loans::IDLE_DIRECTORY_TICKS;
-pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers};
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers, SecondHand};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use waiting::ParkedCalls;
@@ -60,6 +60,10 @@ pub struct Files {
     #[table(key(.., asker), value(name_exists))]
     #[since(9)]
     pub held_up_askers: Tree<(Key, PartitionId), bool>,
+    /// The partitions to which the partition has given second-hand copies, and whether it has recalled those.
+    #[table(name = "passed_on_names", key(.., reader), value(recalled))]
+    #[since(9)]
+    pub passed_on: Tree<(Key, PartitionId), bool>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
@@ -133,11 +137,25 @@ impl Files {
             let is_shared = lent.is_some() && !Bug::WriteSharedName.is_planted()
                 || need == Need::Write && self.is_read_locked(key.directory, node);
             (AtHand { node, fresh_until: u64::MAX }, !is_shared)
+        } else if let Some(held) = self.names.loans().get(key).and_then(Loan::held) {
+            let writable = held.exclusive && self.second_hand_readers(key).next().is_none();
+            (AtHand { node: held.node.as_ref(), fresh_until: held.fresh_until() }, writable)
         } else {
-            let held = self.names.loans().get(key)?.held()?;
-            (AtHand { node: held.node.as_ref(), fresh_until: held.fresh_until() }, held.exclusive)
+            (AtHand { node: Some(&self.names.second_hand().get(key)?.node), fresh_until: u64::MAX }, false)
         };
         (writable || !need.is_exclusive(row.node.is_some())).then_some(row)
+    }
+
+    /// The partitions that have second-hand copies of a name from here, and whether each has been recalled.
+    pub(crate) fn second_hand_readers<'a>(
+        &'a self,
+        key: &'a Key,
+    ) -> impl Iterator<Item = (PartitionId, bool)> {
+        let rows =
+            (!self.passed_on.is_empty()).then(|| self.passed_on.iter_from(&(key.clone(), PartitionId(0))));
+        rows.into_iter()
+            .flatten()
+            .map_while(move |((of, reader), recalled)| (of == key).then_some((*reader, *recalled)))
     }
 
     /// Whether others may have copies of `node`, whose name is at home here in `directory`.

@@ -1,11 +1,12 @@
 //! The names that a partition can use, and the one path by which they change.
 //!
-//! A name is at hand in one of three ways: it is at home here, it is borrowed, or a task has a copy under a read lock.
-//! The [path cache](super::path_cache) must hear whenever such a name changes or leaves. So those three tables are
+//! A name is at hand in one of four ways: it is at home here, it is borrowed, a task has a copy under a read lock, or
+//! there is a second-hand copy.
+//! The [path cache](super::path_cache) must hear whenever such a name changes or leaves. So those four tables are
 //! private to this module, and each function that writes one tells the cache.
 
 use super::key::{Key, TxnTimestamp};
-use super::loans::{Held, Loan, LoanState, ReadLock};
+use super::loans::{Held, Loan, LoanState, ReadLock, SecondHand};
 use super::path_cache::PathCache;
 use std::mem;
 use tablestack_protocol::files::Node;
@@ -23,6 +24,10 @@ pub struct Names {
     /// The read locks that the partition holds on directories elsewhere.
     #[table(key(directory, home))]
     read_locks: Tree<(Inode, PartitionId), ReadLock>,
+    /// The names of directories at the top that the partition has from their makers, while their home seems down.
+    #[table(name = "second_hand_names", key(..))]
+    #[since(9)]
+    second_hand: Tree<Key, SecondHand>,
     #[scratch]
     cache: PathCache,
 }
@@ -38,6 +43,19 @@ impl Names {
 
     pub fn read_locks(&self) -> &Tree<(Inode, PartitionId), ReadLock> {
         &self.read_locks
+    }
+
+    pub fn second_hand(&self) -> &Tree<Key, SecondHand> {
+        &self.second_hand
+    }
+
+    /// Sets or removes a second-hand copy, and returns the one before.
+    pub(crate) fn write_second_hand(&mut self, key: &Key, copy: Option<SecondHand>) -> Option<SecondHand> {
+        let before = match copy {
+            Some(copy) => self.second_hand.insert(key.clone(), copy),
+            None => self.second_hand.remove(key),
+        };
+        before.inspect(|_| self.cache.invalidate(key))
     }
 
     /// Sets or removes a name that is at home here, and returns its node before.

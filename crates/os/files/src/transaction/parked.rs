@@ -166,7 +166,9 @@ impl Files {
         if txn.format().has::<9>() {
             parked.intents.iter_mut().filter(|it| it.held().is_some()).for_each(|it| release(txn, it));
         }
-        let linger_from = (granted.len() >= LINGERING_FROM_LOCK_REQUESTS).then_some(txn.ticks());
+        // Under load, a healthy partition seems down too. A transaction that lost its loans each time would never end.
+        let lingers = txn.format().has::<9>() || granted.len() >= LINGERING_FROM_LOCK_REQUESTS;
+        let linger_from = lingers.then_some(txn.ticks());
         self.give_up_lock_requests(timestamp, granted, linger_from);
         Some(())
     }

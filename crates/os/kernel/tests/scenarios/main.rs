@@ -27,6 +27,7 @@ mod retries;
 mod runaways;
 mod scenario;
 mod shuffled_copies;
+mod shuffled_outages;
 mod sizes;
 mod stored_tables;
 mod strangers;

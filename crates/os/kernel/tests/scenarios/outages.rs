@@ -2,7 +2,7 @@
 
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario, write};
-use tablestack_engine::Header;
+use tablestack_engine::{Header, Service};
 use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::exchange::{Effects, Report};
 use tablestack_protocol::files::{FileError, FileOp, Transact};
@@ -385,4 +385,127 @@ fn a_directory_spreads_only_when_every_partition_is_up() {
         let files = &scenario.databases[at].os().files;
         assert!(files.spreads.len() == 1 && files.roll_calls.is_empty());
     }
+}
+
+/// Under load a healthy partition seems down too, and the transaction must not have to borrow everything again.
+#[test]
+fn what_a_transaction_has_let_go_of_stays_at_hand_for_a_while() {
+    let scenario = &mut two_directories();
+    ask(scenario, ALL, HERE, stat("/up")).unwrap();
+    scenario.call(HERE, Transact { ops: vec![stat("/up/f"), stat("/down/f")] }).unwrap_err();
+    let id = scenario.last_call();
+    wait(scenario, UP, 8);
+    scenario.drain(&[HERE, DOWN]);
+    answer_to(scenario, HERE, id).unwrap();
+}
+
+const MAKER: usize = 3;
+const WITHOUT_ROOT: &[usize] = &[MAP, HERE, MAKER];
+
+#[test]
+fn files_elsewhere_stay_within_reach_while_the_partition_of_the_root_is_down() {
+    // The directory's name is still with its maker, is due to go home, or has long been there.
+    for (age, is_moved) in [(0, false), (2, false), (100, false), (100, true)] {
+        let scenario = &mut Scenario::new(3);
+        ask(scenario, ALL, MAKER, write(if is_moved { "/old/f" } else { "/top/f" }, false)).unwrap();
+        if is_moved {
+            ask(scenario, ALL, ROOT, rename("/old", "/top")).unwrap();
+        }
+        wait(scenario, ALL, age);
+        wait(scenario, WITHOUT_ROOT, 40);
+        ask(scenario, WITHOUT_ROOT, MAKER, stat("/top/f")).unwrap();
+        transact(scenario, HERE, write("/top/new/f", false)).unwrap_err();
+        let id = scenario.last_call();
+        wait(scenario, WITHOUT_ROOT, 4);
+        answer_to(scenario, HERE, id).unwrap();
+        ask(scenario, WITHOUT_ROOT, HERE, stat("/top/f")).unwrap();
+
+        wait(scenario, ALL, 2);
+        ask(scenario, ALL, ROOT, FileOp::Delete { path: "/top".parse().unwrap(), recursive: true }).unwrap();
+        wait(scenario, ALL, 40);
+        for at in [ROOT, HERE, MAKER] {
+            let rows = scenario.databases[at].os().files.census();
+            assert!(rows.iter().all(|&(_, count)| count == 0), "{rows:?}");
+        }
+    }
+}
+
+#[test]
+fn no_name_changes_while_a_second_hand_copy_of_it_is_out() {
+    for (age, writer) in [(0, ROOT), (0, MAKER), (10, ROOT), (10, MAKER)] {
+        let scenario = &mut Scenario::new(3);
+        ask(scenario, ALL, MAKER, write("/top/f", false)).unwrap();
+        wait(scenario, ALL, age);
+        transact(scenario, HERE, stat("/top/f")).unwrap_err();
+        wait(scenario, WITHOUT_ROOT, 4);
+        ask(scenario, WITHOUT_ROOT, HERE, stat("/top")).unwrap();
+
+        let delete = FileOp::Delete { path: "/top".parse().unwrap(), recursive: true };
+        assert_eq!(ask(scenario, &[MAP, ROOT, MAKER], writer, delete), Err(Refusal::NotYet));
+        scenario.drain(ALL);
+        assert!(ask(scenario, ALL, HERE, stat("/top")).unwrap_err().is(FileError::NotFound("/top".into())));
+    }
+}
+
+#[test]
+fn no_second_hand_copy_is_used_by_a_partition_that_has_heard_of_an_unsafe_recovery() {
+    for (recovered, is_on_its_way) in [(ROOT, false), (ROOT, true), (MAKER, false), (MAKER, true)] {
+        let scenario = &mut Scenario::new(3);
+        ask(scenario, ALL, MAKER, write("/top/f", false)).unwrap();
+        wait(scenario, ALL, 10);
+        transact(scenario, HERE, stat("/top")).unwrap_err();
+        pass(scenario, HERE, 30);
+        scenario.deliver(HERE, MAKER);
+        assert_eq!(scenario.databases[MAKER].os().files.passed_on.len(), 1);
+        let copy = scenario.delivery(MAKER, HERE);
+        if !is_on_its_way {
+            scenario.call(HERE, copy.clone()).unwrap();
+            transact(scenario, HERE, stat("/top")).unwrap();
+        }
+
+        let header = Header { unsafe_recoveries: 1, ticks: 0, ..*scenario.databases[recovered].header() };
+        scenario.entry_with(recovered, header, None::<Call>);
+        scenario.drain(&[MAP, recovered, HERE]);
+        scenario.call(HERE, copy).unwrap();
+        assert!(scenario.databases[HERE].os().files.names.second_hand().is_empty());
+
+        wait(scenario, ALL, 2);
+        ask(scenario, ALL, ROOT, rename("/top", "/moved")).unwrap();
+        assert!(ask(scenario, ALL, HERE, stat("/top")).unwrap_err().is(FileError::NotFound("/top".into())));
+        assert!(scenario.databases[MAKER].os().files.passed_on.is_empty());
+    }
+}
+
+#[test]
+fn only_its_maker_keeps_a_directory_at_the_top_from_being_moved() {
+    let scenario = &mut Scenario::new(3);
+    ask(scenario, ALL, HERE, write("/up/f", false)).unwrap();
+    ask(scenario, ALL, DOWN, stat("/up/f")).unwrap();
+    wait(scenario, ALL, 40);
+    ask(scenario, UP, ROOT, move_up()).unwrap();
+}
+
+#[test]
+fn fewer_tasks_fetch_their_inputs_at_once_if_those_lie_deep() {
+    let scenario = &mut two_directories();
+    let paths = [0, 1, 2, 3].map(|number| format!("/down/{number}{}/f", "/sub".repeat(9)));
+    paths.iter().for_each(|path| _ = ask(scenario, ALL, DOWN, write(path, false)).unwrap());
+    submit(scenario, JOB, 600, &paths.each_ref().map(String::as_str));
+    let worker = Puppet::hire(scenario, HERE, 1000);
+    assert_eq!(parked(scenario, HERE), 64);
+    scenario.drain(ALL);
+    assert_eq!(worker.leases(scenario).len(), 600);
+}
+
+#[test]
+fn many_jobs_do_not_fetch_their_inputs_all_at_once_either() {
+    let scenario = &mut two_directories();
+    (1..=40).for_each(|job| submit(scenario, JobId(job), 200, &["/down/f"]));
+    let worker = Puppet::hire(scenario, HERE, 4);
+    for _ in 0..29 {
+        pass(scenario, HERE, 1);
+        worker.beat(scenario);
+    }
+    // The first jobs have taken their shares while those were large.
+    assert!(parked(scenario, HERE) < 2000, "{} tasks fetch", parked(scenario, HERE));
 }

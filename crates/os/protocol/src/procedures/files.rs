@@ -57,13 +57,19 @@ pub fn rows_of_ops<C>(ops: &[FileOp<C>]) -> usize {
 
 /// Counts one row for each part of each path, except the directories that a path shares with the one before it.
 pub fn rows_of_paths<'a>(paths: impl IntoIterator<Item = &'a Path>) -> usize {
-    let (mut before, mut rows) = (&b""[..], 0);
-    for path in paths.into_iter().map(Path::as_str).map(str::as_bytes) {
+    let mut names = 0;
+    directories_of_paths(paths.into_iter().map(Path::as_str).inspect(|_| names += 1)) + names
+}
+
+/// Counts only those directories.
+pub fn directories_of_paths<'a>(paths: impl Iterator<Item = &'a str>) -> usize {
+    let (mut before, mut directories) = (&b""[..], 0);
+    for path in paths.map(str::as_bytes) {
         let shared = path.iter().zip(before).take_while(|(ours, theirs)| ours == theirs).count();
-        rows += 1 + path[shared.max(1)..].iter().filter(|&&byte| byte == b'/').count();
+        directories += path.iter().skip(shared.max(1)).filter(|&&byte| byte == b'/').count();
         before = path;
     }
-    rows
+    directories
 }
 
 #[cfg(test)]

@@ -7,5 +7,5 @@ mod mail;
 mod scheduler;
 mod services;
 
-pub use files::{rows_of_ops, rows_of_paths, weight_of_ops};
+pub use files::{directories_of_paths, rows_of_ops, rows_of_paths, weight_of_ops};
 pub use services::{CLUSTER, FILES, JOBS, MAIL, SCHEDULER};

@@ -74,7 +74,7 @@ impl Scheduler {
             if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
                 break;
             }
-            if self.fetches_enough(job, cx.txn.ticks(), staging_limit) {
+            if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
                 dispatch.shortage.queues.push(queue);
                 turns.leave_out();
                 continue;

@@ -22,6 +22,7 @@ impl Scheduler {
         self.release_deferred(cx.txn);
         if cx.txn.has_ticked() {
             self.staging = 0;
+            self.count_fetching_jobs(cx.txn);
         }
         let congested = cx.txn.streams.congested();
         self.hold_back_growth(cx, &congested);
@@ -50,7 +51,7 @@ impl Scheduler {
             self.yield_to_urgent(cx.txn, dispatch, queue.priority());
             if dispatch.pool.is_empty() {
                 break;
-            } else if self.fetches_enough(job, cx.txn.ticks(), staging_limit) {
+            } else if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
                 dispatch.shortage.staging = true;
                 turns.leave_out();
             } else if let Some(fullest) = dispatch.pool.iter().rposition(|offer| offer.free >= head.slots) {

@@ -5,11 +5,16 @@ use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
+use tablestack_protocol::procedures::directories_of_paths;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, LeaseId, PartitionId, SessionId, TaskNumber, WorkerId};
 
-/// How many tasks of one job may be fetching their inputs, however many slots are free.
+/// How many tasks may be fetching their inputs, however many slots are free.
 const MAX_FETCHING: u64 = 512;
+/// A path is borrowed a directory at a time, and each time its task is planned anew. So fewer tasks fetch if they have more
+/// than so many directories to pass in all, but never fewer than [`MIN_FETCHING`].
+const DIRECTORIES_FETCHED: u64 = 2048;
+const MIN_FETCHING: u64 = 64;
 
 /// What has come of the search for a task's inputs.
 enum Found {
@@ -100,9 +105,22 @@ impl Scheduler {
     }
 
     /// Whether a job has so many tasks fetching their inputs that no more may begin to. They hold no slots, so without
-    /// this its whole backlog would borrow names at once.
-    pub(super) fn fetches_enough(&self, job: JobId, ticks: u64, limit: u64) -> bool {
-        self.parts.get(&job).is_some_and(|part| u64::from(part.fetching(ticks)) >= limit.min(MAX_FETCHING))
+    /// this its whole backlog would borrow names at once. The `next` task stands for them all. Jobs that fetch share the
+    /// bounds equally, and each may have one such task.
+    pub(super) fn fetches_enough(&self, txn: &Txn, job: JobId, next: TaskNumber, limit: u64) -> bool {
+        let Some(part) = self.parts.get(&job) else { return false };
+        let fetching = u64::from(part.fetching(txn.ticks())) * u64::from(self.fetching_jobs.max(1));
+        fetching >= limit.min(MAX_FETCHING)
+            || fetching >= MIN_FETCHING
+                && txn.format().has::<9>()
+                && fetching * part.directories_to_pass(next) >= DIRECTORIES_FETCHED
+    }
+
+    pub(super) fn count_fetching_jobs(&mut self, txn: &Txn) {
+        if txn.format().has::<9>() {
+            let parts = self.active.iter().filter_map(|job| self.parts.get(job));
+            self.fetching_jobs = parts.filter(|part| part.fetching(txn.ticks()) > 0).count() as u32;
+        }
     }
 }
 
@@ -174,6 +192,13 @@ impl PartMut<'_> {
 }
 
 impl Part {
+    /// About how many directories lie on the way to a task's first inputs.
+    fn directories_to_pass(&self, number: TaskNumber) -> u64 {
+        let Some((_, pending)) = self.unfinished(number) else { return 0 };
+        let paths = self.reads(number, pending).map(|(path, _)| path).take(MIN_FETCHING as usize);
+        directories_of_paths(paths) as u64
+    }
+
     /// The lease after a step belongs to the same attempt.
     fn count_attempt(&mut self, number: TaskNumber) {
         let task = self.tasks.edit(number);

@@ -64,6 +64,9 @@ pub struct Scheduler {
     pub(crate) worker_row_horizon: Time,
     /// How many tasks were parked for their inputs in this tick, and still are.
     pub(crate) staging: u32,
+    /// How many jobs had tasks that were fetching their inputs, at the latest tick.
+    #[since(9)]
+    pub(crate) fetching_jobs: u32,
     /// How many leases the partition has granted.
     pub(crate) leases_granted: u64,
 }
