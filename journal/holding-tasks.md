@@ -1,5 +1,7 @@
 # A worker holds its tasks still while a partition is slow
 
+> Since then, its free slots [do not wait](bugs/idle-worker-stays-at-dead-partition.md) with them.
+
 **Problem.** At load averages of 100 to 250, tasks ran twice with no fault. A partition that stalls counts few
 ticks, so its leases live on. But the worker's clock runs, and after 4.7 s it stopped its tasks and gave them back. A round trip
 of 2.35 s was enough, since that time, the *fence*, counts from when the last answered exchange was *sent*. The simulator's `--overload`

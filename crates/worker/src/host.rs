@@ -77,8 +77,8 @@ pub struct Host {
     pub(crate) settings: Settings,
     pub(crate) cache: Cache,
     pub(crate) budget: Budget,
-    /// Held by a running poison task, one that may have killed its earlier workers. So a process runs one at a time.
-    pub(crate) quarantine: tokio::sync::Mutex<()>,
+    /// Shared by the tasks that are on probation, or held by one that is on its last.
+    pub(crate) quarantine: tokio::sync::RwLock<()>,
     pub(crate) interpreters: Option<Interpreters>,
     pub(crate) programs: Turns,
     /// Keeps the first workers of all processes from starting at the same partition.

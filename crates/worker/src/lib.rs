@@ -4,7 +4,7 @@
 //! connections, as if it were on a machine of its own. From the inside out:
 //!
 //! - `ledger` keeps the books on slots and sessions, and decides everything. It has no I/O.
-//! - `worker` is the loop that feeds it assignments, answers and time.
+//! - `worker` is the loop that feeds it assignments, answers and time. `scout` finds it a partition that answers.
 //! - `attempt` is all that a running task may do: read its inputs and write its effects.
 //! - `kinds` has one file for each kind of task.
 //! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
@@ -24,6 +24,7 @@ mod piece;
 mod relay;
 mod running;
 pub mod sandbox;
+mod scout;
 mod sleepers;
 mod turns;
 mod watchdogs;

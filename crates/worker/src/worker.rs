@@ -7,9 +7,10 @@ use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
 use crate::piece::Piece;
 use crate::running::Running;
+use crate::scout::scout;
 use crate::sleepers::Sleepers;
 use futures::FutureExt;
-use futures::future::poll_fn;
+use futures::future::{BoxFuture, poll_fn};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -41,6 +42,8 @@ pub struct Worker {
     /// The uptime at which the watchdogs of idle interpreters are next moved.
     next_idle_renewal: Duration,
     exchanges: Exchanges,
+    /// The search for a refuge, while the ledger needs one.
+    scout: Option<BoxFuture<'static, PartitionId>>,
 }
 
 enum Event {
@@ -49,6 +52,7 @@ enum Event {
     Answered(SessionId, Result<u64, Error>),
     /// A renewal that was sent at this time has been answered.
     Renewed(SessionId, Instant),
+    FoundRefuge(PartitionId),
     Alarm,
 }
 
@@ -78,6 +82,7 @@ impl Worker {
             sleepers: Sleepers::default(),
             next_idle_renewal: Duration::ZERO,
             exchanges: Exchanges::default(),
+            scout: None,
         }
     }
 
@@ -106,6 +111,7 @@ impl Worker {
             self.start_waiting(now);
             self.send_due(now);
             self.renew_overdue(now);
+            self.seek_refuge(now);
             if !go_on(&self.ledger) {
                 return;
             }
@@ -154,6 +160,10 @@ impl Worker {
         if let Poll::Ready(Some((session, piece))) = self.reports.poll_recv(context) {
             return Poll::Ready(Event::Reported(session, piece));
         }
+        if let Some(Poll::Ready(partition)) = self.scout.as_mut().map(|scout| scout.poll_unpin(context)) {
+            self.scout = None;
+            return Poll::Ready(Event::FoundRefuge(partition));
+        }
         alarm.poll(context).map(|()| Event::Alarm)
     }
 
@@ -171,7 +181,16 @@ impl Worker {
             Event::Answered(session, Ok(renewals)) => self.ledger.answered(session, renewals, now),
             Event::Answered(session, Err(error)) => self.on_refusal(session, error, now),
             Event::Renewed(session, sent_at) => self.ledger.renewed(session, sent_at, now),
+            Event::FoundRefuge(partition) => self.ledger.found_refuge(partition, now),
             Event::Alarm => {}
+        }
+    }
+
+    fn seek_refuge(&mut self, now: Instant) {
+        if !self.ledger.needs_refuge(now) {
+            self.scout = None;
+        } else if self.scout.is_none() {
+            self.scout = Some(scout(self.client.clone(), self.ledger.possible_refuges(now)));
         }
     }
 

@@ -176,6 +176,10 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         }
         Obstacle::Names => "the names of its files, which another partition holds".into(),
         Obstacle::Room => "room for its effects, on stores that are short of memory or disk".into(),
+        Obstacle::Probation => {
+            "its probation: workers keep dying under it, so it begins apart from other such tasks".into()
+        }
+        Obstacle::FileTurn => "its turn on a file that it reads and changes, as other tasks do".into(),
         Obstacle::Congestion => "a partition or mailbox that it sends to, which is not taking mail".into(),
     }
 }

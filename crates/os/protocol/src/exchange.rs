@@ -20,7 +20,7 @@ use crate::limits::MAX_ERROR_BYTES;
 use crate::mail::{Message, Outgoing};
 use crate::programs::Log;
 use crate::tasks::{TaskRefs, Work};
-use crate::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber, Time, WorkerId};
+use crate::{JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -175,6 +175,16 @@ pub struct DrainWorker {
     pub worker: WorkerId,
 }
 
+/// The start of a poison task's attempt, which lasts well beyond the time after which its earlier workers died.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probation {
+    pub millis: u32,
+    /// Whether one more death fails it. A process then has no other task on probation beside it, and returns whichever
+    /// comes second, so that no task fails for the deaths that another causes. The task begins only once an empty part of
+    /// its effects has been saved, by which its partition tells it from one that was about to be returned.
+    pub is_last: bool,
+}
+
 /// A lease, with all that its task needs and that is small enough to travel.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
@@ -186,9 +196,11 @@ pub struct Assignment {
     pub slots: u32,
     /// Of the tasks that wait at a worker for its slots, the one with the highest priority starts first.
     pub priority: i8,
-    /// It is a poison task: several workers have died while running it. A process runs one poison task at a time and
-    /// abandons the others, so that two tasks are not blamed for the deaths that one of them causes.
+    /// It is a poison task: several workers have died while running it.
     pub poison: bool,
+    /// A poison task has one.
+    #[serde(with = "Since::<9>")]
+    pub probation: Option<Probation>,
     pub work: Encoded<Work>,
     pub receivers: TaskRefs,
     /// One for each of the task's reads.

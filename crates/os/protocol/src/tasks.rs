@@ -257,8 +257,12 @@ pub enum Obstacle {
     Names,
     /// It sends, or its job's functions may send, to a partition or mailbox that is not taking messages.
     Congestion,
-    /// The stores had no room for its effects, and it will try again shortly.
+    /// The stores are too full to start tasks; or they had no room for its effects, and it will try again shortly.
     Room,
+    /// One more death of its worker would fail it, so it waits to begin apart from other such tasks.
+    Probation,
+    /// It has lost a race to change a file, and waits for those that lost before it.
+    FileTurn,
 }
 
 /// Reads what a work partition knows of the workers that have come to it.

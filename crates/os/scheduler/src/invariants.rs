@@ -4,7 +4,7 @@ use crate::tables::{Part, Pending, Scheduler, Task, WorkerRow};
 use std::collections::BTreeMap;
 use tablestack_engine::check;
 use tablestack_protocol::exchange::Worker;
-use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::tasks::{Obstacle, TaskState};
 use tablestack_protocol::{JobId, TaskNumber};
 use tablestack_tables::Shared;
 
@@ -15,6 +15,7 @@ impl Scheduler {
     pub(crate) fn check_all(&self) -> Result<(), String> {
         let leased = self.check_sessions()?;
         self.check_staged()?;
+        self.check_holds()?;
         for (id, WorkerRow { worker, .. }) in self.worker_rows.iter() {
             let is_found = self.worker_rows_named(&worker.name).any(|(found, _)| found == *id);
             check!(is_found, "worker row {} is not found by its name", worker.name);
@@ -34,6 +35,7 @@ impl Scheduler {
             ("parts of jobs", self.parts.len() + self.empty_parts.len()),
             ("deferred tasks", self.deferred.len()),
             ("rows about turns on files", self.file_turns.rows()),
+            ("claims on slots", self.claims.queues.len() + self.claims.holds.len()),
             ("referred tasks", self.referrals.waiting()),
             ("leases", sessions().map(|session| session.leases.len()).sum()),
             ("staged parts of effects", self.staged.parts()),
@@ -64,6 +66,15 @@ impl Scheduler {
             }
         }
         Ok(leased)
+    }
+
+    fn check_holds(&self) -> Result<(), String> {
+        for &((job, number), _) in self.claims.holds.iter() {
+            let is_fetching =
+                matches!(self.obstacle(job, number), Some(Obstacle::Names | Obstacle::Congestion));
+            check!(is_fetching, "slots are held for task {number} of job {job}, which fetches nothing");
+        }
+        Ok(())
     }
 
     fn check_staged(&self) -> Result<(), String> {

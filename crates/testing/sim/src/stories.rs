@@ -1,5 +1,7 @@
 //! Bugs that need a whole cluster, and that seeds have found, as scripted tests that need no luck.
 
+mod reassignment;
+
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use crate::workloads::crowd::passing_names;
@@ -16,7 +18,7 @@ use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::{MAX_MESSAGE_BYTES, POISON_LOSSES};
+use tablestack_protocol::limits::{MAX_LOSSES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::{Config, Shortage};
 use tablestack_sim_core::faults::{Workers as _, await_bootstrap};
@@ -156,7 +158,7 @@ fn poison_tasks_do_not_all_queue_for_one_process() {
         let task = |number| format!("{{\"id\":\"{number}\",\"sim\":{{\"sleep_ms\":10000}}}}\n");
         let file: String = (0..12).map(task).collect();
         let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
-        for _ in 0..POISON_LOSSES {
+        for _ in 1..MAX_LOSSES {
             sleep(Duration::from_secs(8)).await;
             for process in 0..workers.count() {
                 workers.kill(process);

@@ -264,7 +264,7 @@ impl Attempt {
         if self.draft.size >= CALL_BYTES { Box::pin(self.send_part()).await } else { Ok(()) }
     }
 
-    async fn send_part(&mut self) -> Result<(), AttemptError> {
+    pub(super) async fn send_part(&mut self) -> Result<(), AttemptError> {
         self.draft.await_earlier_part().await?;
         let (waiter, answered) = oneshot::channel();
         let receipt = Receipt { waiter: Some(waiter), ..Receipt::default() };

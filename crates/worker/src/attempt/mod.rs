@@ -21,11 +21,13 @@ use crate::piece::Piece;
 use crate::sandbox::{Sandbox, SandboxError, Watchdog};
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
+use futures::future::Either;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use stopwatch::Stopwatch;
 use tablestack_client::{Client, Error};
-use tablestack_protocol::exchange::{Assignment, Blame, LeaseProof, Outcome, SessionProof};
+use tablestack_protocol::exchange::{Assignment, Blame, LeaseProof, Outcome, Probation, SessionProof};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId};
 use tokio::sync::mpsc;
@@ -37,6 +39,8 @@ const WINDOW_BYTES: u64 = (WINDOW * BLOCK_BYTES) as u64;
 const TURN_BYTES: usize = 256 << 10;
 /// An attempt that cannot go on keeps its slots this much longer, lest it be retried in a tight loop.
 const COOL_OFF: Duration = Duration::from_millis(500);
+/// A partition knows only roughly when a worker died, so a probation lasts this much longer here than there.
+const PROBATION_MARGIN: Duration = Duration::from_secs(2);
 
 /// What all the attempts on one worker share.
 pub struct Workshop {
@@ -182,12 +186,31 @@ impl Attempt {
         Programs { workshop, session, lease_id: self.assignment.lease_id }
     }
 
+    async fn run_on_probation(&mut self, probation: Probation) -> Result<Outcome, AttemptError> {
+        let host = self.workshop.host.clone();
+        let place = match probation.is_last {
+            true => host.quarantine.try_write().map(Either::Left),
+            false => host.quarantine.try_read().map(Either::Right),
+        };
+        let Ok(place) = place else { return Ok(Outcome::Returned) };
+        if probation.is_last {
+            self.send_part().await?;
+            self.draft.await_earlier_part().await?;
+        }
+        let mut work = pin!(kinds::run(self));
+        let length = Duration::from_millis(probation.millis.into()) + PROBATION_MARGIN;
+        if let Ok(outcome) = tokio::time::timeout(length, &mut work).await {
+            return outcome;
+        }
+        drop(place);
+        work.await
+    }
+
     pub async fn run(mut self) -> Ending {
         let workshop = self.workshop.clone();
-        let quarantine = self.assignment.poison.then(|| workshop.host.quarantine.try_lock());
-        let outcome = match quarantine {
-            Some(Err(_)) => Ok(Outcome::Abandoned),
-            _ => kinds::run(&mut self).await,
+        let outcome = match self.assignment.probation {
+            Some(probation) => Box::pin(self.run_on_probation(probation)).await,
+            None => kinds::run(&mut self).await,
         };
         let outcome = self.draft.await_earlier_part().await.and(outcome);
         if outcome.is_err() {

@@ -16,6 +16,9 @@
 //! A partition times leases in ticks, and counts few ticks while it is slow. So a lease may still be live there
 //! after the worker can no longer be sure of it. Before it fences, the worker therefore *holds* its tasks still for
 //! a while. They keep their slots, and go on if the session is renewed after all.
+//!
+//! Free slots do not wait for that. While a partition is silent, the worker looks for a *refuge*, which is another that
+//! answers. If it has one when the leases may have ended, a new incarnation takes the free slots there.
 
 mod pace;
 mod reserve;
@@ -28,7 +31,7 @@ pub use session::Dispatch;
 use crate::piece::Piece;
 use pace::Pace;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use session::Session;
 use std::cmp::Reverse;
@@ -45,6 +48,8 @@ const LINGER: Duration = Duration::from_millis(4);
 const CROWD: usize = 8;
 /// How long to wait before opening a new session, when a partition has refused to open one.
 const REOPEN: Duration = Duration::from_millis(100);
+/// A refuge counts only when the silence has outlasted its answer by this long. Otherwise all stores may have stalled.
+const REFUGE_AFTER: Duration = Duration::from_secs(1);
 
 /// What stays the same through all of a worker's incarnations.
 pub struct Identity {
@@ -75,6 +80,8 @@ pub struct Ledger<T> {
     partitions: Vec<PartitionId>,
     /// Where the worker stays, or will next.
     destination: PartitionId,
+    /// A partition that has answered while another was silent, and from when that counts.
+    refuge: Option<(PartitionId, Instant)>,
     reopen_at: Option<Instant>,
     leaving: bool,
     pace: Pace,
@@ -93,6 +100,7 @@ impl<T: Task> Ledger<T> {
             sessions: Vec::new(),
             destination: partitions.first().copied().unwrap_or(Inode::ROOT.maker()),
             partitions,
+            refuge: None,
             reopen_at: None,
             leaving: false,
             pace: Pace::default(),
@@ -127,7 +135,9 @@ impl<T: Task> Ledger<T> {
     /// assignments which were delayed by a pause start nothing.
     pub fn advance(&mut self, now: Instant) {
         self.sessions.iter_mut().for_each(|session| session.return_overdue(now));
+        self.refuge = self.refuge.filter(|_| self.wastes_slots(now));
         self.sessions.iter_mut().for_each(|session| session.hold_if_overdue(now));
+        self.write_off_held(now);
         while let Some(session) = self.sessions.iter_mut().find(|session| session.must_fence(now)) {
             let (id, partition, stopped) = (session.id, session.partition, session.running());
             session.fence();
@@ -135,10 +145,53 @@ impl<T: Task> Ledger<T> {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "cannot renew leases; stopped their tasks");
             }
             self.end_incarnation(id);
-            if partition == self.destination {
-                let others = self.partitions.iter().copied().filter(|&other| other != partition);
-                self.destination = others.choose(&mut self.random).unwrap_or(partition);
-            }
+            self.turn_from(partition);
+        }
+    }
+
+    fn wastes_slots(&self, now: Instant) -> bool {
+        let busy: u64 = self.sessions.iter().map(Session::busy).sum();
+        !self.leaving
+            && busy < self.identity.slots.into()
+            && self.sessions.iter().any(|session| session.wastes_slots(now))
+    }
+
+    pub fn needs_refuge(&self, now: Instant) -> bool {
+        self.refuge.is_none() && self.wastes_slots(now)
+    }
+
+    /// Where to look for a refuge, in random order.
+    pub fn possible_refuges(&mut self, now: Instant) -> Vec<PartitionId> {
+        let mut others = self.partitions.clone();
+        others.retain(|&other| !self.sessions.iter().any(|it| it.partition == other && it.wastes_slots(now)));
+        others.shuffle(&mut self.random);
+        others
+    }
+
+    /// One of the possible refuges has answered.
+    pub fn found_refuge(&mut self, partition: PartitionId, now: Instant) {
+        self.refuge = Some((partition, now + REFUGE_AFTER));
+    }
+
+    /// Takes the free slots from the sessions that are on hold, if there is a refuge.
+    fn write_off_held(&mut self, now: Instant) {
+        while self.refuge.is_some_and(|(_, from)| from <= now)
+            && let Some(session) = self.sessions.iter_mut().find(|session| session.may_be_written_off())
+        {
+            let (id, partition) = (session.id, session.partition);
+            session.leave();
+            session.write_off();
+            tracing::info!(worker = %self.name(), %partition, "gets no answer; takes its free slots elsewhere");
+            self.end_incarnation(id);
+            self.turn_from(partition);
+        }
+    }
+
+    fn turn_from(&mut self, silent: PartitionId) {
+        if silent == self.destination {
+            let others = self.partitions.iter().copied().filter(|&other| other != silent);
+            let refuge = self.refuge.map(|(refuge, _)| refuge).filter(|&refuge| refuge != silent);
+            self.destination = refuge.or_else(|| others.choose(&mut self.random)).unwrap_or(silent);
         }
     }
 
@@ -319,7 +372,8 @@ impl<T: Task> Ledger<T> {
             .sessions
             .iter()
             .flat_map(|session| [Some(session.deadline()), session.due(linger), session.next_return()]);
-        times.chain([self.reopen_at]).flatten().min()
+        let refuge = self.refuge.filter(|_| self.sessions.iter().any(Session::may_be_written_off));
+        times.chain([self.reopen_at, refuge.map(|(_, from)| from)]).flatten().min()
     }
 
     /// Whether a new session may be opened now. An incarnation opens its sessions one at a time, because a

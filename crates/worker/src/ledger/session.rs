@@ -15,8 +15,10 @@ use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{LeaseId, PartitionId, SessionId, codec};
 use tokio::time::Instant;
 
-/// How long a session holds its tasks still for a partition that answers nothing. Its slots idle meanwhile.
+/// How long a session holds its tasks still for a partition that answers nothing. Their slots idle meanwhile.
 pub const HOLD: Duration = Duration::from_secs(10);
+/// When a partition has answered nothing for this long, the worker looks for one that does.
+pub const SILENCE: Duration = Duration::from_secs(2);
 /// How long a fenced session goes on trying to deliver its reports. A partition that was down has counted
 /// no ticks meanwhile, so it may still take them, and the work is then not done twice.
 const LAST_WORDS: Duration = Duration::from_secs(20);
@@ -50,6 +52,8 @@ pub struct Session<T> {
     /// While its tasks are held still: when to give up on them.
     held_until: Option<Instant>,
     fenced: bool,
+    /// Whether its free slots have gone to a later incarnation, while its tasks were held.
+    written_off: bool,
 
     /// When the latest exchange was sent.
     sent_at: Instant,
@@ -118,6 +122,7 @@ impl<T: Task> Session<T> {
             leaving: false,
             held_until: None,
             fenced: false,
+            written_off: false,
             sent_at: now,
             renewed_at: now,
             in_flight: None,
@@ -154,7 +159,30 @@ impl<T: Task> Session<T> {
 
     /// The slots that a task of this session does or could yet occupy.
     pub fn held(&self) -> u64 {
-        if self.fenced && self.running.is_empty() { 0 } else { self.lent.saturating_sub(self.released) }
+        if self.written_off || (self.fenced && self.running.is_empty()) {
+            self.busy()
+        } else {
+            self.lent.saturating_sub(self.released)
+        }
+    }
+
+    /// Whether it has slots that no task uses, or would be lent the next that come free.
+    fn takes_free_slots(&self) -> bool {
+        self.is_current() || self.held() > self.busy()
+    }
+
+    /// Whether it takes free slots to a partition that has long answered nothing.
+    pub fn wastes_slots(&self, now: Instant) -> bool {
+        now >= self.renewed_at + SILENCE && self.takes_free_slots()
+    }
+
+    pub fn may_be_written_off(&self) -> bool {
+        self.is_on_hold() && self.takes_free_slots()
+    }
+
+    /// It keeps only the slots that its tasks occupy. Its incarnation must have ended.
+    pub fn write_off(&mut self) {
+        self.written_off = true;
     }
 
     pub fn is_over(&self, now: Instant) -> bool {

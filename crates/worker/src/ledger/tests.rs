@@ -120,6 +120,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         slots: 1,
         priority: 0,
         poison: false,
+        probation: None,
         work: Default::default(),
         receivers: Default::default(),
         inputs: Vec::new(),
@@ -407,6 +408,37 @@ fn a_hold_keeps_its_slots_until_it_ends_in_a_fence() {
     let opening = scenario.send().unwrap();
     assert_ne!(opening.exchange.session.worker, old.worker);
     assert_eq!((opening.partition, opening.exchange.lent), (SECOND, SLOTS));
+}
+
+#[test]
+fn free_slots_go_to_a_refuge_and_held_tasks_keep_theirs() {
+    let (mut scenario, old) = Scenario::on_hold();
+    assert!(scenario.ledger.needs_refuge(scenario.now));
+    assert_eq!(scenario.ledger.possible_refuges(scenario.now), [SECOND]);
+    scenario.ledger.found_refuge(SECOND, scenario.now);
+    scenario.send().expect("the silent partition is still asked");
+    assert_eq!(scenario.ledger.wake_at(), Some(scenario.now + REFUGE_AFTER));
+    scenario.pass(REFUGE_AFTER);
+    let Dispatch { partition, exchange, .. } = scenario.send().unwrap();
+    assert_eq!((partition, exchange.lent), (SECOND, SLOTS - 2));
+    assert_ne!(exchange.session.worker, old.worker);
+
+    // The first partition comes back, and has given out the slots that it knew of.
+    scenario.on_assignments(assignments(exchange.session, 0..SLOTS - 2));
+    scenario.ledger.renewed(old, scenario.now, scenario.now);
+    scenario.on_assignments(assignments(old, 2..SLOTS));
+    assert_eq!((scenario.tasks_alive(), scenario.task.held.get()), (SLOTS as usize, 0));
+}
+
+#[test]
+fn a_worker_keeps_its_name_if_the_silence_ends_soon_after_another_partition_has_answered() {
+    let (mut scenario, session) = Scenario::on_hold();
+    let name = scenario.ledger.name();
+    scenario.ledger.found_refuge(SECOND, scenario.now);
+    scenario.pass(REFUGE_AFTER / 2);
+    scenario.ledger.renewed(session, scenario.now, scenario.now);
+    scenario.pass(REFUGE_AFTER);
+    assert_eq!((scenario.ledger.name(), scenario.task.held.get()), (name, 0));
 }
 
 #[test]

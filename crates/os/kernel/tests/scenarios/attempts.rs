@@ -71,9 +71,15 @@ impl Workshop {
     }
 
     /// Kills each worker that is given the task, up to 255 of them, and returns how many that was.
-    fn count_victims(mut self, with_leader: bool) -> u8 {
+    fn count_victims(mut self, with_leader: bool, says_that_it_begins: bool) -> u8 {
         let mut victims = 0;
-        while victims < u8::MAX && self.hire().is_some() {
+        while victims < u8::MAX
+            && let Some(Assignment { lease_id, probation, .. }) = self.hire()
+        {
+            if says_that_it_begins && probation.is_some_and(|probation| probation.is_last) {
+                let effects = Effects::default();
+                self.exchange(None, vec![Report { lease_id, part: 0, effects, outcome: None, worked: None }]);
+            }
             victims += 1;
             self.term += u64::from(with_leader);
             // Its leases expire, and then the poison task's turn comes.
@@ -87,9 +93,15 @@ impl Workshop {
 
 #[test]
 fn an_outage_counts_against_a_task_far_less_than_a_dead_worker_but_it_counts() {
-    let victims = |with_leader| Workshop::of(vec![Spec::default()]).count_victims(with_leader);
+    let victims = |with_leader| Workshop::of(vec![Spec::default()]).count_victims(with_leader, true);
     assert_eq!(victims(false), MAX_LOSSES);
     assert_eq!(victims(true), MAX_LOSSES * OUTAGES_IN_A_LOSS);
+}
+
+#[test]
+fn a_last_death_before_the_task_has_begun_counts_like_an_outage() {
+    let victims = Workshop::of(vec![Spec::default()]).count_victims(false, false);
+    assert_eq!(victims, MAX_LOSSES - 1 + OUTAGES_IN_A_LOSS);
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Two partitions, and workers that go where they are sent. Their tasks end only when the test says so.
 
-use crate::scenario::{JOB, Kernel, Scenario};
+use crate::scenario::{JOB, Kernel, Scenario, write};
 use tablestack_engine::Header;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worked, Worker};
+use tablestack_protocol::files::Transact;
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
-use tablestack_protocol::{PartitionId, SessionId, TaskNumber, Time, WorkerId, codec};
+use tablestack_protocol::{JobId, PartitionId, SessionId, TaskNumber, Time, WorkerId, codec};
 use tablestack_scheduler::{Session, Task};
 
 pub const HERE: usize = 1;
@@ -16,8 +17,13 @@ pub const DONE: Outcome = Outcome::Done { result: [0; 32] };
 pub struct Crew {
     scenario: Scenario,
     hands: Vec<Hand>,
-    /// The partition of each task, by its number.
-    homes: Vec<usize>,
+    /// The partition and the job of each task, by its number.
+    homes: Vec<(usize, JobId)>,
+    /// The job of the tasks that are submitted next, and the file that they read.
+    pub job: JobId,
+    pub reads: Option<&'static str>,
+    /// Whether the two partitions hear nothing of each other.
+    pub is_split: bool,
 }
 
 struct Hand {
@@ -30,7 +36,14 @@ struct Hand {
 
 impl Crew {
     pub fn new() -> Crew {
-        let mut crew = Crew { scenario: Scenario::new(2), hands: Vec::new(), homes: Vec::new() };
+        let mut crew = Crew {
+            scenario: Scenario::new(2),
+            hands: Vec::new(),
+            homes: Vec::new(),
+            job: JOB,
+            reads: None,
+            is_split: false,
+        };
         // The start of 1970 stands for never.
         crew.wait(1);
         crew
@@ -49,7 +62,8 @@ impl Crew {
         widths: impl IntoIterator<Item = u32>,
         priority: i8,
     ) -> TaskNumber {
-        let (first, spec) = (self.homes.len() as TaskNumber, Spec { priority, ..Spec::default() });
+        let first = self.homes.len() as TaskNumber;
+        let spec = Spec { priority, reads: self.reads.into_iter().collect(), ..Spec::default() };
         let task = |(number, slots): (TaskNumber, _)| NewTask {
             number,
             id: number.to_string().into(),
@@ -57,9 +71,14 @@ impl Crew {
             spec: spec.clone(),
         };
         let tasks: Vec<_> = (first..).zip(widths).map(task).collect();
-        self.homes.extend(tasks.iter().map(|_| at));
-        self.scenario.call(at, Submit { job: JOB, chunk: first, tasks, edges: Vec::new() }).unwrap();
+        self.homes.extend(tasks.iter().map(|_| (at, self.job)));
+        self.scenario.call(at, Submit { job: self.job, chunk: first, tasks, edges: Vec::new() }).unwrap();
         first
+    }
+
+    /// Makes a file whose name is [`HERE`].
+    pub fn write(&mut self, path: &str) {
+        self.scenario.call(HERE, Transact { ops: vec![write(path, false)] }).unwrap();
     }
 
     /// Returns the new worker's number.
@@ -74,14 +93,22 @@ impl Crew {
     }
 
     pub fn report(&mut self, number: TaskNumber, outcome: Outcome, worked: Option<Worked>) {
-        let at = self.homes[number as usize];
+        self.report_part(number, Some(outcome), worked);
+    }
+
+    pub fn begin_last_probation(&mut self, number: TaskNumber) {
+        self.report_part(number, None, None);
+    }
+
+    fn report_part(&mut self, number: TaskNumber, outcome: Option<Outcome>, worked: Option<Worked>) {
+        let (at, _) = self.homes[number as usize];
         let sessions = &self.scenario.databases[at].os().scheduler.sessions;
         let held = sessions
             .iter()
             .find_map(|(id, session)| Some((*id, session.leases.iter().find(|it| it.task == number)?)));
         let (id, lease) = held.expect("the task has a lease");
         let effects = Effects::default();
-        let report = Report { lease_id: lease.lease_id, part: 0, effects, outcome: Some(outcome), worked };
+        let report = Report { lease_id: lease.lease_id, part: 0, effects, outcome, worked };
         self.exchange(at, id, 0, vec![report]);
     }
 
@@ -98,14 +125,17 @@ impl Crew {
                 header.stamp.time = header.stamp.time.after(TICK);
                 self.scenario.entry_with(at, header, Vec::<Exchange>::new());
             }
-            self.carry(HERE, THERE);
-            self.carry(THERE, HERE);
+            if !self.is_split {
+                self.carry(HERE, THERE);
+                self.carry(THERE, HERE);
+            }
             (0..self.hands.len()).for_each(|hand| self.follow_orders(hand));
         }
     }
 
     pub fn task(&self, number: TaskNumber) -> &Task {
-        self.scenario.databases[self.homes[number as usize]].os().scheduler.task(JOB, number).unwrap()
+        let (at, job) = self.homes[number as usize];
+        self.scenario.databases[at].os().scheduler.task(job, number).unwrap()
     }
 
     pub fn states<const N: usize>(&self, numbers: [TaskNumber; N]) -> [TaskState; N] {

@@ -4,7 +4,7 @@ use crate::puppet::{DONE, Puppet};
 use crate::scenario::{JOB, Kernel, Scenario, write};
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::Transact;
-use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
+use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
 
 const ALL: &[usize] = &[1, 2, 3];
 const FILE: &str = "/file";
@@ -58,6 +58,14 @@ fn each_of_many_racers_needs_three_attempts_at_most() {
     }
     let mut census = race.scenario.databases.iter().flat_map(|database| database.census());
     assert!(census.all(|(kind, rows)| !kind.contains("turns") || rows == 0));
+}
+
+#[test]
+fn a_task_that_waits_for_its_turn_says_so() {
+    let mut race = Race::new();
+    (0..3).for_each(|_| race.submit(2));
+    race.finish(2, true);
+    assert_eq!(race.scenario.databases[2].os().scheduler.obstacle(JOB, 2), Some(Obstacle::FileTurn));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod answers;
 mod attempts;
 mod backpressure;
+mod claims;
 mod copies;
 mod costs;
 mod crew;

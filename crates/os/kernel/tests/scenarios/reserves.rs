@@ -72,6 +72,9 @@ fn a_dead_workers_reservation_is_no_loss_but_a_task_that_kills_its_workers_fails
             crew.wait(1);
             assert_ne!(crew.states([poison]), [Reserved]);
         }
+        if death == MAX_LOSSES {
+            crew.begin_last_probation(poison);
+        }
         crew.kill(worker);
         crew.wait(LEASE_TICKS);
         assert_eq!(losses(&crew, poison), death);

@@ -137,6 +137,19 @@ fn a_task_within_what_is_assured_waits_while_others_have_filled_the_stores() {
 }
 
 #[test]
+fn a_task_that_full_stores_do_not_start_waits_for_room_and_not_for_slots() {
+    let mut scenario = Scenario::new(1);
+    let worker = Puppet::hire(&mut scenario, HERE, 4);
+    let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
+    let submit = Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() };
+    scenario.entry_with(HERE, Header { held: true, ..Header::default() }, [submit]);
+    assert!(worker.leases(&scenario).is_empty());
+    let answer = scenario.databases[HERE].ask(&ExplainTask { job: JOB, id: "task".into() }).unwrap();
+    let explanation: Option<Explanation> = codec::decode(&answer).unwrap();
+    assert_eq!(explanation.unwrap().obstacle, Some(Obstacle::Room));
+}
+
+#[test]
 fn on_stores_that_are_full_light_tasks_finish_and_heavy_ones_share_the_room_of_one() {
     let (mut scenario, worker) = begin(100);
     let leases = worker.leases(&scenario);

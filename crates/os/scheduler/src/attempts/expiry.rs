@@ -8,9 +8,10 @@
 
 use crate::context::Context;
 use crate::tables::{Presence, Scheduler, Session, WorkerRow};
+use crate::tasks::Loss;
 use std::time::Duration;
 use tablestack_engine::{OrBroken, System};
-use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, MAX_WORKER_ROWS};
+use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, MAX_WORKER_ROWS, TICK};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{SessionId, Time};
 
@@ -62,11 +63,14 @@ impl Scheduler {
     fn expire(&mut self, cx: &mut Context, id: SessionId) {
         let Some(session) = self.open_session_mut(id) else { return };
         let lease_ids = session.lease_ids.clone();
-        let outage = session.heard_in != cx.txn.header().term;
+        let is_outage = session.heard_in != cx.txn.header().term;
+        let last_heard = cx.txn.now().before(TICK.saturating_mul((cx.txn.ticks() - session.heard) as u32));
         for &lease_id in &lease_ids {
+            let has_reported = self.lease(id, lease_id).is_some_and(|lease| lease.finished.is_some());
+            let loss = Loss { last_heard, is_outage, has_reported };
             match self.end_lease(cx, id, lease_id) {
                 Some((lease, mut part)) if lease.is_reserved => part.strand(cx.txn, lease.task),
-                Some((lease, mut part)) => part.lose_attempt(cx.txn, lease.task, outage),
+                Some((lease, mut part)) => part.lose_attempt(cx.txn, lease.task, loss),
                 None => {}
             }
         }

@@ -132,7 +132,8 @@ impl Scheduler {
                 spare,
             })
         };
-        let available = self.available_sessions(system.ticks());
+        let available =
+            self.available_sessions(system.ticks()).filter(|(id, _)| !shortage.holding.contains(id));
         let mut movable: Vec<_> = available.filter_map(|(id, session)| judge(*id, session)).collect();
         movable.sort_by_key(|worker| (!worker.spare, Reverse(worker.idle)));
         movable
@@ -153,7 +154,7 @@ impl Scheduler {
         let evens_out = self.has_turn_to_even_out(txn, from);
         let fair_share = |worker: &Movable| match own {
             // It is given the workers whose slots come free, as they do.
-            Some(own) if request.outranks(own.priority) => 0,
+            Some(own) if request.outranks(own.priority, false) => 0,
             Some(own) if want.priority > own.priority => want.slots.div_ceil(4).min(own.has.div_ceil(4)),
             Some(own) if want.priority < own.priority => 0,
             Some(own)

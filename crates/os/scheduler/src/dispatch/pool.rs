@@ -18,14 +18,17 @@ pub(crate) struct Shortage {
     /// Some of the searches that lack slots.
     pub(crate) searches: Vec<(SearchId, Need)>,
     pub(crate) kept: Vec<Kept>,
+    /// The sessions with slots that are [held](super::claims).
+    pub(crate) holding: Vec<SessionId>,
     /// Whether the dispatch left slots free for tasks that are fetching their inputs, while more tasks were queued.
     pub(crate) staging: bool,
 }
 
-/// A session that is kept for a wide task of this priority, and the slots that are free there so far.
+/// A session that is kept for a wide task of this priority and width, and the slots that are free there so far.
 pub(crate) struct Kept {
     session: SessionId,
     pub(super) priority: i8,
+    pub(super) width: u32,
     pub(super) free: u32,
 }
 
@@ -33,8 +36,11 @@ pub(crate) struct Kept {
 pub(super) struct Dispatch {
     /// The sessions with free slots, emptiest first. Once those are gone, the sessions with room in their reserves.
     pub pool: Vec<Offer>,
-    /// The priority of the last task for whose sake other partitions' wants were looked at, since the pool was made.
-    pub yielded_above: Option<i8>,
+    /// The priority of the last task for whose sake other partitions' wants were looked at, since the pool was made,
+    /// and whether it had a claim.
+    pub yielded_above: Option<(i8, bool)>,
+    /// The lowest priority that wants slots, here or at another partition.
+    pub lowest_priority: i8,
     pub congested: Vec<PartitionId>,
     pub shortage: Shortage,
 }
@@ -50,13 +56,13 @@ pub(super) struct Offer {
 
 impl Shortage {
     pub(super) fn keeps(&self, session: SessionId) -> bool {
-        self.kept.iter().any(|kept| kept.session == session)
+        self.kept.iter().any(|kept| kept.session == session) || self.holding.contains(&session)
     }
 }
 
 impl Dispatch {
-    pub fn new(pool: Vec<Offer>, congested: Vec<PartitionId>) -> Dispatch {
-        Dispatch { pool, yielded_above: None, congested, shortage: Shortage::default() }
+    pub fn new(pool: Vec<Offer>, congested: Vec<PartitionId>, lowest_priority: i8) -> Dispatch {
+        Dispatch { pool, yielded_above: None, lowest_priority, congested, shortage: Shortage::default() }
     }
 
     /// How many tasks may be fetching their inputs.
@@ -72,10 +78,15 @@ impl Dispatch {
         self.pool.pop_if(|offer| offer.free == 0);
     }
 
+    pub fn hold(&mut self, position: usize, slots: u32) {
+        self.shortage.holding.push(self.pool[position].session);
+        self.take_slots(position, slots);
+    }
+
     /// Gives a session nothing more, so that it comes free for a wide task.
-    pub fn keep(&mut self, position: usize, priority: i8) {
+    pub fn keep(&mut self, position: usize, priority: i8, width: u32) {
         let Offer { session, free, .. } = self.pool.remove(position);
-        self.shortage.kept.push(Kept { session, priority, free });
+        self.shortage.kept.push(Kept { session, priority, width, free });
     }
 }
 

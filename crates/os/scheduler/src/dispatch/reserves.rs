@@ -8,6 +8,7 @@
 //! idle workers in vain.
 
 use super::pool::{Dispatch, TASKS_AN_ENTRY};
+use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
 use crate::messages::notify;
@@ -58,17 +59,21 @@ impl Scheduler {
     /// Goes on with the `turns` that found no free slot. Each task goes to the reserve with the most room.
     ///
     /// A reserve takes every slot that comes free on its worker. So none is filled while a task waits that needs a free
-    /// slot: one that is referred to another node, or that has been stranded before.
+    /// slot: one that is referred to another node, that has been stranded before, or that is overdue.
     pub(super) fn fill_reserves(&mut self, cx: &mut Context, dispatch: &mut Dispatch, turns: &mut Turns) {
         if turns.is_empty() || !self.balancer.note_shortage(cx.txn.ticks()) || !self.referrals.is_empty() {
+            return;
+        }
+        let Dispatch { shortage, .. } = dispatch;
+        if shortage.queues.iter().any(|queue| self.is_short_of_workers(cx.txn, shortage, queue)) {
             return;
         }
         let mut pooled_for = None;
         let mut staging_limit = 0;
         for _ in 0..TASKS_AN_ENTRY {
-            let Some(queue @ Queue { job, head }) = turns.first() else { break };
+            let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
             if pooled_for.replace(queue.priority()) != Some(queue.priority()) {
-                self.pool_reserves(cx.txn, dispatch, queue.priority());
+                self.pool_reserves(cx.txn, dispatch, queue);
                 staging_limit = dispatch.staging_limit();
             }
             if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
@@ -88,7 +93,8 @@ impl Scheduler {
                 break;
             }
             let session = dispatch.pool[roomiest].session;
-            let is_reserved = self.start(cx, job, head, session, true, &dispatch.congested).is_some();
+            let is_reserved =
+                self.start(cx, job, head, session, true, &dispatch.congested) == Some(Start::Leased);
             if is_reserved {
                 dispatch.take_slots(roomiest, head.slots);
             }
@@ -97,10 +103,10 @@ impl Scheduler {
         dispatch.pool.clear();
     }
 
-    fn pool_reserves(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, priority: i8) {
-        dispatch.pool = self.pool(txn.ticks(), |session| session.room_in_reserve(priority));
+    fn pool_reserves(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
+        dispatch.pool = self.pool(txn.ticks(), |session| session.room_in_reserve(queue.priority()));
         dispatch.pool.retain(|offer| !offer.is_trial && !dispatch.shortage.keeps(offer.session));
         dispatch.yielded_above = None;
-        self.yield_to_urgent(txn, dispatch, priority);
+        self.yield_to_urgent(txn, dispatch, queue);
     }
 }

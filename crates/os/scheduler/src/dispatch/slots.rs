@@ -1,11 +1,12 @@
 //! Giving free slots to ready tasks, at the end of every entry.
 //!
 //! Tasks take [turns](super::turns). Each goes to the fullest worker that it fits, so that reports arrive in batches
-//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, the emptiest worker is kept for it.
+//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, it makes a [claim](super::claims).
 //! Tasks that have failed and are referred elsewhere go before others of their priority. When no slot is left, tasks
 //! go on into [reserves](super::reserves).
 
 use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
+use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
 use crate::tables::{Need, QueueKey, Scheduler, SearchId, Session, Until};
@@ -25,12 +26,19 @@ impl Scheduler {
         }
         let congested = cx.txn.streams.congested();
         self.hold_back_growth(cx, &congested);
-        let turns = Turns::new(self);
-        if turns.is_empty() && self.referrals.is_empty() || cx.txn.header().held {
+        self.drop_void_claims();
+        let turns = Turns::new(self, cx.txn.ticks());
+        if turns.is_empty() && self.referrals.is_empty() && self.claims.holds.is_empty()
+            || cx.txn.header().held
+        {
             return Shortage::default();
         }
 
-        let mut dispatch = Dispatch::new(self.pool(cx.txn.ticks(), Session::on_offer), congested);
+        let wanted = self.balancer.requests.iter().map(|request| request.want.priority);
+        let lowest_priority = turns.priorities().chain(wanted).min().unwrap_or(i8::MAX);
+        let mut dispatch =
+            Dispatch::new(self.pool(cx.txn.ticks(), Session::on_offer), congested, lowest_priority);
+        self.withhold_slots(cx.txn.ticks(), &mut dispatch);
         let top_priority = turns.first().map_or(i8::MIN, |queue| queue.priority());
         let searches = self.referrals.in_turn().into_iter();
         let (before, after): (Vec<_>, Vec<_>) = searches.partition(|(_, need)| need.priority >= top_priority);
@@ -46,21 +54,20 @@ impl Scheduler {
         // A queue that fits no worker uses no turn, or enough of them would use all.
         let mut turns_left = TASKS_AN_ENTRY;
         while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
-            let Some(queue @ Queue { job, head }) = turns.first() else { break };
-            self.yield_to_urgent(cx.txn, dispatch, queue.priority());
+            let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
+            self.yield_to_urgent(cx.txn, dispatch, queue);
             if dispatch.pool.is_empty() {
                 break;
             } else if self.fetches_enough(job, cx.txn.ticks(), staging_limit) {
                 dispatch.shortage.staging = true;
                 turns.leave_out();
             } else if let Some(fullest) = dispatch.pool.iter().rposition(|offer| offer.free >= head.slots) {
-                let chosen = self.choose_offer(job, head.number, fullest);
-                let has_started = self.start_on(cx, dispatch, chosen, job, head);
-                turns.advance(self, has_started);
+                let chosen = self.choose_offer(cx.txn, job, head.number, fullest);
+                let has_slots = self.start_on(cx, dispatch, chosen, job, head);
+                turns.advance(self, has_slots);
                 turns_left -= 1;
-            } else if let Some(emptiest) = dispatch.pool.iter().position(|offer| offer.capacity >= head.slots)
-            {
-                dispatch.keep(emptiest, queue.priority());
+            } else if dispatch.pool.iter().any(|offer| offer.capacity >= head.slots) {
+                self.keep_workers(cx.txn, dispatch, queue);
                 dispatch.shortage.queues.push(queue);
                 turns.advance(self, true);
             } else {
@@ -70,6 +77,7 @@ impl Scheduler {
         }
         if dispatch.pool.is_empty() {
             dispatch.shortage.staging = false;
+            self.claim_next_turn(cx.txn, dispatch, &mut turns);
             self.fill_reserves(cx, dispatch, &mut turns);
             dispatch.shortage.queues.extend(turns.into_queues());
         } else {
@@ -84,7 +92,7 @@ impl Scheduler {
             let fits = |offer: &Offer| offer.free >= need.slots && suits(offer);
             let Some(fullest) = dispatch.pool.iter().rposition(fits) else {
                 if let Some(emptiest) = dispatch.pool.iter().position(suits) {
-                    dispatch.keep(emptiest, need.priority);
+                    dispatch.keep(emptiest, need.priority, need.slots);
                 }
                 break;
             };
@@ -94,7 +102,7 @@ impl Scheduler {
         }
     }
 
-    /// Starts a task with the slots of the `chosen` offer. Returns whether it got a lease, rather than being put aside.
+    /// Starts a task with the slots of the `chosen` offer. Returns whether it has taken them, or they are held for it.
     fn start_on(
         &mut self,
         cx: &mut Context,
@@ -104,7 +112,11 @@ impl Scheduler {
         place: QueueKey,
     ) -> bool {
         let Offer { session, is_trial, .. } = dispatch.pool[chosen];
-        let has_started = self.start(cx, job, place, session, false, &dispatch.congested).is_some();
+        let start = self.start(cx, job, place, session, false, &dispatch.congested);
+        if start == Some(Start::Fetching) {
+            return !is_trial && self.hold_slots(cx.txn, dispatch, chosen, job, place);
+        }
+        let has_started = start.is_some();
         if has_started && is_trial {
             dispatch.pool.remove(chosen);
             let runs_earlier = self.sessions.get(&session).is_some_and(|session| session.leases.len() > 1);
@@ -127,12 +139,12 @@ impl Scheduler {
         }
     }
 
-    /// A process runs one poison task at a time, so poison tasks are spread over all the offers that fit them. Any
-    /// other task takes the `fullest`.
-    fn choose_offer(&self, job: JobId, number: TaskNumber, fullest: usize) -> usize {
+    /// Poison tasks are spread over all the offers that fit them, so that one which kills its worker takes few with it.
+    /// Any other task takes the `fullest`.
+    fn choose_offer(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> usize {
         match self.task(job, number) {
             Some(task) if task.is_poison() => {
-                (u64::from(number) + u64::from(task.attempts)) as usize % (fullest + 1)
+                (u64::from(number) + task.draw(system)) as usize % (fullest + 1)
             }
             _ => fullest,
         }

@@ -6,7 +6,7 @@ use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{JobId, LeaseId, PartitionId, SessionId, TaskNumber, WorkerId};
+use tablestack_protocol::{JobId, PartitionId, SessionId, TaskNumber, WorkerId};
 
 /// How many tasks of one job may be fetching their inputs, however many slots are free.
 const MAX_FETCHING: u64 = 512;
@@ -14,14 +14,21 @@ const MAX_FETCHING: u64 = 512;
 /// What has come of the search for a task's inputs.
 enum Found {
     Inputs(Inputs),
-    /// The task waits for names, and holds no slot meanwhile.
+    /// The task waits for names.
     Parked,
     /// The task has failed an attempt.
     Refused,
 }
 
+#[derive(PartialEq, Eq)]
+pub(super) enum Start {
+    Leased,
+    /// The task waits for the names of its inputs.
+    Fetching,
+}
+
 impl Scheduler {
-    /// Takes a task from its queue. Returns its lease's id, unless it has been put aside.
+    /// Takes a task from its queue. `None` means that it has been put aside.
     pub(super) fn start(
         &mut self,
         cx: &mut Context,
@@ -30,7 +37,7 @@ impl Scheduler {
         id: SessionId,
         is_reserved: bool,
         congested: &[PartitionId],
-    ) -> Option<LeaseId> {
+    ) -> Option<Start> {
         self.pack_if_swollen(cx);
         let number = place.number;
         let serial = self.leases_granted + 1;
@@ -41,18 +48,18 @@ impl Scheduler {
         }
         let inputs = match part.find_inputs(cx, None, number)? {
             Found::Inputs(inputs) => inputs,
-            found => {
-                if matches!(found, Found::Parked) {
-                    part.count_fetch(cx.txn.ticks(), 1);
-                    self.staging += 1;
-                }
-                return None;
+            Found::Parked => {
+                part.count_fetch(cx.txn.ticks(), 1);
+                self.staging += 1;
+                return Some(Start::Fetching);
             }
+            Found::Refused => return None,
         };
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);
         part.last_lease = serial;
         self.leases_granted = serial;
+        self.claims.end(job, place);
 
         let session = self.open_session_mut(id)?;
         let lease_id = session.next_lease_id;
@@ -69,7 +76,7 @@ impl Scheduler {
         };
         session.add_lease(lease, place.priority.0, cx.txn.now());
         notify(cx.txn, id, lease_id);
-        Some(lease_id)
+        Some(Start::Leased)
     }
 
     /// Goes on with a task whose awaited inputs have arrived. If it is still `parked`, it may need more.
@@ -86,17 +93,25 @@ impl Scheduler {
             return cx.files.unpark(cx.txn, parked);
         };
         part.count_fetch(cx.txn.ticks(), -1);
+        if cx.txn.format().has::<9>()
+            && let Some(pending) = part.tasks.edit(number).pending_mut()
+        {
+            pending.has_fetched = true;
+        }
         if parked.is_none() {
-            return part.requeue(number);
+            part.requeue(number);
+            return self.end_hold(cx.txn.ticks(), job, number);
         }
         match part.find_inputs(cx, parked, number) {
             Some(Found::Inputs(_)) => part.requeue(number),
             Some(Found::Parked) => {
                 part.count_fetch(cx.txn.ticks(), 1);
                 self.staging += 1;
+                return;
             }
             Some(Found::Refused) | None => {}
         }
+        self.end_hold(cx.txn.ticks(), job, number);
     }
 
     /// Whether a job has so many tasks fetching their inputs that no more may begin to. They hold no slots, so without

@@ -1,7 +1,7 @@
 //! Whose turn it is, during one dispatch.
 //!
-//! The highest priority goes first; within it the job that holds the fewest slots; within that the
-//! task that comes first in its file, which finishes what has been started before starting more.
+//! The highest priority goes first; within it the oldest [claim](super::claims), or else the job that holds the
+//! fewest slots; within that the task that comes first in its file, which finishes what has been started before starting more.
 //! There may be thousands of jobs, or of queues in one job, so both are kept in heaps.
 
 use crate::tables::{QueueKey, Scheduler};
@@ -15,6 +15,8 @@ use tablestack_protocol::{JobId, TaskNumber};
 pub(crate) struct Queue {
     pub job: JobId,
     pub head: QueueKey,
+    /// The tick of its claim, if it has one.
+    pub claimed_at: Option<u64>,
 }
 
 impl Queue {
@@ -28,21 +30,23 @@ impl Queue {
 }
 
 /// The first task of a queue. The greatest goes first.
-type Head = (i8, Reverse<TaskNumber>, u32);
+type Head = (Precedence, Reverse<TaskNumber>, u32);
+/// A priority, and the tick of a claim.
+type Precedence = (i8, Option<Reverse<u64>>);
 
-fn head(place: QueueKey) -> Head {
-    (place.priority.0, Reverse(place.number), place.slots)
+fn head(place: QueueKey, claimed_at: Option<u64>) -> Head {
+    ((place.priority.0, claimed_at.map(Reverse)), Reverse(place.number), place.slots)
 }
 
-fn queue(job: JobId, (priority, Reverse(number), slots): Head) -> Queue {
-    Queue { job, head: QueueKey::new(priority, slots, number) }
+fn queue(job: JobId, ((priority, claim), Reverse(number), slots): Head) -> Queue {
+    Queue { job, head: QueueKey::new(priority, slots, number), claimed_at: claim.map(|Reverse(at)| at) }
 }
 
 /// A job that has a queue. The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    priority: Reverse<i8>,
-    /// Includes its reservations, and the slots that are kept for the job's wide tasks.
+    precedence: Reverse<Precedence>,
+    /// Includes its reservations, and the slots that are kept or held for the job's tasks.
     busy_slots: u64,
     last_lease: u64,
     job: JobId,
@@ -57,30 +61,38 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
-    pub fn new(scheduler: &Scheduler) -> Turns {
+    pub fn new(scheduler: &Scheduler, ticks: u64) -> Turns {
         let mut turns = Turns::default();
         for (&job, part) in scheduler.active.iter().filter_map(|job| Some((job, scheduler.parts.get(job)?))) {
             let next_head =
                 |head: &QueueKey| part.first_ready_from(QueueKey { number: TaskNumber::MAX, ..*head });
             let may_start = !part.growth.held_back && !part.has_too_many_stuck();
             let Some(&(first, ())) = part.ready.first().filter(|_| may_start) else { continue };
-            let priority = first.priority;
-            let busy_slots = part.busy_slots + part.reserved_slots;
+            let places = iter::successors(Some(first), next_head);
+            let heads: BinaryHeap<_> =
+                places.map(|place| head(place, scheduler.claims.since(job, place))).collect();
+            let Some(&(precedence, ..)) = heads.peek() else { continue };
+            let busy_slots =
+                part.busy_slots + part.reserved_slots + scheduler.claims.slots_held_for(job, ticks);
             let last_lease = part.last_lease;
             turns.jobs.push(Reverse(Rank {
-                priority,
+                precedence: Reverse(precedence),
                 busy_slots,
                 last_lease,
                 job,
                 heads: turns.heads.len(),
             }));
-            turns.heads.push(iter::successors(Some(first), next_head).map(head).collect());
+            turns.heads.push(heads);
         }
         turns
     }
 
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty()
+    }
+
+    pub fn priorities(&self) -> impl Iterator<Item = i8> {
+        self.heads.iter().flatten().map(|&((priority, _), ..)| priority)
     }
 
     pub fn first(&self) -> Option<Queue> {
@@ -90,7 +102,7 @@ impl Turns {
 
     /// Moves the first queue past its head, which has started, been put aside, or had a worker kept for it.
     pub fn advance(&mut self, scheduler: &Scheduler, holds_slots: bool) {
-        let Some(Queue { job, head }) = self.first() else { return };
+        let Some(Queue { job, head, .. }) = self.first() else { return };
         let after = QueueKey { number: head.number + 1, ..head };
         let next = scheduler.parts.get(&job).and_then(|part| part.first_ready_from(after));
         let lease = holds_slots.then_some((head.slots, scheduler.leases_granted));
@@ -114,13 +126,13 @@ impl Turns {
         let Reverse(rank) = &mut *first;
         let heads = &mut self.heads[rank.heads];
         heads.pop();
-        heads.extend(next.map(head));
+        heads.extend(next.map(|place| head(place, None)));
         if let Some((slots, serial)) = lease {
             rank.busy_slots += u64::from(slots);
             rank.last_lease = serial;
         }
         match heads.peek() {
-            Some(&(priority, ..)) => rank.priority = Reverse(priority),
+            Some(&(precedence, ..)) => rank.precedence = Reverse(precedence),
             None => _ = PeekMut::pop(first),
         }
     }

@@ -6,8 +6,10 @@
 //!
 //! A wide task needs several slots of one worker, and those seldom come free together. So a worker is also sent on if it
 //! has more free slots than the asker has gathered so far. The asker keeps it until the task fits.
+//! One that is [overdue](super::claims) gets more workers, and also goes before the tasks of its own priority.
 
 use super::pool::{Dispatch, Offer};
+use super::turns::Queue;
 use crate::messages::notify;
 use crate::tables::{Request, Scheduler};
 use std::mem;
@@ -15,14 +17,15 @@ use tablestack_engine::Txn;
 use tablestack_protocol::{PartitionId, SessionId};
 
 impl Scheduler {
-    /// Takes out of the pool the workers that are wanted elsewhere for tasks above this `priority`.
-    pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, priority: i8) {
-        if dispatch.yielded_above.replace(priority) == Some(priority) {
+    /// Takes out of the pool the workers that are wanted elsewhere for tasks that go before this `queue`.
+    pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
+        let rank @ (priority, has_claim) = (queue.priority(), queue.claimed_at.is_some());
+        if dispatch.yielded_above.replace(rank) == Some(rank) {
             return;
         }
         let mut requests = mem::take(&mut self.balancer.requests);
         requests.retain_mut(|request| {
-            if request.outranks(priority) && request.is_live(txn.ticks()) {
+            if request.outranks(priority, has_claim) && request.is_live(txn.ticks()) {
                 self.yield_to(txn, dispatch, request);
             }
             request.want.slots > 0

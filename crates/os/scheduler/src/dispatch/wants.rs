@@ -3,6 +3,7 @@
 use super::pool::Shortage;
 use super::turns::Queue;
 use crate::tables::{Need, QueueKey, Scheduler, SearchId, Want};
+use std::cmp::Reverse;
 use tablestack_engine::System;
 
 /// So many priorities get wants of their own. The last of them stands for all lower ones too.
@@ -17,7 +18,17 @@ impl Scheduler {
             wants.extend(self.want_of_reserves(system));
         }
         wants.extend(shortage.searches.iter().filter_map(|search| self.want_of_search(system, search)));
+        wants.extend(self.want_of_overdue(system, shortage));
         wants
+    }
+
+    /// Asks for more workers to keep for the first of the tasks that are [overdue](super::claims).
+    fn want_of_overdue(&self, system: &System, shortage: &Shortage) -> Option<Want> {
+        let overdue =
+            shortage.queues.iter().filter(|queue| self.is_short_of_workers(system, shortage, queue));
+        let first = overdue.min_by_key(|queue| (Reverse(queue.priority()), queue.claimed_at))?;
+        let slots = shortage.workers_lacking(first, system.ticks()) as u64 * u64::from(first.width());
+        Some(Want { is_overdue: true, ..self.want(system, first.width(), slots, first.priority()) })
     }
 
     fn want_of_search(&self, system: &System, search @ (id, need): &(SearchId, Need)) -> Option<Want> {
@@ -28,6 +39,7 @@ impl Scheduler {
             has: suitable.map(|(_, session)| u64::from(session.capacity)).sum(),
             priority: need.priority,
             gathered: 0,
+            is_overdue: false,
             search: Some(Box::new(search.clone())),
             question: self.referrals.question(*id).cloned().map(Box::new),
         })
@@ -49,7 +61,7 @@ impl Scheduler {
         if shortage.queues.is_empty() {
             return wants;
         }
-        let widest = self.available_sessions(system.ticks()).map(|(_, session)| session.capacity).max();
+        let widest = self.widest_worker(system);
         for fits in [true, false] {
             let queues = shortage.queues.iter().filter(|queue| (Some(queue.width()) <= widest) == fits);
             self.add_wants(system, shortage, queues.copied().collect(), &mut wants);
@@ -76,7 +88,7 @@ impl Scheduler {
     fn want(&self, system: &System, width: u32, slots: u64, priority: i8) -> Want {
         let capacities = self.available_sessions(system.ticks()).map(|(_, session)| session.capacity);
         let has = capacities.filter(|&capacity| capacity >= width).map(u64::from).sum();
-        Want { width, slots, has, priority, gathered: 0, search: None, question: None }
+        Want { width, slots, has, priority, gathered: 0, is_overdue: false, search: None, question: None }
     }
 
     fn count_queued(&self) -> u64 {

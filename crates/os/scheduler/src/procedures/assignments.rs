@@ -76,6 +76,7 @@ impl Scheduler {
             slots: lease.slots,
             priority: pending.spec.priority,
             poison: task.is_poison(),
+            probation: task.probation(),
             work: pending.spec.work.clone(),
             receivers,
             inputs: inputs

@@ -51,12 +51,12 @@ impl Query<Scheduler> for ListTasks {
 }
 
 impl Query<Scheduler> for ExplainTask {
-    fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Option<Explanation>, Refusal> {
+    fn answer(&self, scheduler: &Scheduler, system: &System) -> Result<Option<Explanation>, Refusal> {
         let explain = |part: Cow<Part>| {
             let (number, task) = part.find(&self.id)?;
             let task = part.report(number, task);
             let worker = task.worker.and_then(|id| part.workers.get(&id)).cloned();
-            Some(Explanation { task, worker, obstacle: scheduler.obstacle(self.job, number) })
+            Some(Explanation { task, worker, obstacle: scheduler.reason_to_wait(system, self.job, number) })
         };
         Ok(scheduler.readable_part(self.job).and_then(explain))
     }
@@ -85,6 +85,16 @@ impl Query<Scheduler> for ListWorkers {
 
 impl Scheduler {
     /// What keeps a waiting or ready task from starting.
+    pub fn reason_to_wait(&self, system: &System, job: JobId, number: TaskNumber) -> Option<Obstacle> {
+        Some(match self.obstacle(job, number)? {
+            Obstacle::Slots | Obstacle::Workers | Obstacle::AnotherWorker if system.header().held => {
+                Obstacle::Room
+            }
+            obstacle => obstacle,
+        })
+    }
+
+    /// Likewise, but as if the stores had room to start tasks.
     pub fn obstacle(&self, job: JobId, number: TaskNumber) -> Option<Obstacle> {
         let part = self.parts.get(&job)?;
         let task = part.tasks.get(number)?;
@@ -107,6 +117,7 @@ impl Scheduler {
                 tasks: pending.spec.after.saturating_sub(pending.satisfied),
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
+            TaskState::Ready if self.file_turns.awaited.contains(&(job, number)) => Some(Obstacle::FileTurn),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
             TaskState::Ready if is_queued() && part.has_too_many_stuck() => Some(Obstacle::Names),
             TaskState::Ready if is_queued() && (task.slots > 1 || self.knows_of_set_aside()) => {
@@ -115,6 +126,9 @@ impl Scheduler {
             TaskState::Ready if is_queued() => Some(Obstacle::Slots),
             TaskState::Ready if is_referred() => Some(Obstacle::AnotherWorker),
             TaskState::Ready if waits_for_room() => Some(Obstacle::Congestion),
+            TaskState::Ready if task.last_probation().is_some() && waits_for_tick() => {
+                Some(Obstacle::Probation)
+            }
             TaskState::Ready if task.is_poison() && waits_for_tick() => Some(Obstacle::Slots),
             TaskState::Ready if was_postponed && waits_for_tick() => Some(Obstacle::Room),
             TaskState::Ready => Some(Obstacle::Names),

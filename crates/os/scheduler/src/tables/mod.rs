@@ -6,12 +6,13 @@
 //! - With `queue`, `sections`, `roster` and `growth`, they make a job's `part`. `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `worker_rows` and `health` are about workers and their attempts.
-//! - `referrals` and `balancer` find workers, and `activity` counts.
+//! - `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
 //! - `scheduler` gathers them all.
 
 mod activity;
 mod bag;
 mod balancer;
+mod claims;
 mod empty_part;
 mod failures;
 mod file_turns;
@@ -38,6 +39,8 @@ pub use bag::Bag;
 pub(crate) use bag::EncodedMessage;
 pub use balancer::Want;
 pub(crate) use balancer::{Balancer, Request, WANT_TICKS};
+pub use claims::Claims;
+pub(crate) use claims::Hold;
 pub use empty_part::EmptyPart;
 pub(crate) use failures::Failure;
 pub use failures::Failures;

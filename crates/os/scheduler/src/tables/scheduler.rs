@@ -2,6 +2,7 @@
 
 use super::activity::Activity;
 use super::balancer::Balancer;
+use super::claims::Claims;
 use super::empty_part::EmptyPart;
 use super::file_turns::FileTurns;
 use super::health::Health;
@@ -46,6 +47,9 @@ pub struct Scheduler {
     /// The ready tasks that are kept out of their queues until a tick, or until an outbox has room.
     #[table(name = "deferred_tasks", key(until, job, number))]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
+    #[tables]
+    #[since(9)]
+    pub claims: Claims,
     #[tables]
     pub referrals: Referrals,
     #[tables]

@@ -7,14 +7,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tablestack_engine::System;
 use tablestack_files::Input;
-use tablestack_protocol::exchange::Worked;
+use tablestack_protocol::exchange::{Probation, Worked};
 use tablestack_protocol::growing::NamedTask;
-use tablestack_protocol::limits::POISON_LOSSES;
+use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
-use tablestack_protocol::{Name, TaskNumber, TaskRef, Time, WorkerId};
+use tablestack_protocol::{Name, Since, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
 use triomphe::Arc;
+
+/// A probation lasts for this long, and for four times the longest attempt that was lost.
+const LEAST_PROBATION_MS: u32 = 5_000;
 
 /// Tens of millions of these rows stay after their tasks end, so what only an unfinished task needs is in [`Pending`].
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -75,6 +79,9 @@ pub struct Pending {
     pub(crate) bag: Bag,
     /// What it has learnt of its reads by looking them up. Empty until then.
     pub inputs: Box<[Input]>,
+    /// Whether it has waited for the names of its inputs before.
+    #[serde(with = "Since::<9>")]
+    pub has_fetched: bool,
     /// The fields that few tasks need: those for steps, failures and withdrawal.
     #[column(flatten)]
     pub history: Option<Box<History>>,
@@ -91,9 +98,12 @@ pub struct History {
     pub failures: u32,
     /// The nodes on which it has failed, and who is blamed.
     pub failed: Failures,
-    /// How many workers have died while they ran it.
+    /// How many workers have died while they ran it, less those that a probation has forgiven.
     pub losses: u8,
-    /// Workers that were lost in an outage, and do not add up to a loss yet.
+    /// The most milliseconds for which it had run when its worker was lost.
+    #[serde(with = "Since::<9>")]
+    pub longest_lost_ms: u32,
+    /// Workers that were lost in an outage or before its last probation began, and do not add up to a loss yet.
     pub outages: u8,
     /// Whether it has been left in a reserve, by a worker that died or found no slots for it. It is not reserved again.
     pub stranded: bool,
@@ -200,6 +210,22 @@ impl Task {
     /// Whether it is a poison task: so many workers have died while running it that it may be what kills them.
     pub(crate) fn is_poison(&self) -> bool {
         self.history().is_some_and(|history| history.losses >= POISON_LOSSES)
+    }
+
+    pub(crate) fn probation(&self) -> Option<Probation> {
+        let history = self.history().filter(|_| self.is_poison())?;
+        let millis = history.longest_lost_ms.saturating_mul(4).saturating_add(LEAST_PROBATION_MS);
+        Some(Probation { millis, is_last: history.losses >= MAX_LOSSES - 1 })
+    }
+
+    pub(crate) fn last_probation(&self) -> Option<Probation> {
+        self.probation().filter(|probation| probation.is_last)
+    }
+
+    /// A number that differs each time that the task is tried, also if it was returned and so has had no more attempts.
+    pub(crate) fn draw(&self, system: &System) -> u64 {
+        let ticks = if system.format().has::<9>() && self.is_poison() { system.ticks() } else { 0 };
+        u64::from(self.attempts) + ticks
     }
 
     /// The failed task that is to blame for this one having failed or been skipped.

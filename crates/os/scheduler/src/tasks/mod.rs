@@ -12,3 +12,4 @@ mod reruns;
 mod results;
 
 pub(crate) use growth::OutOfNumbers;
+pub(crate) use reruns::Loss;

@@ -52,6 +52,7 @@ impl PartMut<'_> {
             history.failures = 0;
             history.failed = Failures::default();
             history.losses = 0;
+            history.longest_lost_ms = 0;
             history.outages = 0;
             history.error = None;
             history.withdrawn = false;

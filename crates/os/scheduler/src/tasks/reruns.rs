@@ -4,6 +4,11 @@
 //! towards making the task a poison task, and enough losses fail the task. Any other attempt is *repeated* at no cost,
 //! or *postponed* if the stores lacked room for it.
 //!
+//! The tasks of a worker that keeps dying all become poison tasks, though at most one may be the cause. They still run side by
+//! side, until one more death would fail them. Then each runs apart from the others, but only for its *probation*. A death
+//! after that may be another's doing, so it is forgiven with the two before it, and makes the next probation longer. One before
+//! the task has said that it begins counts like an outage, as a small part of a loss.
+//!
 //! A task that is left in a reserve is *stranded*. That costs it nothing, but it is not reserved again. So if it did start,
 //! and killed its worker, the next such death is counted. And a wide task cannot be passed from reserve to reserve.
 
@@ -11,15 +16,24 @@ use crate::tables::{Need, PartMut, Until};
 use smol_str::format_smolstr;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::ids::stable_hash;
-use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS, abridge};
+use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS, POISON_LOSSES, abridge};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{Name, TaskNumber};
+use tablestack_protocol::{Name, TaskNumber, Time};
 
 /// Poison tasks wait up to this many ticks before they run again, so that two seldom run together.
 const POISON_DELAY_TICKS: u64 = 20;
 /// The longest wait of a task that had no room for its effects. It doubles each time, up to about half a minute.
 const POSTPONED_TICKS: u64 = 10;
 const MAX_DOUBLINGS: u8 = 5;
+
+/// What is known of an attempt whose worker has died.
+pub(crate) struct Loss {
+    pub last_heard: Time,
+    /// Whether the partition has had an election since then.
+    pub is_outage: bool,
+    /// Whether a part of its effects had come.
+    pub has_reported: bool,
+}
 
 impl PartMut<'_> {
     pub(crate) fn fail_attempt(&mut self, txn: &mut Txn, number: TaskNumber, error: &str) {
@@ -36,14 +50,28 @@ impl PartMut<'_> {
         self.log_event(txn, "attempt_failed", number, error);
     }
 
-    /// The attempt's worker has died. `outage` means that the partition has had an election since it last heard that
-    /// worker.
-    pub(crate) fn lose_attempt(&mut self, txn: &mut Txn, number: TaskNumber, outage: bool) {
+    /// The attempt's worker has died.
+    pub(crate) fn lose_attempt(&mut self, txn: &mut Txn, number: TaskNumber, loss: Loss) {
+        let Some((task, _)) = self.unfinished(number) else { return };
+        let ran = loss.last_heard.since(task.started_at().unwrap_or(task.leased_at));
+        let ran_ms = u32::try_from(ran.as_millis()).unwrap_or(u32::MAX);
+        let last_probation = task.last_probation().filter(|_| txn.format().has::<9>());
         let Some(history) = self.history_mut(number) else { return };
-        if outage {
+        if txn.format().has::<9>() {
+            history.longest_lost_ms = history.longest_lost_ms.max(ran_ms);
+        }
+        let excuse = match last_probation {
+            Some(probation) if ran_ms > probation.millis => {
+                history.losses = POISON_LOSSES;
+                return self.repeat_attempt(txn, number, "its worker was lost after its probation");
+            }
+            Some(_) if !loss.has_reported => Some("its worker was lost before it began"),
+            _ => loss.is_outage.then_some("its worker and its partition's leader were lost"),
+        };
+        if let Some(why) = excuse {
             history.outages = (history.outages + 1) % OUTAGES_IN_A_LOSS;
             if history.outages > 0 {
-                return self.repeat_attempt(txn, number, "its worker and its partition's leader were lost");
+                return self.repeat_attempt(txn, number, why);
             }
         }
         history.losses = history.losses.saturating_add(1);
@@ -116,7 +144,7 @@ impl PartMut<'_> {
     fn defer(&mut self, system: &System, number: TaskNumber, longest: u64) {
         let task = self.tasks.edit(number);
         task.state = TaskState::Ready;
-        let delay = stable_hash(&format!("{}/{}", task.id, task.attempts)) % longest;
+        let delay = stable_hash(&format!("{}/{}", task.id, task.draw(system))) % longest;
         self.deferred.insert((Until::Tick(system.ticks() + 1 + delay), self.job, number), ());
     }
 

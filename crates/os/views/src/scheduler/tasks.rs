@@ -62,7 +62,8 @@ view! {
         error: Text = row.task.pending()?.history.as_ref()?.error.as_ref()?,
         /// What keeps it from starting: `tasks`, `messages`, `slots`, `a wider worker`, `another worker` than
         /// those on which it has failed, `a sound worker` if all are set aside, `names` that
-        /// another partition holds, `congestion` on the way to a partition that it sends to, `room` for its effects,
+        /// another partition holds, `congestion` on the way to a partition that it sends to, `room` on stores
+        /// that are full, `its turn on a file` that it has lost a race for, `its probation` after five deaths of its worker,
         /// or `its partition` while a new task of a growing job is on its way there.
         waits_for: Text = row.waits_for()?,
         /// How many of the tasks that it comes after are not yet known to be done.
@@ -114,7 +115,7 @@ impl Row<'_> {
         let Some(number) = self.task.pending().map(|_| self.number)? else {
             return (self.task.state == TaskState::Waiting).then_some("its partition");
         };
-        Some(match self.of.snapshot.scheduler().obstacle(self.of.job, number)? {
+        Some(match self.of.snapshot.scheduler().reason_to_wait(self.of.snapshot, self.of.job, number)? {
             Obstacle::Workers => describe(&self.workforce.obstacle(self.task.slots)),
             obstacle => describe(&obstacle),
         })
@@ -140,6 +141,8 @@ fn describe(obstacle: &Obstacle) -> &'static str {
         Obstacle::Names => "names",
         Obstacle::Congestion => "congestion",
         Obstacle::Room => "room",
+        Obstacle::FileTurn => "its turn on a file",
+        Obstacle::Probation => "its probation",
     }
 }
 

@@ -1,6 +1,7 @@
 //! While nothing fails, no slots stay free beside a ready task that they could run, on any partition.
 //!
-//! The one excuse is that narrow tasks must not starve a wide one, so each wide task may keep one worker.
+//! The one excuse is that narrow tasks must not starve a wide one, so each wide task may keep one worker. In the last
+//! quarter before its wait reaches 4 s, 8 s, 16 s and so on, it may keep 2, 4, 8 and so on more.
 
 use crate::promise::PROGRESS;
 use crate::sim::{Sim, os};
@@ -73,6 +74,13 @@ fn kept_workers(database: &Database) -> Vec<WorkerId> {
         os(database).scheduler.sessions.iter().filter(|(_, session)| session.free() > 0).collect();
     offers.sort_by_key(|(_, session)| Reverse(session.free()));
     let mut widths: Vec<_> = ready_tasks(database).into_iter().map(|task| task.0).collect();
+    for (width, since) in os(database).scheduler.claims.widths_and_ticks() {
+        let waited = database.ticks() - since;
+        let spell_ends = 40 * (waited / 40 + 1).next_power_of_two();
+        if 4 * waited >= 3 * spell_ends {
+            widths.extend((0..spell_ends / 20).map(|_| width));
+        }
+    }
     widths.sort_unstable();
     let keep = |width| {
         let emptiest =
@@ -88,7 +96,10 @@ fn ready_tasks(database: &Database) -> Vec<Ready> {
         for (number, task) in
             part.tasks.iter_from(0).filter(|(_, task)| part.state_of(task) == TaskState::Ready)
         {
-            if os(database).scheduler.obstacle(job, number) != Some(Obstacle::Names) {
+            if !matches!(
+                os(database).scheduler.obstacle(job, number),
+                Some(Obstacle::Names | Obstacle::FileTurn)
+            ) {
                 ready.push((task.slots, job, database.here(), number, task.leased_at));
             }
         }
