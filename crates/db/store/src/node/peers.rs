@@ -146,7 +146,9 @@ impl Peer {
         let _turn = self.turns.acquire().await;
         // An idle connection may have broken since it was used, which says nothing about a new one.
         while let Some(kept) = self.take_idle() {
-            if let Some(answer) = self.ask_on(kept, request).await {
+            if peers.gate.would_admit(kept.peer).is_ok()
+                && let Some(answer) = self.ask_on(kept, request).await
+            {
                 return Some(answer);
             }
         }

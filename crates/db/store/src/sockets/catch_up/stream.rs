@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tablestack_net::{Connection, FrameError};
 use tablestack_tables::LoadError;
+use tablestack_wire::Refusal;
 use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::roles::Credential;
 
 /// A stream that makes no progress for this long is given up.
 const STALL: Duration = Duration::from_secs(20);
@@ -56,7 +58,7 @@ pub struct Stream<'a> {
 
 impl Stream<'_> {
     pub fn flush(&mut self) -> Result<(), Failure> {
-        wait(self.node, self.connection.writer.flush())
+        wait(self.node, self.connection.peer, self.connection.writer.flush())
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> Result<(), Failure> {
@@ -65,11 +67,19 @@ impl Stream<'_> {
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
-        wait(self.node, self.connection.reader.receive())
+        wait(self.node, self.connection.peer, self.connection.reader.receive())
     }
 }
 
-fn wait<T>(node: &Node, step: impl Future<Output = Result<T, FrameError>>) -> Result<T, Failure> {
+/// A transfer has a thread of its own, where no port can end it. So each step watches for a revocation itself.
+fn wait<T>(
+    node: &Node,
+    peer: Credential,
+    step: impl Future<Output = Result<T, FrameError>>,
+) -> Result<T, Failure> {
+    let refused = |refusal: Refusal| Failure::Stream(refusal.to_string());
+    let step = node.gate.admit(peer).map_err(refused)?.while_valid(step);
     let outcome = node.runtime.block_on(async { tokio::time::timeout(STALL, step).await });
-    Ok(outcome.map_err(|_| Failure::Stream("it has stalled".into()))??)
+    let outcome = outcome.map_err(|_| Failure::Stream("it has stalled".into()))?;
+    Ok(outcome.ok_or_else(|| refused(Refusal::Revoked(peer)))??)
 }
