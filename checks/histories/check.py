@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 import faults
 import lies
 import record
-from cluster import HUB, Cluster
+from cluster import Cluster
 from judge import Judge
 from promises import CHECKS, label
 from scenarios import SCENARIOS
@@ -141,36 +141,23 @@ def trial(options, folder, name, stores):
     )
     with open(f"{folder}/plan.json", "w") as file:
         json.dump(dict(binary=options.binary, url=cluster.must("sql --url").strip()), file)
-    assert cluster.new_client(1, "prepare").start().child.wait(120) == 0, "see logs/client-1.log"
-    mounts = [cluster.new_mount(number) for number in range(2)]
-    hub = [cluster.new_client(HUB, role).start() for role in ("work", "use_mounts")]
-    for store in cluster.stores:
-        store.client = cluster.new_client(store.host).start()
+    cluster.play("prepare")
+    cluster.start_clients()
     time.sleep(4)
-    night = "night" in scenario.exercises and ThreadPoolExecutor().submit(nights, cluster, options, over)
+    has_nights = "night" in scenario.exercises and not scenario.undoes
+    night = has_nights and ThreadPoolExecutor().submit(nights, cluster, options, over)
     time.sleep(4)
     scenario.play(cluster, options, random.Random(f"{options.seed} {name} {stores}"))
     over.set()
-    clients = hub + [store.client for store in cluster.stores]
-    [it.revive() for it in clients]
+    [it.revive() for it in cluster.clients()]
     recorder.note("calm")
     time.sleep(8)
     if night:
         night.result()
-    [it.revive() for it in clients]
-    open(f"{folder}/stop", "w").close()
-    for client in clients:
-        try:
-            client.child.wait(120)
-        except subprocess.TimeoutExpired:
-            recorder.note(
-                "hang", "error", who=client.name, why="a call had not returned two minutes after the end"
-            )
-            client.kill()
-    assert cluster.new_client(cluster.stores[0].host, "finish").start().child.wait(400) == 0, (
-        "see the clients' logs"
-    )
-    [node.kill() for node in cluster.stores + cluster.workers + mounts]  # It notes those that had ended.
+    cluster.stop_clients(cluster.clients())
+    cluster.play("finish")
+    for node in cluster.stores + cluster.workers + cluster.mounts:
+        node.kill()  # It notes those that had ended.
     recorder.note("finished")
 
 

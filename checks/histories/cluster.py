@@ -1,5 +1,6 @@
 """A cluster with a network namespace for each machine. This process is the hub that routes between them."""
 
+import contextlib
 import csv
 import fcntl
 import json
@@ -14,13 +15,18 @@ import threading
 import time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-HUB, PORT, SQL_PORT = 254, 7400, 5432
+HUB, PORT, SQL_PORT, HTTP_PORT = 254, 7400, 5432, 8443
+LAPTOP = 210  # A machine on which only single commands run.
 WORKER_HOSTS = (201, 202, 203)
 PARTITIONS = 8
 
 
 def ip(host):
     return f"10.7.0.{host}"
+
+
+def on(machine):
+    return [] if machine == HUB else ["nsenter", f"--net=/run/netns/h{machine}"]
 
 
 def sh(script, stdin=None):
@@ -35,20 +41,22 @@ class Network:
             f"ip address add {ip(HUB)} dev lo && echo 1 > /proc/sys/net/ipv4/ip_forward"
         )
 
-    def add(self, host):
+    def add(self, host, machine=None):
+        """The machine takes that host's address, also from another machine."""
+        machine = machine or host
         sh(
-            f"ip netns add h{host} && ip link add v{host} up type veth peer eth0 netns h{host} &&"
-            f"ip route add {ip(host)} dev v{host} && ip -n h{host} -batch -",
+            f"ip netns add h{machine} && ip link add v{machine} up type veth peer eth0 netns h{machine} &&"
+            f"ip route replace {ip(host)} dev v{machine} && ip -n h{machine} -batch -",
             f"link set lo up\nlink set eth0 up\naddress add {ip(host)} dev eth0\n"
             f"route add default via {ip(HUB)} dev eth0 onlink\n",
         )
         self.hosts.append(host)
 
-    def drop(self, key, matches):
+    def drop(self, key, matches, action="drop"):
         """Drops the packets that any of these nftables matches fits, until the key is given none."""
         with self.lock:
-            self.rules[key] = matches
-            rules = "".join(f"{match} drop\n" for matches in self.rules.values() for match in matches)
+            self.rules[key] = [f"{match} {action}\n" for match in matches]
+            rules = "".join(rule for rules in self.rules.values() for rule in rules)
             chain = "chain {0} {{ type filter hook {0} priority 0;\n{1}}}\n".format
             sh(
                 "nft -f -",
@@ -92,6 +100,7 @@ class Process:
 
     def __init__(self, cluster, name, host, argv, **env):
         self.cluster, self.name, self.host, self.argv, self.env = cluster, name, host, argv, env
+        self.machine = host
         self.lock, self.child, self.data = (
             threading.Lock(),
             None,
@@ -99,10 +108,9 @@ class Process:
         )
 
     def start(self):
-        enter = [] if self.host == HUB else ["nsenter", f"--net=/run/netns/h{self.host}"]
         with open(f"{self.cluster.folder}/logs/{self.name}.log", "a") as log:
             self.child = subprocess.Popen(
-                enter + self.argv,
+                on(self.machine) + self.argv,
                 stdout=log,
                 stderr=log,
                 stdin=subprocess.DEVNULL,
@@ -149,7 +157,8 @@ class Cluster:
     def __init__(self, folder, binary, stores, recorder, seed, flags="", bulk_partitions=3, on_volume=False):
         self.folder, self.binary, self.recorder, self.flags = folder, binary, recorder, flags.split()
         self.network, self.stores, self.last_host, self.seed = Network(), [], 0, seed
-        self.random, self.ghosts = random.Random(seed), []
+        self.random, self.ghosts, self.hub, self.mounts = random.Random(seed), [], [], []
+        self.network.add(LAPTOP)
         [os.mkdir(f"{folder}/data/{kind}") for kind in ("stores", "workers", "mounts")]
         self.volume = Volume(f"{folder}/data/stores") if on_volume else None
         self.access = os.environ["TABLESTACK_CLUSTER"] = f"{folder}/keys/access.toml"
@@ -185,7 +194,7 @@ class Cluster:
         self.network.add(host)
         argv = f"""store --config {self.folder}/keys/store.toml {identity or f"--join {ip(host)}:{PORT}"}
             --data {self.folder}/data/stores/store-{host} --sql-listen {ip(host)}:{SQL_PORT} --replica-threads 2 --cache 64M
-            --timeout 300""".split()
+            --http-listen {ip(host)}:{HTTP_PORT} --timeout 300""".split()
         self.stores.append(
             Process(
                 self,
@@ -195,7 +204,7 @@ class Cluster:
                 TABLESTACK_LOG="info,raft=warn,tablestack_store::replica_thread=debug",
             )
         )
-        self.list_stores()
+        self.stores[-1].has_joined = bool(identity)
         return self.stores[-1]
 
     def new_worker(self, host):
@@ -206,15 +215,76 @@ class Cluster:
         return Process(self, f"worker-{host}", host, [self.binary, *argv], HOST=str(host))
 
     def new_mount(self, number):
-        os.mkdir(point := f"{self.folder}/data/mounts/{number}")
+        os.makedirs(point := f"{self.folder}/data/mounts/{number}", exist_ok=True)
         argv = f"mount {point} --scratch {self.folder}/data/mounts --timeout 300".split()
         mount = Process(self, f"mount-{number}", HUB, [self.binary, *argv]).start()
         sh(f"timeout 60 sh -c 'until test -d {point}/reg; do sleep 0.1; done'")
         return mount
 
+    def play(self, role):
+        """Runs a client that ends by itself."""
+        client = self.new_client(self.stores[0].host, role).start()
+        assert client.child.wait(400) == 0, f"see logs/{client.name}.log"
+
+    def start_clients(self):
+        self.mounts = self.mounts or [self.new_mount(number) for number in range(2)]
+        self.hub = [self.new_client(HUB, role).start() for role in ("work", "use_mounts")]
+        for store in self.stores:
+            store.client = self.new_client(store.host).start()
+
+    def clients(self):
+        return self.hub + [store.client for store in self.stores]
+
+    def stop_clients(self, clients):
+        """They finish the calls that they have begun."""
+        [it.revive() for it in clients]
+        signs = {f"{self.folder}/stop-{client.host}" for client in clients}
+        [open(sign, "w").close() for sign in signs]
+        for client in clients:
+            try:
+                client.child.wait(120)
+                client.child = None
+            except subprocess.TimeoutExpired:
+                why = "a call had not returned two minutes after the end"
+                self.recorder.note("hang", "error", who=client.name, why=why)
+                client.kill()
+        [os.remove(sign) for sign in signs]
+
+    def kill_clients(self):
+        """With the commands that they have started."""
+        for client in self.clients():
+            if child := client.child:
+                client.kill()
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(child.pid, signal.SIGKILL)
+
+    def kill_mounts(self):
+        for number, mount in enumerate(self.mounts):
+            mount.kill()
+            sh(f"umount --lazy {self.folder}/data/mounts/{number} 2>/dev/null || true")
+        self.mounts = []
+
+    def expect(self, check, what, seen, *allowed, **details):
+        """Records something that was seen once, and what the documents allow."""
+        self.recorder.note("sight", check=check, what=what, seen=seen, allowed=allowed, **details)
+
+    def expect_exit(self, check, command, *codes, **options):
+        done = self.run(command, **options)
+        self.expect(check, f"the exit code of `{command}`", done.returncode, *codes, said=done.stderr[-400:])
+        return done
+
+    def voters(self):
+        """Each partition's stores."""
+        rows = self.rows("select partition_id, node from replicas where role in ('leader', 'follower')")
+        return {
+            int(partition): [store for store in self.stores if [partition, store.name] in rows]
+            for partition, _ in rows
+        }
+
     def list_stores(self):
         """Keeps the access files current, as the runbook says; but removed stores that run again are still in them."""
-        stores = json.dumps([f"{ip(store.host)}:{PORT}" for store in self.ghosts + self.stores])
+        listed = [store for store in self.ghosts + self.stores if store.has_joined]
+        stores = json.dumps([f"{ip(store.host)}:{PORT}" for store in listed])
         paths = [f"{self.folder}/keys/{name}.toml" for name in ("access", "worker", "observer", "revoked")]
         for path in filter(os.path.exists, paths):
             text = re.sub(r"stores = \[[^]]*\]", f"stores = {stores}", open(path).read())
@@ -222,8 +292,8 @@ class Cluster:
                 file.write(text)
             os.rename(path + ".new", path)
 
-    def run(self, command, *more, limit=600, **options):
-        argv = [self.binary, *command.split(), *more]
+    def run(self, command, *more, limit=600, machine=HUB, **options):
+        argv = [*on(machine), self.binary, *command.split(), *more]
         try:
             return subprocess.run(argv, capture_output=True, text=True, timeout=limit, **options)
         except subprocess.TimeoutExpired:

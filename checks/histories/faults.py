@@ -2,7 +2,9 @@
 
 import collections
 import contextlib
+import filecmp
 import itertools
+import json
 import os
 import random
 import shutil
@@ -12,7 +14,8 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import HERE, HUB, PORT, ip, sh
+from cluster import HERE, HUB, LAPTOP, PORT, Process, ip, sh
+from judge import ROOM_S, STALL_S
 
 STORE = [
     "kill",
@@ -64,8 +67,18 @@ SPECIAL = [
     "two_down",
     "full_disk",
     "sabotage",
+    "late_restart",
+    "frozen_twin",
+    "unplugged_twin",
+    "rot_in_drain",
+    "slow_client",
+    "one_short",
+    "giant_task",
+    "map_down",
+    "root_down",
 ]  # Dealt only by --only.
 RECOVERY_S, CATCH_UP_S = 120, 300
+EXCUSED_S = 15  # The runbook says "about 12 seconds".
 
 
 def packets(sources, targets):
@@ -357,17 +370,58 @@ class Fault:
                 self.restart(b, lambda: b.put_back(label))
             time.sleep(8 if self.solo else 5)
 
-    def second_restart(self, count=1):
+    def frozen_twin(self):
+        self.twin(frozen=True)
+
+    def unplugged_twin(self):
+        self.twin(frozen=False)
+
+    def twin(self, frozen):
+        """Another machine takes over a store's address, with an empty folder or a copy, and the first is not stopped.
+
+        That one then comes back for just one other store, which is cut off from the rest. Both sides have two of three.
+        """
+        cluster, first, other = self.cluster, self.store, self.others[0]
+        argv = [f"{first.data}.twin" if word == first.data else word for word in first.argv]
+        twin = Process(cluster, f"twin-{first.host}", first.host, argv, **first.env)
+        twin.machine = 1000 + len(cluster.network.hosts)
+        way_back = f"from {ip(other.host)} to {ip(first.host)} table 1"
+        with first.lock:
+            first.signal(signal.SIGSTOP)
+            if self.random.random() < 0.5:
+                first.copy_folder("twin")
+            cluster.network.add(first.host, twin.machine)
+            with self.noted(first, isolated=first.host):
+                first.signal(signal.SIGSTOP if frozen else signal.SIGCONT)
+                twin.start()
+                time.sleep(2)
+                cluster.expect("recovers", "whether a twin recovers", cluster.await_health(RECOVERY_S), True)
+                with self.dropping(self.alone(other, [first.host])):
+                    sh(f"ip route replace {ip(first.host)} dev v{first.host} table 1; ip rule add {way_back}")
+                    with self.noted(other, isolated=other.host):
+                        first.signal(signal.SIGCONT)
+                        self.last()
+                    sh(f"ip rule del {way_back}")
+            twin.kill()
+            sh(f"ip route replace {ip(first.host)} dev v{first.host}")
+            time.sleep(3)
+            first.kill()
+            if self.random.random() < 0.5:
+                first.put_back("twin")
+            sh(f"rm -rf {first.data}.twin")
+            first.start()
+
+    def second_restart(self, count=1, is_late=False):
         """While one store is dead, others restart with their disks intact. The dead one may come back empty."""
         with self.locked() as stores, self.noted(*stores):
             if self.store not in stores:
                 return
             others = [store for store in self.others if store in stores][:count]
             self.store.kill()
-            time.sleep(self.random.uniform(0, 4))
+            time.sleep(EXCUSED_S if is_late else self.random.uniform(0, 4))
             [store.kill() for store in others]
             [store.start() for store in others]
-            with self.noted(self.store, restarted=[store.host for store in others]):
+            with self.noted(self.store, restarted=[store.host for store in others], is_late=is_late):
                 self.last()
             if self.random.random() < 0.5:
                 self.store.put_back(None)
@@ -375,6 +429,9 @@ class Fault:
 
     def one_stays_away(self):
         self.second_restart(len(self.others))
+
+    def late_restart(self):
+        self.second_restart(self.random.randint(1, len(self.others)), is_late=True)
 
     def long_absence(self):
         """Afterwards it records, each second, in which partitions the store lacks what was committed ten looks before."""
@@ -457,7 +514,17 @@ class Fault:
             time.sleep(20)
             crashed.start()
 
-    def narrow(self, node, rate):
+    def rot_in_drain(self):
+        """Bits flip in the first store's blob logs, just as another's replicas begin to move."""
+        rotten, drained = self.cluster.stores[0], self.random.choice(self.cluster.stores[1:])
+        with self.noted(drained), ThreadPoolExecutor() as pool:
+            pool.submit(self.cluster.insist, f"node drain {drained.name}")
+            time.sleep(self.random.uniform(0, 1))
+            self.freeze(rotten, lambda: self.flip_bits(f"{rotten.data}/blob_logs", 99))
+        self.cluster.insist(f"node undrain {drained.name}")
+        self.cluster.insist("node settle")
+
+    def narrow(self, node, rate, meanwhile=None):
         """Its link is sound, but slow in both directions."""
         ends = [("tc", f"v{node.host}"), (f"tc -n h{node.host}", "eth0")]
         with self.noted(node):
@@ -465,7 +532,7 @@ class Fault:
                 sh(f"{tc} qdisc add dev {link} root tbf rate {rate} burst 32k latency 50ms")
                 for tc, link in ends
             ]
-            self.last()
+            (meanwhile or self.last)()
             [sh(f"{tc} qdisc del dev {link} root") for tc, link in ends]
 
     def slow_link(self):
@@ -473,6 +540,29 @@ class Fault:
 
     def slow_worker(self):
         self.narrow(self.worker, "8mbit")
+
+    def slow_client(self):
+        cluster, path = self.cluster, f"{self.cluster.folder}/data/slow"
+
+        def transfer():
+            for command in (f"fs put --force {path} /slow", f"fs get /slow {path}.back"):
+                cluster.expect_exit("transfer", command, 0, machine=LAPTOP)
+            is_same = os.path.exists(f"{path}.back") and filecmp.cmp(path, f"{path}.back", shallow=False)
+            cluster.expect("transfer", "whether the file came back", is_same, True)
+
+        sh(f"head -c 24M /dev/urandom > {path}; rm -f {path}.back")
+        cluster.insist(f"fs put --force {path} /slow")
+        self.narrow(Process(cluster, "laptop", LAPTOP, []), "8mbit", transfer)
+
+    def giant_task(self):
+        """One task writes very many files, which take effect in one piece."""
+        name = f"giant-{self.cluster.recorder.new_id()}"
+        writes = [dict(path=f"/{name}/{n}", bytes=1) for n in range(100_000)]
+        with open(path := f"{self.cluster.folder}/data/{name}.jsonl", "w") as file:
+            print(json.dumps(dict(id="giant", sim=dict(writes=writes))), file=file)
+        with self.noted():
+            self.cluster.insist(f"run {path} --name {name}")
+            self.cluster.insist(f"fs rm --recursive /{name}")
 
     def hung_disk(self):
         """No sync of one store returns."""
@@ -487,16 +577,75 @@ class Fault:
             tracer.kill()
             tracer.wait()
 
-    def two_down(self):
+    def two_down(self, partition=None):
         """Among five stores, some partitions lose their majority, and the others keep it."""
-        self.restart(self.store, lambda: self.restart(self.others[0], self.last))
+        cluster, voters, name = self.cluster, self.cluster.voters(), self.cluster.recorder.new_id()
+        pair = (self.store, self.others[0])
+        if partition is not None:
+            pair = self.random.sample(voters[partition], 2)
+        down = [partition for partition, stores in voters.items() if set(pair) <= set(stores)]
+        paths = [f"/{name}-{n}/file" for n in range(24)]
+        [cluster.insist(f"fs put {HERE}/program.py {path}") for path in paths]
+        job = "".join(json.dumps(dict(id=str(n), group=str(n), sim={})) + "\n" for n in range(40))
+
+        def outage():
+            with self.noted(down=down), ThreadPoolExecutor(len(paths)) as pool:
+                lasting = pool.submit(self.last)
+                time.sleep(STALL_S)  # For a new leader of the map, and for that to call both silent.
+                if 0 not in down:  # It has the list of jobs.
+                    code = cluster.run(f"run - --name {name}", input=job, limit=30).returncode
+                    shown = cluster.run(f"--timeout 3 job show {name}")
+                    said = shown.stdout + shown.stderr
+                    cluster.expect("others-go-on", "a new job's exit code", code, 0, down=down, said=said)
+                reads = pool.map(lambda path: cluster.run(f"--timeout 5 fs get {path} -"), paths)
+                is_read = any(done.returncode == 0 for done in reads)
+                cluster.expect("others-go-on", "whether any file is read", is_read, True, down=down)
+                lasting.result()
+
+        self.restart(pair[0], lambda: self.restart(pair[1], outage))
+
+    def map_down(self):
+        self.two_down(0)
+
+    def root_down(self):
+        self.two_down(1)
+
+    @contextlib.contextmanager
+    def deleting(self):
+        """Gives what to do once the stores are short of room."""
+        cluster, name = self.cluster, self.cluster.recorder.new_id()
+        sh(f"head -c 3M /dev/urandom > {(path := f'{cluster.folder}/data/{name}')}")
+        cluster.insist(f"fs put {path} /{name}/old")
+
+        def look():
+            cluster.expect_exit("deleting", f"--timeout 3 fs put {path} /{name}/new", 1, 3)
+            cluster.expect_exit("deleting", f"fs get /{name}/old {path}.back", 0)
+            cluster.expect_exit("deleting", f"fs rm /{name}/old", 0)
+
+        yield look
+        time.sleep(ROOM_S)
+        cluster.insist(f"fs put {path} /{name}/new")
+
+    def one_short(self):
+        """One store finds less room than its reserve, which is raised for that. It may still catch up."""
+        store, free = self.store, shutil.disk_usage(self.store.data).free
+        with self.deleting() as look, store.lock, self.noted(store):
+            store.kill()
+            store.argv += ["--disk-reserve", f"{free * 5 // 4 >> 20}M"]
+            store.start()
+            self.last()
+            look()
+            store.kill()
+            del store.argv[-2:]
+            store.start()
 
     def full_disk(self):
         """The stores' volume is filled down to their reserve, and then to its last byte, at which they may end."""
         folder = self.cluster.volume.folder
-        with self.locked() as stores, self.noted(*stores):
+        with self.deleting() as look, self.locked() as stores, self.noted(*stores):
             sh(f"fallocate --length {shutil.disk_usage(folder).free - (800 << 20)} {folder}/filler-1")
             time.sleep(6)
+            look()
             sh(f"! fallocate --length 20G {folder}/filler-2 2>/dev/null")  # It keeps all that it got.
             time.sleep(6)
             sh(f"rm {folder}/filler-*")

@@ -21,10 +21,13 @@ GIVING_UP = ("Unavailable", "OutcomeUnknown", f"OSError: [Errno {errno.EBUSY}]")
 ROOM_S = 10  # For a store to find that its disk has room again.
 FAILOVER_S = 3  # A query may be lost with the store that it was sent to.
 NEEDED = "submit run results tallies program outputs cancel retry archive archives claims author pair nest traces".split()
-NEEDED += "resubmit rmdir journal ledger book grow late_read".split()
+NEEDED += "resubmit rmdir journal ledger book grow late_read post print".split()
 STEADY = (
     "send look step put get mv snapshot query claim append".split()
 )  # These must also succeed after the last fault.
+
+
+LASTING = "scenario undone round command night sight died alarm hang".split()  # These count also when undone.
 
 
 def group(ops, key):
@@ -41,6 +44,9 @@ def by(op):
 
 class Judge:
     def __init__(self, ops):
+        # What a restore has taken back counts as never begun, so any trace of it is something that nobody made.
+        for span in [op for op in ops if op.f == "undone"]:
+            ops = [op for op in ops if op.f in LASTING or not span.since < op.t0 < span.t0]
         self.ops, self.all = ops, group(ops, lambda op: op.f)
         self.ok = group((op for op in ops if op.res == "ok"), lambda op: op.f)
         self.complaints, self.figures, self.judged = [], {}, Counter()
@@ -58,6 +64,7 @@ class Judge:
             self.programs,
             self.files,
             self.mounts,
+            self.printing,
         ]
         for check in [
             self.errors,
@@ -69,6 +76,7 @@ class Judge:
             self.minority,
             self.liveness,
             self.roles,
+            self.sights,
             self.coverage,
         ]:
             check()
@@ -116,7 +124,7 @@ class Judge:
                     "it gave up before its timeout",
                     op,
                 )
-        full = [op for op in self.all["fault"] if op.name == "full_disk"]
+        full = [op for op in self.all["fault"] if op.name in ("full_disk", "one_short")]
         for op in self.ops:
             if NO_ROOM.search(getattr(op, "why", "")):
                 was_full = any(fault.t0 < op.t1 and op.t0 < fault.t1 + ROOM_S for fault in full)
@@ -212,6 +220,22 @@ class Judge:
             made = {letter for its_chain in chains.values() for step in its_chain for _, letter in step.sends}
             open_ = (len(step.sends) - len(made.intersection(step.took)) for step in chain)
             self.credits[box] = dict(zip(counts, itertools.accumulate(open_, initial=0)))
+
+    def printing(self):
+        printed, consumed = set(), {}
+        for op in self.all["print"]:
+            letters = getattr(op, "letters", [])
+            again = [consumed[letter] for letter in letters if letter in consumed]
+            self.demand(not again, "printed-once", "it printed what the first had consumed", *again[:1], op)
+            printed.update(letters)
+            consumed |= dict.fromkeys(letters if op.res == "ok" else (), op)
+        for op in self.all["post"]:
+            fits = {"ok": op.id in printed, "no": op.id not in printed}
+            self.demand(fits.get(op.res, True), "printed-once", "its fate is not what the send said", op)
+
+    def sights(self):
+        for op in self.ok["sight"]:
+            self.demand(op.seen in op.allowed, op.check, f"{op.what} is {op.seen}", op)
 
     def place_of(self, path, op):
         token, move = path.rsplit("/", 1)[1].split(".")
@@ -410,6 +434,7 @@ class Judge:
                     "two attempts' effects",
                     op,
                 )
+                self.demand(op.logs[task] == f"{mark}\n", "own-log", f"{task} printed something else", op)
         odd = Counter(self.letters.get("receipts", ()))
         odd.subtract(mark for mark, _, _ in results.values())
         self.demand(not any(odd.values()), "result-once", f"receipts too many {+odd}, too few {-odd}")
@@ -612,16 +637,21 @@ class Judge:
         """What the hub, which reaches every store, may expect while just one thing is wrong."""
         probes, worst = [op for op in self.all["send"] if op.host == HUB], Counter()
         for fault in (op for op in self.ok["fault"] if op.solo):
-            check = "majority-serves" if hasattr(fault, "restarted") else "writes-go-on"
+            check = "writes-go-on"
+            if hasattr(fault, "restarted"):
+                check = "excused-serves" if fault.is_late else "majority-serves"
             waits = [
                 (min(op.t1, fault.t1) - max(op.t0, fault.t0), op)
                 for op in probes
                 if op.t0 < fault.t1 and op.t1 > fault.t0
             ]
-            if waits and (check == "majority-serves" or check in self.exercises):
+            if waits and (check != "writes-go-on" or check in self.exercises):
                 wait, op = max(waits, key=lambda it: it[0])
                 worst[fault.name] = max(worst[fault.name], round(wait, 1))
                 self.demand(wait < STALL_S, check, f"a write waited for {wait:.1f} s or more", fault, op)
+            for wait, op in waits if hasattr(fault, "down") else ():
+                if self.ok["probes"][-1].partitions[op.box] not in fault.down:
+                    self.demand(wait < STALL_S, "others-go-on", f"a write waited for {wait:.1f} s", fault, op)
             if "queries-go-on" in self.exercises:
                 since = fault.t0 + FAILOVER_S * (fault.name in ("kill", "pause", "isolate"))
                 for op in self.all["query"]:

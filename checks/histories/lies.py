@@ -59,6 +59,10 @@ class Liar:
     def other_result(self, part, value):
         next(result for result in self.take("results").results.values() if result[1])[part] = value
 
+    def other_log(self):
+        logs = self.take("results", lambda op: op.logs).logs
+        logs[next(iter(logs))] = "lie"
+
     def answer_alone(self):
         cut = self.take("fault")
         cut.isolated, cut.t1 = 1, cut.t0 + 1
@@ -84,6 +88,16 @@ class Liar:
         op = self.take("send", lambda op: op.host == HUB)
         op.t1 = op.t0 + 19
         self.solo_fault(op, **fields)
+
+    def stall_beside_outage(self):
+        self.stall("others-go-on", down=[])
+
+    def other_sight(self, check):
+        self.change("sight", lambda op: op.check == check and op.seen in op.allowed, seen="lie")
+
+    def undo_a_step(self):
+        step = self.take("step")
+        self.add(self.take("calm"), id="lie", f="undone", since=step.t0 - 1e-6, t0=step.t0 + 1e-6)
 
     def failed_query(self):
         self.exercising("queries-go-on")
@@ -116,6 +130,8 @@ class Liar:
         self.add(run, id="lie", t0=run.t0 + 0.1)
 
 
+SIGHTS = """others-go-on deleting transfer restored forced wiretap stranger steady rights secrets buried
+    priority wide""".split()
 LIES = [
     (
         "mail-saved",
@@ -148,6 +164,7 @@ LIES = [
     ("leases", "two leases", lambda it: it.change("snapshot", leases=[[1]])),
     ("task-saved", "an acknowledged task is lost", lambda it: it.take("submit").tasks.append("lie")),
     ("result-once", "the result is another attempt's", lambda it: it.other_result(0, "lie")),
+    ("own-log", "a log has another's line", Liar.other_log),
     ("task-serial", "a task read an old file", lambda it: it.other_result(2, -1)),
     ("one-run", "a task runs in two places", Liar.overlap),
     ("reassign", "a reassignment takes 12 s", Liar.slow_reassignment),
@@ -206,12 +223,22 @@ LIES = [
     (
         "majority-serves",
         "a restarted majority serves nothing",
-        lambda it: it.stall("majority-serves", restarted=[1]),
+        lambda it: it.stall("majority-serves", restarted=[1], is_late=False),
+    ),
+    (
+        "excused-serves",
+        "the same, long after",
+        lambda it: it.stall("excused-serves", restarted=[1], is_late=True),
     ),
     ("queries-go-on", "a query fails", Liar.failed_query),
     ("no-rerun", "a live worker's task is stopped", Liar.rerun),
     ("catch-up", "a store never catches up", lambda it: it.lagging(1)),
     ("catch-up-first", "`status` is content too soon", lambda it: it.lagging(0)),
+    ("printed-once", "a consumed letter is printed again", lambda it: it.again_later("print")),
+    ("printed-once", "a letter is never printed", lambda it: it.add(it.take("post"), id="lie")),
+    ("others-go-on", "a partition with a majority stalls", Liar.stall_beside_outage),
+    ("step-atomic", "a step outlasts the restore that took it back", Liar.undo_a_step),
+    *[(check, "something else is seen", lambda it, check=check: it.other_sight(check)) for check in SIGHTS],
     ("roles", "an observer writes", lambda it: it.change("intrusion", code=0)),
     (
         "night",

@@ -78,6 +78,7 @@ def function(log, seconds, tally):
             task.write(tally, str(count + 1), replace=True)
         task.write(f"/marks/{task.id}", mark)
         task.send("receipts", pack(f"{mark} - 0", 0))
+        print(mark)
         beat(res="ok")
     return mark, tally, count
 
@@ -159,6 +160,25 @@ class Load:
             self.cli("mail", "send", box, "-", "--from", sender, stdin=bodies[0])
 
         self.call("send", action, client or id, id, box=box, letters=letters)
+
+    def printer(self):
+        """Sends a letter, and takes some with `mail receive`, which is now and then killed."""
+        id, client = self.recorder.new_id(), self.random.choice(self.clients)
+        if self.call("post", lambda: client.mailbox("printed").send(id), client, id):
+            self.print(self.random.choices([60, self.random.uniform(0, 0.1)], [3, 1])[0])
+
+    def print(self, seconds):
+        id = self.recorder.begin("print")
+        argv = [self.plan["binary"], *"--timeout 2 mail receive printed --limit 3".split()]
+        with tempfile.TemporaryFile("w+") as file:
+            child = subprocess.Popen(argv, stdout=file, stderr=subprocess.PIPE, text=True)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                child.wait(seconds)
+            child.kill()
+            why = child.communicate()[1]
+            file.seek(0)
+            res = {0: "ok", 3: "maybe", -9: "maybe"}.get(child.returncode, "error")
+            self.recorder.end(id, res, letters=file.read().split(), why=why)
 
     def order(self):
         return f"{self.random.choice(ACCOUNTS)} {self.random.randint(1, 40)}"
@@ -641,6 +661,7 @@ class Load:
                 (self.inquirer, 1),
                 (self.dawdler, 1),
                 (self.grower, 1),
+                (self.printer, 0.3),
             ]
         else:
             loops = [
@@ -666,7 +687,7 @@ class Load:
                 return file.read() != action.__name__
 
         def run(action, pause, *arguments):
-            while not os.path.exists(f"{self.folder}/stop"):
+            while not os.path.exists(f"{self.folder}/stop-{self.host}"):
                 if not is_hushed(action):
                     action(*arguments)
                 time.sleep(self.random.expovariate(1 / pause))
@@ -679,9 +700,11 @@ class Load:
         files = self.patient.files
         for n in range(100):
             self.patient.mailbox(f"probe{n}").peek().commit()
-        self.plan["probes"] = [
-            name for (name,) in self.rows("select min(mailbox) from mailboxes group by partition_id")
-        ]
+        probes = self.rows(
+            "select min(mailbox), partition_id from mailboxes where mailbox like 'probe%' group by 2"
+        )
+        self.plan["probes"] = [name for name, _ in probes]
+        self.recorder.note("probes", partitions=dict(probes))
         json.dump(self.plan, open(f"{self.folder}/plan.json", "w"))
         [self.patient.mailbox(f"probe{n}").remove() for n in range(100)]
         [files.makedirs(f"/ring/{parent}") for parent in range(PARENTS)]
@@ -691,12 +714,26 @@ class Load:
         [files.makedirs(path) for path in ("/claims", "/archive/kept", "/doomed")]
         files.pipe({"/journal": b"", "/ledger": b""})
         [self.put(key, files) for key in range(REGISTERS)]
+        if os.path.exists(f"{self.folder}/keys/revoked.toml"):
+            return
         for command in (
             "credentials issue submitter revoked",
             f"--cluster {self.folder}/keys/revoked.toml fs mkdir /allowed",
             "credentials revoke revoked",
         ):
             subprocess.run([self.plan["binary"], *command.split()], check=True)
+
+    def clear(self):
+        """Removes all that the clients have made."""
+        for (name,) in self.rows("select job from jobs"):
+            job = self.patient.attach(name)
+            job.cancel()
+            job.wait(120)
+            job.remove()
+        for path in set(self.patient.files.ls("/", detail=False)) - {"/heirlooms"}:
+            self.patient.files.rm(path, recursive=True)
+        for (name,) in self.rows("select mailbox from mailboxes where mailbox not like 'pair%'"):
+            self.patient.mailbox(name).remove()
 
     def finish(self):
         """Reads everything back."""
@@ -709,7 +746,8 @@ class Load:
                 state = job.wait(60).state
                 results = {future.id: future.result() for future in job.completed()}
                 marks = {task: files.cat_file(f"/marks/{task}").decode() for task in results}
-                return dict(state=state, results=results, marks=marks)
+                logs = {task: (log := job.log(task)) and log.stdout.decode() for task in results}
+                return dict(state=state, results=results, marks=marks, logs=logs)
 
             self.call("results", action, self.patient, job=name)
         for (name,) in rows("select job from jobs where job like 'program-%'"):
@@ -752,6 +790,9 @@ class Load:
                 name, lambda: dict(lines=list(map(unpack, files.cat_file(f"/{name}").splitlines()))), files
             )
         self.call("traces", lambda: dict(intruded=files.exists("/intruded")), files)
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline and self.patient.mailbox("printed").peek().letters:
+            self.print(60)
         boxes, deadline = ACCOUNTS + self.plan["probes"] + ["receipts"], time.monotonic() + 60
         while time.monotonic() < deadline and (
             any([self.receiver(box, 1000) for box in boxes])

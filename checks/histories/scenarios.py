@@ -10,80 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import faults
-from cluster import sh
-
-
-def await_answer(cluster, store):
-    """Until then a store may not know its name, and with such a folder it rightly joins as a new one."""
-    query, deadline = (
-        f"select node from nodes where node = '{store.name}' and role = 'store' and state = 'up'",
-        time.monotonic() + 300,
-    )
-    while not (answers := cluster.rows(query, 300)) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    return bool(answers)
-
-
-def join(cluster):
-    newcomer = cluster.new_store()
-    with newcomer.lock:  # Until it has its name.
-        newcomer.client = cluster.new_client(newcomer.host)
-        newcomer.start()
-        id = cluster.recorder.begin("command", command="node join")
-        cluster.recorder.end(id, "ok" if await_answer(cluster, newcomer) else "error")
-        cluster.copy_early(newcomer)
-    newcomer.client.start()
-
-
-def remove(cluster, leaver):
-    with leaver.lock:
-        if leaver.child:
-            await_answer(cluster, leaver)
-        child, leaver.child = leaver.child, None  # It ends by itself.
-        cluster.insist(f"node remove {leaver.name}")
-        if child:
-            child.kill(), child.wait()
-        leaver.client.kill()
-        cluster.stores.remove(leaver)
-        cluster.list_stores()
-
-
-def haunt(cluster, ghosts, seconds):
-    """Removed stores boot again, and may end at once. In the second half, new clients find them in their access files."""
-    id = cluster.recorder.begin("fault", name="ghosts", harmed=[], solo=False)
-    children = [ghost.start().child for ghost in ghosts]
-    for ghost in ghosts:
-        ghost.child = None  # A fault that had drawn it leaves it alone.
-    time.sleep(seconds / 2)
-    cluster.ghosts = ghosts
-    cluster.list_stores()
-    time.sleep(seconds / 2)
-    cluster.ghosts = []
-    cluster.list_stores()
-    [(child.kill(), child.wait()) for child in children]
-    cluster.recorder.end(id)
-
-
-def change_members(cluster, draw, goes_on):
-    """A store joins. Then any store is drained and removed, and boots again from one of its folders."""
-    while time.sleep(draw.uniform(5, 20)) or goes_on():
-        join(cluster)
-        if draw.random() < 0.6:
-            cluster.insist("node settle")
-        time.sleep(draw.uniform(0, 10))
-        leaver = draw.choice(cluster.stores)
-        if not goes_on() or not cluster.insist(f"node drain {leaver.name}"):
-            return
-        remove(cluster, leaver)
-        with leaver.lock:
-            # With an empty folder, one that had joined would rightly join as a new store.
-            leaver.put_back(
-                draw.choice(
-                    [it for it in leaver.copies() if it != "old"] + [None] * ("--node" in leaver.argv)
-                )
-            )
-        haunt(cluster, [leaver], 6)
-        sh(f"rm -rf {leaver.data}")
+import rules
+from members import change_members, haunt, join, remove
+from undoing import forced, restored
+from wiretap import wiretap
 
 
 def mixed(cluster, options, draw):
@@ -135,6 +65,14 @@ def quiet(cluster, options, draw):
         in_turn("limp_and_kill_worker")(cluster, options, draw)
 
 
+def unharmed(cluster, options, draw):
+    with faults.round_of(cluster, []):
+        for rule in (rules.steady, rules.rights, rules.secrets, rules.buried):
+            rule(cluster)
+        with hushed(cluster):
+            rules.ahead_of_a_crowd(cluster)
+
+
 def retired(cluster, options, draw):
     """All initial stores are replaced, the first while it is dead. They boot again: intact, from an old copy, and empty."""
     initial = list(cluster.stores)
@@ -176,6 +114,7 @@ class Scenario(NamedTuple):
     flags: str = "--dead-after 8"
     bulk_partitions: int = 3
     on_volume: bool = False
+    undoes: bool = False  # It takes history back, and so runs its nights itself.
 
 
 MILD = "night writes-go-on queries-go-on no-rerun"
@@ -194,22 +133,36 @@ SCENARIOS = {
             "limp_and_kill_worker",
             "second_restart",
             "one_stays_away",
+            "late_restart",
             "greedy_query",
             "broken_worker",
         ),
         [3],
-        "night reassign majority-serves",
+        "night reassign majority-serves excused-serves",
     ),
     "quiet": Scenario(quiet, [5], "reassign"),
     "bootstrap": Scenario(in_turn("old_majority", "early_majority", "bootstrap_majority"), [3], "minority"),
     "disks": Scenario(in_turn(*["power_cut"] * 5, *["damaged_disk"] * 3), [3], "night", on_volume=True),
-    "rot": Scenario(in_turn(*["rot_and_rebuild"] * 3), [4], "night"),
+    "rot": Scenario(in_turn(*["rot_and_rebuild"] * 3, *["rot_in_drain"] * 2), [4], "night"),
     "slow": Scenario(
-        in_turn("slow_link", "slow_worker", "hung_disk"), [3], "night writes-go-on", "--dead-after 3000"
+        in_turn("slow_link", "slow_worker", "hung_disk", "slow_client"),
+        [3],
+        "night writes-go-on transfer",
+        "--dead-after 3000",
     ),
-    "outage": Scenario(in_turn(*["two_down"] * 3), [5], "night", "--dead-after 3000"),
-    "full": Scenario(in_turn(*["full_disk"] * 3), [3], "room", on_volume=True),
+    "outage": Scenario(
+        in_turn(*["two_down"] * 3, "map_down", "root_down"), [5], "night others-go-on", "--dead-after 3000"
+    ),
+    "full": Scenario(in_turn(*["full_disk"] * 3, "one_short"), [3], "room deleting", on_volume=True),
     "retired": Scenario(retired, [3], "members"),
+    "twins": Scenario(
+        in_turn(*["frozen_twin", "unplugged_twin"] * 2), [3], "night minority", "--dead-after 3000"
+    ),
+    "restored": Scenario(restored, [3], "night restored", undoes=True),
+    "forced": Scenario(forced, [3, 5], "night forced", undoes=True),
+    "wiretap": Scenario(wiretap, [3], "night wiretap stranger"),
+    "unharmed": Scenario(unharmed, [3], "steady rights secrets buried priority wide"),
+    "giant": Scenario(in_turn("giant_task"), [3], "writes-go-on", "--dead-after 3000"),
     "absence": Scenario(
         absence, [3], f"{MILD} catch-up catch-up-first", "--dead-after 3000 --catch-up-rate 6M", 1
     ),
