@@ -3,7 +3,6 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
-use crate::excuses::Excuse;
 use crate::roles::Credential;
 use crate::{Name, NodeId, PartitionId, Refusal, Since, Time, ids};
 use serde::{Deserialize, Serialize};
@@ -176,6 +175,17 @@ impl Store {
             (StoreState::Active, Health::Up) => "up",
         }
     }
+}
+
+/// What a voter is excused from. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Excuse {
+    /// It counts toward no commit and no read. It may still have the only copy of an earlier commit, and be elected.
+    Commits,
+    /// It neither stands nor elects, and its log is of no interest. It may still be the only one to know of some term.
+    Elections,
+    /// A replica that recovers does not ask it.
+    Recoveries,
 }
 
 impl Partition {

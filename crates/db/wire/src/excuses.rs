@@ -10,19 +10,8 @@
 //! `journal/bugs/one-store-missing.md` shows what is lost if one is left out.
 
 use crate::NodeId;
+pub use crate::cluster::Excuse;
 use crate::cluster::Partition;
-use serde::{Deserialize, Serialize};
-
-/// What a voter is excused from. Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Excuse {
-    /// It counts toward no commit and no read. It may still have the only copy of an earlier commit, and be elected.
-    Commits,
-    /// It neither stands nor elects, and its log is of no interest. It may still be the only one to know of some term.
-    Elections,
-    /// A replica that recovers does not ask it.
-    Recoveries,
-}
 
 impl Partition {
     pub fn is_excused(&self, node: NodeId, from: Excuse) -> bool {

@@ -87,6 +87,7 @@ mod tests {
         let voters = map.partitions[&PARTITION].replicas.clone();
         let status = |&node: &NodeId| {
             let replica = ReplicaStatus {
+                revived: false,
                 partition: PARTITION,
                 role: if node == voters[0] { ReplicaRole::Leader } else { ReplicaRole::Follower },
                 incomplete: false,
