@@ -38,7 +38,7 @@ async fn ask_cluster(args: &Args, file: &StoreFile, global: &Global) -> anyhow::
     }
     // No map has this one yet, and it does not answer.
     access.stores.retain(|address| Some(address) != args.join.as_ref());
-    let client = connect(&access, global.timeout).await?;
+    let client = explaining(&access, connect(&access, global.timeout)).await?;
     let find = |map: &ClusterMap| match &args.join {
         Some(address) => map.store_at(address),
         None => args.node.map(NodeId).filter(|node| map.stores.contains_key(node)),

@@ -80,9 +80,16 @@ impl Survey {
         });
         let awaited = Vec::from_iter(BTreeSet::from_iter(awaited.map(String::as_str)));
         let (first, names) = (awaited.first()?, awaited.join(" "));
+        let is_alone = |it: &PartitionView| it.replicas.iter().filter(|it| it.role != "learner").count() == 1;
+        let then = match self.partitions.iter().any(|it| it.stuck.is_some() && is_alone(it)) {
+            true => "so is each partition that had its only replica there, unless you restore a backup",
+            false => {
+                "start it with an empty folder: that loses nothing, as long as most of each partition's folders \
+                 are intact, and no old copies"
+            }
+        };
         Some(format!(
-            "\nStart what is down. If a store's disk is gone, start it with an empty folder: that loses nothing, as long \
-             as most of each partition's folders are intact, and no old copies.\
+            "\nStart what is down. If a store's disk is gone, {then}.\
              \nIf its address is gone too, add `[moved]` and below that `{first} = \"HOST:PORT\"` to the end of every \
              store's file, and restart them all.\
              \nOnly if that cannot be done, see `tablestack node abandon {names}`, which can lose data and cancels all jobs"

@@ -186,18 +186,20 @@ impl Survey {
     }
 }
 
-/// Does `work`, and meanwhile says what the partitions that have no leader wait for.
+/// Does `work`, and meanwhile says what the partitions that have no leader wait for, or why the stores are not believed.
 pub async fn explaining<T>(access: &Access, work: impl Future<Output = T>) -> T {
     let explain = async {
         let mut told = String::new();
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            if let Ok(survey) = Survey::take(access, PATIENCE).await
-                && survey.partitions.iter().any(|partition| partition.stuck.is_some())
-                && survey.summary() != told
-            {
-                told = survey.summary();
-                eprintln!("waiting, since {told}");
+            let why = match Survey::take(access, PATIENCE).await {
+                Ok(survey) if survey.partitions.iter().all(|partition| partition.stuck.is_none()) => continue,
+                Ok(survey) => survey.summary(),
+                Err(error) => error.to_string(),
+            };
+            if why != told {
+                eprintln!("waiting, since {why}");
+                told = why;
             }
         }
     };

@@ -6,6 +6,7 @@ use serde_json::json;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::process::Stdio;
+use tablestack_net::Access;
 
 fn start_store(cluster: &Cluster, folder: &str, who: &[&str]) -> Background {
     let (config, data) = (cluster.path("store.toml"), cluster.path(folder));
@@ -87,4 +88,29 @@ fn after_a_power_cut_the_advice_loses_nothing_though_a_joined_stores_address_is_
     assert!(cluster.get("/kept") == noise(1, 100_000));
     assert_eq!(cluster.report("open").unwrap()["state"], "running");
     eventually("SQL reaches it", || cluster.run(&["sql", "select count(*) from files"]).code == Some(0));
+}
+
+#[test]
+fn an_empty_folder_is_not_advised_for_an_only_replica() {
+    let cluster = Cluster::start(&["--workers=0", "--stores=2", "--replicas=1", "--partitions=2"]);
+    cluster.kill(&["store-2"]);
+    let advice = cluster.run(&["status"]).fails(3, "Start what is down").stderr;
+    assert!(advice.contains("only replica") && !advice.contains("loses nothing"), "{advice}");
+}
+
+#[test]
+fn a_store_says_that_it_waits_for_a_listed_one_that_the_cluster_has_never_heard_of() {
+    let cluster = Cluster::start(&["--workers=0", "--stores=1", "--partitions=1"]);
+    let (file, stranger) = (cluster.path("listed.toml"), address_on("127.0.31.4"));
+    let mut access = Access::load(cluster.path("access.toml").as_ref()).unwrap();
+    access.stores.push(stranger.clone());
+    access.save(file.as_ref()).unwrap();
+    let _waiting =
+        start_store(&cluster, "waiting", &["--cluster", &file, "--join", &address_on("127.0.31.5")]);
+    eventually("it says why", || {
+        cluster
+            .log("waiting")
+            .lines()
+            .any(|line| line.starts_with("waiting, since") && line.contains(&stranger))
+    });
 }
