@@ -6,6 +6,7 @@ use crate::reaper::Process;
 use crate::secrets::Survey;
 use crate::talk::{self, Request};
 use crate::timer::{self, Timer};
+use crate::warden::Warden;
 use crate::{Confinement, Settings};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -72,24 +73,30 @@ struct Pool {
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     expects_signals: AtomicBool,
     sweeper: Once,
+    warden: Warden,
+    /// Whom programs run as, if that is not the worker's user.
+    user: Option<u32>,
     /// Whether this system allows secrets to be hidden, as the first keeper found.
     can_hide: OnceLock<bool>,
 }
 
 impl Keepers {
-    /// When this executable is started with `arguments`, it must call [`keep`](crate::keep).
+    /// When this executable is started with `arguments`, it must call [`keep`](crate::keep); and with `--warden`
+    /// after those, [`ward`](crate::ward).
     pub fn new(arguments: &[&str], mut settings: Settings) -> Result<Keepers, SettingsError> {
         for path in settings.hidden.iter_mut().chain([&mut settings.scratch, &mut settings.access_file]) {
             *path = path::absolute(&path)?;
         }
         let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"TABLESTACK_");
         let mut environment: Vec<_> = env::vars_os().filter(|(name, _)| !is_ours(name)).collect();
+        let mut user_id = None;
         if let Confinement::User(name) = &settings.confinement {
             let user = User::from_name(name).map_err(io::Error::from)?;
             let user = user.ok_or_else(|| SettingsError::NoSuchUser(name.clone()))?;
             if !unistd::geteuid().is_root() {
                 return Err(SettingsError::NotRoot);
             }
+            user_id = Some(user.uid.as_raw());
             environment.push(("HOME".into(), user.dir.into()));
             environment.extend(["USER", "LOGNAME"].map(|variable| (variable.into(), name.into())));
         }
@@ -100,6 +107,8 @@ impl Keepers {
             idle: Mutex::default(),
             expects_signals: AtomicBool::new(false),
             sweeper: Once::new(),
+            warden: Warden::new()?,
+            user: user_id,
             can_hide: OnceLock::new(),
         })))
     }
@@ -198,14 +207,22 @@ impl Pool {
         let (ours, theirs) = socket_pair()?;
         let (answers, requests) = ours.into_split();
         let (timer, life) = Timer::new()?;
+        self.warden.rouse(|| self.command("task-warden", &["--warden"]))?;
+        let child =
+            self.command("task-keeper", &[]).stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
+        let mut process = Process::new(child, life, self.settings.scratch.join(name), self.user);
+        let timer = Arc::new(timer);
+        process.put_under(&self.warden, timer.clone())?;
+        let (answers, thread) = (BufReader::new(answers), thread::current().id());
+        Ok(Keeper { requests, answers, timer, owes_answer: false, thread, process })
+    }
+
+    fn command(&self, name: &str, more_arguments: &[&str]) -> process::Command {
         // This is the worker's own version, even after an upgrade.
         let mut command = process::Command::new("/proc/self/exe");
-        command.arg0("task-keeper").args(&self.arguments).current_dir("/");
+        command.arg0(name).args(&self.arguments).args(more_arguments).current_dir("/");
         command.env_clear().envs(self.environment.iter().cloned()).env(SMALL_PAGES, "0");
-        let child = command.stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
-        let process = Process::new(child, life, self.settings.scratch.join(name));
-        let (answers, thread) = (BufReader::new(answers), thread::current().id());
-        Ok(Keeper { requests, answers, timer: Arc::new(timer), owes_answer: false, thread, process })
+        command
     }
 
     async fn was_told_to_stop(&self) -> bool {

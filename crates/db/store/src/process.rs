@@ -5,8 +5,8 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
-    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, sockets, starvation,
-    tidy,
+    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, revocations, sockets,
+    starvation, tidy,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, mpsc};
@@ -53,7 +53,7 @@ pub fn serve(
     let folder = patiently(|| Folder::lock(&settings.data))?;
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
-    gate.revoke(&map.revoked);
+    gate.revoke(&revocations::keep(&settings, &map).revoked);
     gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
     let runtime = socket_threads(&settings)?;
@@ -77,6 +77,9 @@ pub fn serve(
     tracing::info!(node = %node.settings.node, address, replica_threads = node.replica_threads.len(), "listening");
 
     let outcome = stopped.recv().expect("the node holds a sender");
+    if matches!(outcome, Err(StoreError::Superseded(_))) {
+        revocations::forget(&node.settings);
+    }
     // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
     mem::forget(queries);
     // Its threads are joined, since glibc can crash in detaching one that is just ending.
@@ -122,4 +125,38 @@ async fn listen(address: &str) -> Result<TcpListener> {
         io::ErrorKind::AddrInUse => StoreError::AddressInUse(address.into()),
         _ => StoreError::CannotListen { address: address.into(), cause },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Log;
+    use crate::disk::tests::flip_byte;
+    use crate::disk::tests::recovery::Disk;
+    use std::os::unix::process::ExitStatusExt;
+
+    const IN_OWN_PROCESS: &str = "TABLESTACK_TEST_IN_OWN_PROCESS";
+    const SURVIVED: &str = "the copy has failed, and the process lives";
+
+    /// The hook is the whole process's, so the test runs itself again in another.
+    #[test]
+    fn a_panic_ends_the_process_unless_a_copy_of_the_log_has_met_damage() {
+        if std::env::var_os(IN_OWN_PROCESS).is_some() {
+            end_on_panic();
+            let (disk, file, block) = Disk::with_copies();
+            let log = Log::open(disk.folder.log(0)).unwrap();
+            flip_byte(&file, block);
+            assert!(log.move_to_new_files().unwrap_err().is_damage());
+            drop((log, disk));
+            eprintln!("{SURVIVED}");
+            panic!("Corruption(of another thread)");
+        }
+        let mut again = process::Command::new("sh");
+        again.args(["-c", r#"ulimit -c 0; exec "$@""#, "sh"]).arg(std::env::current_exe().unwrap());
+        again.args(["--exact", "--nocapture", thread::current().name().unwrap()]).env(IN_OWN_PROCESS, "");
+        let output = again.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains(SURVIVED), "{said}");
+        assert_eq!(output.status.signal(), Some(rustix::process::Signal::ABORT.as_raw()), "{said}");
+    }
 }

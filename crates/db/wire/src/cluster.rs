@@ -3,12 +3,12 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
-use crate::excuses::Excuse;
 use crate::roles::Credential;
-use crate::{Name, NodeId, PartitionId, Since, ids};
+use crate::{Name, NodeId, PartitionId, Refusal, Since, Time, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -96,6 +96,9 @@ pub struct Partition {
     pub configuration: u64,
     /// Whether a leader has [reported](crate::membership::MoveReport) on this configuration.
     pub settled: bool,
+    /// The last configuration that has settled, and when. No earlier one can have gone on after that time.
+    #[serde(with = "Since::<9>")]
+    pub last_settled: (u64, Time),
     pub moving: Option<Move>,
     /// The stores that have said that they have no room for a new replica of it.
     pub too_full: BTreeSet<NodeId>,
@@ -174,6 +177,17 @@ impl Store {
     }
 }
 
+/// What a voter is excused from. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Excuse {
+    /// It counts toward no commit and no read. It may still have the only copy of an earlier commit, and be elected.
+    Commits,
+    /// It neither stands nor elects, and its log is of no interest. It may still be the only one to know of some term.
+    Elections,
+    /// A replica that recovers does not ask it.
+    Recoveries,
+}
+
 impl Partition {
     pub fn new(kind: PartitionKind, replicas: Vec<NodeId>) -> Partition {
         Partition {
@@ -181,6 +195,7 @@ impl Partition {
             replicas,
             configuration: 0,
             settled: true,
+            last_settled: (0, Time::default()),
             moving: None,
             too_full: BTreeSet::new(),
             unsafe_recoveries: 0,
@@ -415,6 +430,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     pub committed: u64,
     pub applied: u64,
+    /// It has gone on from an old copy, after the partition had other voters.
+    pub revived: bool,
     /// What its partition's services want an operator to know, if it leads.
     pub alerts: Vec<Alert>,
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
@@ -432,6 +449,8 @@ pub struct Gaps {
     pub lost: u64,
     /// The length and the checksum of the first few that are lost, by which SQL finds their files.
     pub some_lost: Vec<(u32, u32)>,
+    /// Every other store has denied all that are lost within this time.
+    pub denied_within: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -444,6 +463,14 @@ pub struct Alert {
 impl Alert {
     /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
     pub const OUT_OF_STEP: &str = "out_of_step";
+
+    pub fn out_of_step(partition: PartitionId) -> Alert {
+        Alert {
+            kind: Alert::OUT_OF_STEP.into(),
+            subject: format!("partition {partition}").into(),
+            detail: Refusal::OutOfStep.to_string().into(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

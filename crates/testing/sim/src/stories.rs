@@ -1,5 +1,7 @@
 //! Bugs that need a whole cluster, and that seeds have found, as scripted tests that need no luck.
 
+mod reassignment;
+
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use crate::workloads::crowd::passing_names;
@@ -16,7 +18,7 @@ use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::{MAX_MESSAGE_BYTES, POISON_LOSSES};
+use tablestack_protocol::limits::{MAX_LOSSES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::{Config, Shortage};
 use tablestack_sim_core::faults::{Workers as _, await_bootstrap};
@@ -150,13 +152,34 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
 }
 
 #[test]
+fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
+    for (wait, attempts) in [(100, 1), (200, 2)] {
+        tell(async |sim, client| {
+            let _workers = Workers::start(sim);
+            let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
+            let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
+            let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
+            while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < 20 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sim.world().store(shortage.node).set_shortage(Some(shortage));
+            sleep(Duration::from_secs(wait)).await;
+            assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
+            sim.world().store(shortage.node).set_shortage(None);
+            client.jobs().wait(&job, |_| {}).await.unwrap();
+            assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, attempts);
+        });
+    }
+}
+
+#[test]
 fn poison_tasks_do_not_all_queue_for_one_process() {
     tell(async |sim, client| {
         let workers = Workers::start(sim);
         let task = |number| format!("{{\"id\":\"{number}\",\"sim\":{{\"sleep_ms\":10000}}}}\n");
         let file: String = (0..12).map(task).collect();
         let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
-        for _ in 0..POISON_LOSSES {
+        for _ in 1..MAX_LOSSES {
             sleep(Duration::from_secs(8)).await;
             for process in 0..workers.count() {
                 workers.kill(process);

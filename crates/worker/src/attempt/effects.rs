@@ -252,8 +252,8 @@ impl Attempt {
     }
 
     /// Whether to blame this task for stores that are full. An attempt that finds them full from the start
-    /// waits. One that has uploaded more than a window may itself have used up the room, and would do so
-    /// again on every retry.
+    /// waits without end. One that has uploaded more than a window, and has then waited in vain, may itself have used
+    /// up the room, and would do so again on every retry.
     fn has_filled_the_stores(&self) -> bool {
         self.draft.uploaded > WINDOW_BYTES && self.assignment.attempt > FREE_ATTEMPTS_AT_FILLING
     }
@@ -264,7 +264,7 @@ impl Attempt {
         if self.draft.size >= CALL_BYTES { Box::pin(self.send_part()).await } else { Ok(()) }
     }
 
-    async fn send_part(&mut self) -> Result<(), AttemptError> {
+    pub(super) async fn send_part(&mut self) -> Result<(), AttemptError> {
         self.draft.await_earlier_part().await?;
         let (waiter, answered) = oneshot::channel();
         let receipt = Receipt { waiter: Some(waiter), ..Receipt::default() };

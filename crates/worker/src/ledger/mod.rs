@@ -16,6 +16,9 @@
 //! A partition times leases in ticks, and counts few ticks while it is slow. So a lease may still be live there
 //! after the worker can no longer be sure of it. Before it fences, the worker therefore *holds* its tasks still for
 //! a while. They keep their slots, and go on if the session is renewed after all.
+//!
+//! Free slots do not wait for that. While a partition is silent, the worker looks for a *refuge*, which is another that
+//! answers. If it has one when the leases may have ended, a new incarnation takes the free slots there.
 
 mod pace;
 mod reserve;
@@ -28,7 +31,7 @@ pub use session::Dispatch;
 use crate::piece::Piece;
 use pace::Pace;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use session::Session;
 use std::cmp::Reverse;
@@ -45,6 +48,8 @@ const LINGER: Duration = Duration::from_millis(4);
 const CROWD: usize = 8;
 /// How long to wait before opening a new session, when a partition has refused to open one.
 const REOPEN: Duration = Duration::from_millis(100);
+/// A refuge counts only when the silence has outlasted its answer by this long. Otherwise all stores may have stalled.
+const REFUGE_AFTER: Duration = Duration::from_secs(1);
 
 /// What stays the same through all of a worker's incarnations.
 pub struct Identity {
@@ -67,6 +72,9 @@ pub trait Task {
 pub struct Ledger<T> {
     identity: Identity,
     random: SmallRng,
+    /// The first incarnation's name, such as `node/17.k3f9x`, and how many incarnations have ended.
+    first_name: Name,
+    rebirths: u64,
     /// The latest session of the current incarnation.
     last_stay: SessionId,
     key: WorkerKey,
@@ -75,8 +83,12 @@ pub struct Ledger<T> {
     partitions: Vec<PartitionId>,
     /// Where the worker stays, or will next.
     destination: PartitionId,
+    /// A partition that has answered while another was silent, and from when that counts.
+    refuge: Option<(PartitionId, Instant)>,
     reopen_at: Option<Instant>,
     leaving: bool,
+    /// An operator has dismissed it, and waits to see in its last stay's row that it leaves.
+    owes_farewell: bool,
     pace: Pace,
 }
 
@@ -85,7 +97,11 @@ impl<T: Task> Ledger<T> {
     pub fn new(identity: Identity, partitions: Vec<PartitionId>, seed: u64) -> Ledger<T> {
         let mut random = SmallRng::seed_from_u64(seed);
         let key = WorkerKey(random.random());
+        let digit = |place| char::from_digit((key.worker().0 / 36u64.pow(place) % 36) as u32, 36);
+        let token: String = (0..5).filter_map(digit).collect();
         Ledger {
+            first_name: format!("{}/{}.{token}", identity.node, identity.index).into(),
+            rebirths: 0,
             identity,
             last_stay: SessionId { worker: key.worker(), stay: 0 },
             key,
@@ -93,17 +109,17 @@ impl<T: Task> Ledger<T> {
             sessions: Vec::new(),
             destination: partitions.first().copied().unwrap_or(Inode::ROOT.maker()),
             partitions,
+            refuge: None,
             reopen_at: None,
             leaving: false,
+            owes_farewell: false,
             pace: Pace::default(),
         }
     }
 
-    /// The name of the current incarnation, such as `node/17.k3f9x`.
+    /// The name of the current incarnation.
     pub fn name(&self) -> Name {
-        let digit = |place| char::from_digit((self.last_stay.worker.0 / 36u64.pow(place) % 36) as u32, 36);
-        let incarnation: String = (0..5).filter_map(digit).collect();
-        format!("{}/{}.{incarnation}", self.identity.node, self.identity.index).into()
+        Worker::later_name(&self.first_name, self.rebirths)
     }
 
     pub fn has(&self, session: SessionId) -> bool {
@@ -116,7 +132,7 @@ impl<T: Task> Ledger<T> {
 
     /// Whether it was leaving, and has nothing left to tell anyone.
     pub fn has_left(&self) -> bool {
-        self.leaving && self.sessions.is_empty()
+        self.leaving && !self.owes_farewell && self.sessions.is_empty()
     }
 
     pub fn running(&self) -> usize {
@@ -127,7 +143,9 @@ impl<T: Task> Ledger<T> {
     /// assignments which were delayed by a pause start nothing.
     pub fn advance(&mut self, now: Instant) {
         self.sessions.iter_mut().for_each(|session| session.return_overdue(now));
+        self.refuge = self.refuge.filter(|_| self.wastes_slots(now));
         self.sessions.iter_mut().for_each(|session| session.hold_if_overdue(now));
+        self.write_off_held(now);
         while let Some(session) = self.sessions.iter_mut().find(|session| session.must_fence(now)) {
             let (id, partition, stopped) = (session.id, session.partition, session.running());
             session.fence();
@@ -135,10 +153,53 @@ impl<T: Task> Ledger<T> {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "cannot renew leases; stopped their tasks");
             }
             self.end_incarnation(id);
-            if partition == self.destination {
-                let others = self.partitions.iter().copied().filter(|&other| other != partition);
-                self.destination = others.choose(&mut self.random).unwrap_or(partition);
-            }
+            self.turn_from(partition);
+        }
+    }
+
+    fn wastes_slots(&self, now: Instant) -> bool {
+        let busy: u64 = self.sessions.iter().map(Session::busy).sum();
+        !self.leaving
+            && busy < self.identity.slots.into()
+            && self.sessions.iter().any(|session| session.wastes_slots(now))
+    }
+
+    pub fn needs_refuge(&self, now: Instant) -> bool {
+        self.refuge.is_none() && self.wastes_slots(now)
+    }
+
+    /// Where to look for a refuge, in random order.
+    pub fn possible_refuges(&mut self, now: Instant) -> Vec<PartitionId> {
+        let mut others = self.partitions.clone();
+        others.retain(|&other| !self.sessions.iter().any(|it| it.partition == other && it.wastes_slots(now)));
+        others.shuffle(&mut self.random);
+        others
+    }
+
+    /// One of the possible refuges has answered.
+    pub fn found_refuge(&mut self, partition: PartitionId, now: Instant) {
+        self.refuge = Some((partition, now + REFUGE_AFTER));
+    }
+
+    /// Takes the free slots from the sessions that are on hold, if there is a refuge.
+    fn write_off_held(&mut self, now: Instant) {
+        while self.refuge.is_some_and(|(_, from)| from <= now)
+            && let Some(session) = self.sessions.iter_mut().find(|session| session.may_be_written_off())
+        {
+            let (id, partition) = (session.id, session.partition);
+            session.leave();
+            session.write_off();
+            tracing::info!(worker = %self.name(), %partition, "gets no answer; takes its free slots elsewhere");
+            self.end_incarnation(id);
+            self.turn_from(partition);
+        }
+    }
+
+    fn turn_from(&mut self, silent: PartitionId) {
+        if silent == self.destination {
+            let others = self.partitions.iter().copied().filter(|&other| other != silent);
+            let refuge = self.refuge.map(|(refuge, _)| refuge).filter(|&refuge| refuge != silent);
+            self.destination = refuge.or_else(|| others.choose(&mut self.random)).unwrap_or(silent);
         }
     }
 
@@ -148,6 +209,8 @@ impl<T: Task> Ledger<T> {
             self.sessions.iter_mut().for_each(Session::leave);
             self.key = WorkerKey(self.random.random());
             self.last_stay = SessionId { worker: self.key.worker(), stay: 0 };
+            self.rebirths += 1;
+            tracing::info!(worker = %self.name(), "has lost a session, and so takes this new name");
         }
     }
 
@@ -160,7 +223,8 @@ impl<T: Task> Ledger<T> {
         }
         let dismissed = assignments.dismissed;
         session.on_assignments(assignments, now);
-        if dismissed {
+        if dismissed && !self.leaving {
+            self.owes_farewell = true;
             self.leave();
         }
     }
@@ -210,6 +274,9 @@ impl<T: Task> Ledger<T> {
 
     /// The exchange that was dispatched last for this session has been answered.
     pub fn answered(&mut self, session: SessionId, renewals: u64, now: Instant) {
+        if session == self.last_stay && self.session(session).is_some_and(|last| last.has_said_leaving()) {
+            self.owes_farewell = false;
+        }
         if let Some(took) = self.session(session).and_then(|session| session.answered(renewals, now)) {
             self.pace.note_round_trip(took);
         }
@@ -237,7 +304,9 @@ impl<T: Task> Ledger<T> {
         if self.session(session).is_some_and(|session| session.is_opening()) {
             self.reopen_at = Some(now + REOPEN);
         }
-        if let Some(lost) = self.session(session).filter(|session| session.is_on_hold()) {
+        if let Some(lost) =
+            self.session(session).filter(|session| session.is_on_hold() && !session.is_spent())
+        {
             let (partition, stopped) = (lost.partition, lost.running());
             if stopped > 0 {
                 tracing::warn!(worker = %self.name(), %partition, stopped, "leases have expired; stopped their tasks");
@@ -264,7 +333,7 @@ impl<T: Task> Ledger<T> {
         self.sessions.iter_mut().for_each(Session::hurry);
     }
 
-    /// Asks for no more tasks, and opens no more sessions.
+    /// Asks for no more tasks.
     pub fn leave(&mut self) {
         self.leaving = true;
         self.sessions.iter_mut().for_each(Session::leave);
@@ -273,6 +342,7 @@ impl<T: Task> Ledger<T> {
     /// Leaves, and gives back the tasks that still run.
     pub fn abandon(&mut self) {
         self.leave();
+        self.owes_farewell = false;
         self.sessions.iter_mut().for_each(Session::fence);
     }
 
@@ -292,10 +362,11 @@ impl<T: Task> Ledger<T> {
         let position =
             self.sessions.iter().position(|session| session.due(linger).is_some_and(|due| due <= now))?;
         let more = self.to_lend(position);
+        let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let session = &mut self.sessions[position];
         let reserve =
             if session.is_current() { self.pace.reserve(self.identity.slots, linger, now) } else { 0 };
-        Some(session.dispatch(more, reserve, now))
+        Some(session.dispatch(more, reserve, session.id != self.last_stay && has_later_stay, now))
     }
 
     /// How many more slots to lend to a session. The current one gets all that are left when each earlier one has as many
@@ -319,7 +390,8 @@ impl<T: Task> Ledger<T> {
             .sessions
             .iter()
             .flat_map(|session| [Some(session.deadline()), session.due(linger), session.next_return()]);
-        times.chain([self.reopen_at]).flatten().min()
+        let refuge = self.refuge.filter(|_| self.sessions.iter().any(Session::may_be_written_off));
+        times.chain([self.reopen_at, refuge.map(|(_, from)| from)]).flatten().min()
     }
 
     /// Whether a new session may be opened now. An incarnation opens its sessions one at a time, because a
@@ -328,20 +400,24 @@ impl<T: Task> Ledger<T> {
         let in_the_way = |session: &Session<T>| {
             session.is_current() || (session.is_opening() && session.id.worker == self.last_stay.worker)
         };
-        !self.leaving && self.reopen_at.is_none() && !self.sessions.iter().any(in_the_way)
+        self.needs_a_stay() && self.reopen_at.is_none() && !self.sessions.iter().any(in_the_way)
+    }
+
+    /// A worker that leaves needs one only to say so, if it has lost its last stay before it could.
+    fn needs_a_stay(&self) -> bool {
+        !self.leaving || (self.owes_farewell && !self.has(self.last_stay))
     }
 
     fn open(&mut self, now: Instant, at: Time) {
         self.last_stay.stay += 1;
         let worker =
             Worker { name: self.name(), node: self.identity.node.clone(), slots: self.identity.slots };
-        self.sessions.push(Session::new(
-            self.last_stay,
-            self.key,
-            self.destination,
-            Opening { worker, at },
-            now,
-        ));
+        let mut session =
+            Session::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now);
+        if self.leaving {
+            session.leave();
+        }
+        self.sessions.push(session);
     }
 
     fn linger(&self) -> Duration {

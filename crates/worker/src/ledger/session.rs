@@ -15,8 +15,10 @@ use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{LeaseId, PartitionId, SessionId, codec};
 use tokio::time::Instant;
 
-/// How long a session holds its tasks still for a partition that answers nothing. Its slots idle meanwhile.
+/// How long a session holds its tasks still for a partition that answers nothing. Their slots idle meanwhile.
 pub const HOLD: Duration = Duration::from_secs(10);
+/// When a partition has answered nothing for this long, the worker looks for one that does.
+pub const SILENCE: Duration = Duration::from_secs(2);
 /// How long a fenced session goes on trying to deliver its reports. A partition that was down has counted
 /// no ticks meanwhile, so it may still take them, and the work is then not done twice.
 const LAST_WORDS: Duration = Duration::from_secs(20);
@@ -47,9 +49,13 @@ pub struct Session<T> {
 
     sent_on: bool,
     leaving: bool,
+    /// Whether the latest exchange has said that it is leaving.
+    said_leaving: bool,
     /// While its tasks are held still: when to give up on them.
     held_until: Option<Instant>,
     fenced: bool,
+    /// Whether its free slots have gone to a later incarnation, while its tasks were held.
+    written_off: bool,
 
     /// When the latest exchange was sent.
     sent_at: Instant,
@@ -116,8 +122,10 @@ impl<T: Task> Session<T> {
             unsent: VecDeque::new(),
             sent_on: false,
             leaving: false,
+            said_leaving: false,
             held_until: None,
             fenced: false,
+            written_off: false,
             sent_at: now,
             renewed_at: now,
             in_flight: None,
@@ -139,6 +147,15 @@ impl<T: Task> Session<T> {
         self.fenced
     }
 
+    pub fn has_said_leaving(&self) -> bool {
+        self.said_leaving
+    }
+
+    /// Whether it is over but for its last exchanges, so that the partition closes it without any loss.
+    pub fn is_spent(&self) -> bool {
+        self.sent_on && self.running.is_empty()
+    }
+
     pub fn running(&self) -> usize {
         self.running.len()
     }
@@ -154,7 +171,30 @@ impl<T: Task> Session<T> {
 
     /// The slots that a task of this session does or could yet occupy.
     pub fn held(&self) -> u64 {
-        if self.fenced && self.running.is_empty() { 0 } else { self.lent.saturating_sub(self.released) }
+        if self.written_off || (self.fenced && self.running.is_empty()) {
+            self.busy()
+        } else {
+            self.lent.saturating_sub(self.released)
+        }
+    }
+
+    /// Whether it has slots that no task uses, or would be lent the next that come free.
+    fn takes_free_slots(&self) -> bool {
+        self.is_current() || self.held() > self.busy()
+    }
+
+    /// Whether it takes free slots to a partition that has long answered nothing.
+    pub fn wastes_slots(&self, now: Instant) -> bool {
+        now >= self.renewed_at + SILENCE && self.takes_free_slots()
+    }
+
+    pub fn may_be_written_off(&self) -> bool {
+        self.is_on_hold() && self.takes_free_slots()
+    }
+
+    /// It keeps only the slots that its tasks occupy. Its incarnation must have ended.
+    pub fn write_off(&mut self) {
+        self.written_off = true;
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -330,12 +370,12 @@ impl<T: Task> Session<T> {
     }
 
     /// The next exchange, which lends `more` slots and asks for a `reserve` of that size.
-    pub fn dispatch(&mut self, more: u64, reserve: u32, now: Instant) -> Dispatch {
+    pub fn dispatch(&mut self, more: u64, reserve: u32, goes_on: bool, now: Instant) -> Dispatch {
         let can_wait = !self.urgent && self.news_since.is_none();
         let count = batch_len(self.unsent.iter().map(|piece| piece.size));
         let packed = piece::pack(self.unsent.drain(..count).collect());
         self.lent += more;
-        self.sent_at = now;
+        (self.sent_at, self.said_leaving) = (now, self.leaving);
         self.in_flight = Some(match packed.reports[..] {
             _ if can_wait => InFlight::Heartbeat,
             [Report { lease_id, part, .. }] => InFlight::Report { lease_id, part },
@@ -348,6 +388,7 @@ impl<T: Task> Session<T> {
             lent: self.lent,
             reserve,
             leaving: self.leaving,
+            goes_on,
             resend_from: (self.heard < self.issued).then_some(self.heard),
             renewals: self.renewals,
             reports: packed.reports,
@@ -371,6 +412,7 @@ impl<T: Task> Session<T> {
             lent: self.lent,
             reserve: 0,
             leaving: false,
+            goes_on: false,
             resend_from: None,
             renewals: self.renewals,
             reports: Vec::new(),

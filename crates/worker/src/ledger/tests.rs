@@ -120,6 +120,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         slots: 1,
         priority: 0,
         poison: false,
+        probation: None,
         work: Default::default(),
         receivers: Default::default(),
         inputs: Vec::new(),
@@ -410,6 +411,37 @@ fn a_hold_keeps_its_slots_until_it_ends_in_a_fence() {
 }
 
 #[test]
+fn free_slots_go_to_a_refuge_and_held_tasks_keep_theirs() {
+    let (mut scenario, old) = Scenario::on_hold();
+    assert!(scenario.ledger.needs_refuge(scenario.now));
+    assert_eq!(scenario.ledger.possible_refuges(scenario.now), [SECOND]);
+    scenario.ledger.found_refuge(SECOND, scenario.now);
+    scenario.send().expect("the silent partition is still asked");
+    assert_eq!(scenario.ledger.wake_at(), Some(scenario.now + REFUGE_AFTER));
+    scenario.pass(REFUGE_AFTER);
+    let Dispatch { partition, exchange, .. } = scenario.send().unwrap();
+    assert_eq!((partition, exchange.lent), (SECOND, SLOTS - 2));
+    assert_ne!(exchange.session.worker, old.worker);
+
+    // The first partition comes back, and has given out the slots that it knew of.
+    scenario.on_assignments(assignments(exchange.session, 0..SLOTS - 2));
+    scenario.ledger.renewed(old, scenario.now, scenario.now);
+    scenario.on_assignments(assignments(old, 2..SLOTS));
+    assert_eq!((scenario.tasks_alive(), scenario.task.held.get()), (SLOTS as usize, 0));
+}
+
+#[test]
+fn a_worker_keeps_its_name_if_the_silence_ends_soon_after_another_partition_has_answered() {
+    let (mut scenario, session) = Scenario::on_hold();
+    let name = scenario.ledger.name();
+    scenario.ledger.found_refuge(SECOND, scenario.now);
+    scenario.pass(REFUGE_AFTER / 2);
+    scenario.ledger.renewed(session, scenario.now, scenario.now);
+    scenario.pass(REFUGE_AFTER);
+    assert_eq!((scenario.ledger.name(), scenario.task.held.get()), (name, 0));
+}
+
+#[test]
 fn held_tasks_whose_leases_have_expired_never_go_on() {
     let (mut scenario, old) = Scenario::on_hold();
     scenario.ledger.closed(old, scenario.now);
@@ -426,6 +458,57 @@ fn an_exchange_repeats_the_last_answer_and_an_undone_session_ends_the_incarnatio
     let next = scenario.exchange();
     assert_eq!((scenario.tasks_alive(), next.renewals, next.lent), (0, 0, SLOTS));
     assert_ne!(next.session.worker, old.worker);
+}
+
+#[test]
+fn a_worker_keeps_its_name_if_a_session_that_it_had_moved_on_from_closes_after_a_stall() {
+    let (mut scenario, old) = Scenario::running(0..0);
+    scenario.on_assignments(sent_on(old, 0, 0));
+    let name = scenario.ledger.name();
+    scenario.pass(SELF_FENCE);
+    scenario.ledger.closed(old, scenario.now);
+    assert_eq!(scenario.ledger.name(), name);
+}
+
+#[test]
+fn a_worker_that_is_reborn_says_that_it_goes_on_and_under_a_name_that_leads_back() {
+    let (mut scenario, _) = Scenario::running(0..1);
+    let first_name = scenario.ledger.name();
+    assert_eq!(Worker::split_name(&first_name), (&*first_name, 0));
+    scenario.pass(SELF_FENCE);
+    let [last_words, opening] = [scenario.exchange(), scenario.exchange()];
+    assert!(last_words.leaving && last_words.goes_on);
+    assert_eq!(Worker::split_name(&opening.opening.unwrap().worker.name), (&*first_name, 1));
+}
+
+#[test]
+fn a_worker_that_is_dismissed_as_its_stay_ends_opens_another_to_say_that_it_leaves() {
+    for has_heard_of_the_end in [true, false] {
+        let (mut scenario, old) = Scenario::running(0..0);
+        if has_heard_of_the_end {
+            scenario.on_assignments(Assignments { dismissed: true, ..sent_on(old, 0, SLOTS) });
+        } else {
+            scenario.on_assignments(Assignments { dismissed: true, ..assignments(old, 0..0) });
+            scenario.send().unwrap();
+            scenario.ledger.closed(old, scenario.now);
+        }
+        assert!(!scenario.ledger.has_left());
+        let farewell = scenario.exchange();
+        assert_eq!((farewell.session.stay, farewell.lent, farewell.reserve), (2, 0, 0));
+        assert!(farewell.leaving && !farewell.goes_on);
+        scenario.on_assignments(Assignments { drained: true, ..assignments(farewell.session, 0..0) });
+        assert!(scenario.send().is_none() && scenario.ledger.has_left());
+    }
+}
+
+#[test]
+fn a_worker_that_has_said_that_it_leaves_does_not_take_that_back_when_it_is_fenced() {
+    let (mut scenario, session) = Scenario::running(0..1);
+    scenario.on_assignments(Assignments { dismissed: true, ..assignments(session, 1..1) });
+    assert!(scenario.exchange().leaving);
+    scenario.pass(SELF_FENCE);
+    let last_words = scenario.exchange();
+    assert!(last_words.leaving && !last_words.goes_on);
 }
 
 fn returned(exchange: &Exchange) -> Vec<LeaseId> {

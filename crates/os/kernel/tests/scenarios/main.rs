@@ -3,6 +3,7 @@
 mod answers;
 mod attempts;
 mod backpressure;
+mod claims;
 mod copies;
 mod costs;
 mod crew;
@@ -27,6 +28,7 @@ mod retries;
 mod runaways;
 mod scenario;
 mod shuffled_copies;
+mod shuffled_outages;
 mod sizes;
 mod stored_tables;
 mod strangers;
