@@ -39,7 +39,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let survey = Survey::take(&global.access()?, global.timeout).await?;
+    let survey = await_starts(global).await?;
     let abandon = plan(&survey, args.stores)?;
     let mut map = survey.map.abandon(&abandon.stores, &abandon.partitions)?;
     describe(&survey, &abandon);
@@ -62,6 +62,23 @@ pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     output::line(
         "The partitions serve again. They regain their replicas as soon as there are stores for them.",
     )
+}
+
+/// A store answers before it has opened all its replicas. A plan made then would leave out partitions that are stuck.
+async fn await_starts(global: &Global) -> anyhow::Result<Survey> {
+    let started = Instant::now();
+    loop {
+        let survey = Survey::take(&global.access()?, global.timeout).await?;
+        let mut replicas = survey.partitions.iter().flat_map(|partition| &partition.replicas);
+        let Some(starting) = replicas.find(|replica| replica.role == "starting") else { return Ok(survey) };
+        if started.elapsed() > global.timeout {
+            return Err(Exit::Unavailable.because(format!(
+                "{} is still starting, so nothing was changed; try again, or stop it and name it too",
+                starting.node
+            )));
+        }
+        tokio::time::sleep(super::POLL).await;
+    }
 }
 
 fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
@@ -130,9 +147,10 @@ async fn await_leaders(global: &Global, recovered: &[PartitionId]) -> anyhow::Re
     let started = Instant::now();
     loop {
         let survey = Survey::take(&global.access()?, global.timeout).await?;
-        let serves = |it: &&PartitionView| it.leader.is_some() && it.stuck.is_none();
-        let serving = Vec::from_iter(survey.partitions.iter().filter(serves).map(|it| it.partition_id));
-        if recovered.iter().all(|id| serving.contains(id)) {
+        let leads = |id: &PartitionId| {
+            survey.partitions.iter().any(|it| it.partition_id == *id && it.leader.is_some())
+        };
+        if recovered.iter().all(leads) {
             return Ok(());
         }
         if started.elapsed() > global.timeout {
