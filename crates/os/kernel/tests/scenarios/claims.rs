@@ -2,6 +2,7 @@
 
 use crate::crew::{Crew, HERE, THERE};
 use std::ops::Range;
+use tablestack_protocol::exchange::{Blame, Outcome};
 use tablestack_protocol::tasks::TaskState::{Done, Ready, Running};
 use tablestack_protocol::{JobId, TaskNumber};
 
@@ -78,6 +79,28 @@ fn a_wide_task_does_not_wait_for_a_long_task_while_another_worker_could_be_empti
             short.for_each(|task| crew.finish(task as TaskNumber));
             assert!(stream.lets_start(&mut crew, wide, 170), "{:?}", (priority, at, reserve, stuck, long));
         }
+    }
+}
+
+#[test]
+fn nor_does_one_that_waits_for_a_second_opinion() {
+    for at in [HERE, THERE] {
+        let mut crew = Crew::new();
+        hire_with_long_tasks(&mut crew, 1, 1);
+        let [wide] = crew.submit(HERE, 4, 0);
+        let broken = crew.hire(HERE, 4, 0);
+        let stream = Stream::submit(&mut crew, at);
+        crew.hire(at, 4, 0);
+        crew.report(wide, Outcome::Failed { error: "not found".into(), blame: Blame::Unclear }, None);
+        crew.kill(broken);
+        (1..4).for_each(|task| crew.finish(task));
+        // Its tasks end one at a time, so that their worker is never the emptiest by chance.
+        let has_started = (0..90).any(|_| {
+            stream.finish(&mut crew, 1);
+            crew.wait(1);
+            crew.states([wide]) == [Running]
+        });
+        assert!(has_started, "at partition {at}");
     }
 }
 

@@ -7,7 +7,7 @@ use tablestack_protocol::files::Transact;
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
-use tablestack_protocol::{JobId, PartitionId, SessionId, TaskNumber, Time, WorkerId, codec};
+use tablestack_protocol::{JobId, Name, PartitionId, SessionId, TaskNumber, Time, WorkerId, codec};
 use tablestack_scheduler::{Session, Task};
 
 pub const HERE: usize = 1;
@@ -174,7 +174,8 @@ impl Crew {
 
     fn exchange(&mut self, at: usize, session: SessionId, lent: u64, reports: Vec<Report>) {
         let Hand { slots, reserve, .. } = self.hands[session.worker.0 as usize];
-        let worker = Worker { name: session.worker.to_string().into(), node: "node".into(), slots };
+        let name: Name = session.worker.to_string().into();
+        let worker = Worker { name: name.clone(), node: name, slots };
         let opening = Some(Opening { worker, at: Time(0) });
         let exchange = Exchange {
             session,

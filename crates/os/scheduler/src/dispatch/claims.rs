@@ -22,20 +22,18 @@ const FIRST_SPELL_ENDS_TICKS: u64 = 40;
 /// For how long slots are held for a task's inputs. Longer than that, a partition is probably down.
 const HOLD_TICKS: u64 = 20;
 
-impl Queue {
-    /// How many workers are to be kept for its first task.
-    pub(super) fn workers_to_keep(&self, ticks: u64) -> usize {
-        let waited = self.claimed_at.filter(|_| self.width() > 1).map_or(0, |since| ticks - since);
-        let spell = (2 * waited / FIRST_SPELL_ENDS_TICKS).checked_ilog2().unwrap_or(0);
-        let is_overdue = 4 * waited >= 3 * (FIRST_SPELL_ENDS_TICKS << spell);
-        if is_overdue { 1 + (2 << spell) } else { 1 }
-    }
+/// How many workers are to be kept for a task of this width, whose turn came at the tick `since`.
+pub(super) fn workers_to_keep(width: u32, since: Option<u64>, ticks: u64) -> usize {
+    let waited = since.filter(|_| width > 1).map_or(0, |since| ticks - since);
+    let spell = (2 * waited / FIRST_SPELL_ENDS_TICKS).checked_ilog2().unwrap_or(0);
+    let is_overdue = 4 * waited >= 3 * (FIRST_SPELL_ENDS_TICKS << spell);
+    if is_overdue { 1 + (2 << spell) } else { 1 }
 }
 
 impl Shortage {
     /// How many more workers should be kept for a queue's first task, if that is overdue.
     pub(super) fn workers_lacking(&self, queue: &Queue, ticks: u64) -> usize {
-        match queue.workers_to_keep(ticks) {
+        match workers_to_keep(queue.width(), queue.claimed_at, ticks) {
             1 => 0,
             wanted => {
                 let kept = self.kept.iter().map(|kept| (kept.priority, kept.width));
@@ -68,7 +66,7 @@ impl Scheduler {
 
     /// Keeps the emptiest workers for a wide task whose turn has come.
     pub(super) fn keep_workers(&mut self, txn: &Txn, dispatch: &mut Dispatch, queue: Queue) {
-        for _ in 0..queue.workers_to_keep(txn.ticks()) {
+        for _ in 0..workers_to_keep(queue.width(), queue.claimed_at, txn.ticks()) {
             let emptiest = dispatch.pool.iter().position(|offer| offer.capacity >= queue.width());
             let Some(emptiest) = emptiest else { break };
             dispatch.keep(emptiest, queue.priority(), queue.width());

@@ -5,6 +5,7 @@
 //! Tasks that have failed and are referred elsewhere go before others of their priority. When no slot is left, tasks
 //! go on into [reserves](super::reserves).
 
+use super::claims::workers_to_keep;
 use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
@@ -91,7 +92,10 @@ impl Scheduler {
             let suits = |offer: &Offer| self.meets(offer.session, need);
             let fits = |offer: &Offer| offer.free >= need.slots && suits(offer);
             let Some(fullest) = dispatch.pool.iter().rposition(fits) else {
-                if let Some(emptiest) = dispatch.pool.iter().position(suits) {
+                let since = self.referrals.searches.get(id).and_then(|search| search.since);
+                let since = since.filter(|_| cx.txn.format().has::<9>());
+                for _ in 0..workers_to_keep(need.slots, since, cx.txn.ticks()) {
+                    let Some(emptiest) = dispatch.pool.iter().position(suits) else { break };
                     dispatch.keep(emptiest, need.priority, need.slots);
                 }
                 break;
