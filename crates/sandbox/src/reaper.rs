@@ -1,17 +1,19 @@
 //! The end of a keeper that has been hung up on. It should end its program and remove its folder, but that program may
 //! have killed it or stopped it. Then a thread of the worker does so.
 
-use crate::litter::remove_folder;
+use crate::litter::remove_folder_of;
 use crate::remains::kill_all;
-use crate::timer::Life;
+use crate::timer::{Life, Timer};
+use crate::warden::{Ward, Warden};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use std::path::PathBuf;
 use std::process::Child;
+use std::sync::Arc;
 use std::sync::mpsc::{self, SendError};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 /// How long a keeper is left to end its program by itself.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -20,30 +22,39 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_s
 
 /// A keeper's process. Dropping this makes sure that the process ends.
 pub struct Process {
-    child: Option<(Child, Life)>,
+    child: Option<(Child, Life, Option<Ward>)>,
     pub folder: PathBuf,
+    /// Whom it runs as, if that is not the worker's user.
+    user: Option<u32>,
 }
 
 impl Process {
-    pub fn new(child: Child, life: Life, folder: PathBuf) -> Process {
-        Process { child: Some((child, life)), folder }
+    pub fn new(child: Child, life: Life, folder: PathBuf, user: Option<u32>) -> Process {
+        Process { child: Some((child, life, None)), folder, user }
+    }
+
+    pub fn put_under(&mut self, warden: &Warden, timer: Arc<Timer>) -> io::Result<()> {
+        if let Some((child, _, ward)) = &mut self.child {
+            *ward = Some(warden.watch(child, timer)?);
+        }
+        Ok(())
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let (Some(child), folder) = (self.child.take(), &self.folder) else { return };
+        let (Some(child), folder, user) = (self.child.take(), &self.folder, self.user) else { return };
         let (hand_over, take_over) = mpsc::channel();
-        let reaper = move || take_over.recv().map(|(child, folder)| reap(child, folder));
+        let reaper = move || take_over.recv().map(|(child, folder)| reap(child, folder, user));
         let _ = thread::Builder::new().name("reaper".into()).spawn(reaper);
         // No thread starts if the program has used up all the processes that its user may have.
         if let Err(SendError((child, folder))) = hand_over.send((child, folder.clone())) {
-            reap(child, folder);
+            reap(child, folder, user);
         }
     }
 }
 
-fn reap((mut keeper, life): (Child, Life), folder: PathBuf) {
+fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf, user: Option<u32>) {
     let session = Pid::from_raw(keeper.id() as i32);
     if was_cut_short(await_exit(session)) {
         while kill_all(|process| process.session == session) {
@@ -51,8 +62,9 @@ fn reap((mut keeper, life): (Child, Life), folder: PathBuf) {
         }
         drop(life);
     }
+    drop(ward);
     // Even a keeper that ended well has left the folders on which its programs had mounted something.
-    remove_folder(&folder);
+    remove_folder_of(user, &folder);
     let _ = keeper.wait();
 }
 

@@ -1,6 +1,7 @@
 //! The messages between stores. Raft's own are put in our encoding, so protobuf never parses anything.
 
 use crate::clock::Reading;
+use crate::cold_start::ColdStart;
 use crate::lives::Lives;
 use crate::log::{Outline, Position};
 use crate::pace::Cpu;
@@ -77,7 +78,7 @@ pub(crate) enum Says {
     Map(Arc<ClusterMap>),
     /// From the map partition's leader to every store, with the map if that has changed.
     RollCall(Option<Arc<ClusterMap>>),
-    /// The answer to a roll call, with the address that an initial store has for itself. Only this shows that a store is
+    /// The answer to a roll call, with the address that the store has for itself. Only this shows that a store is
     /// up: it may be able to send, and not to receive.
     Present(Option<Name>),
     /// Says only what its heading does, so that a store with a newer map sends that.
@@ -100,6 +101,18 @@ pub(crate) enum Says {
         asker: PartitionId,
     },
     ClockResponse,
+    /// To the map partition: the sender has missed roll calls. A follower then calls it in its leader's place.
+    Uncalled,
+    /// From that follower to its leader: what a store has said that may be cut off from the leader alone.
+    Relayed(NodeId, Hearsay),
+    /// The sender has a [revived](ColdStart::is_revival) replica, so the partitions may be of different times.
+    Revived,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Hearsay {
+    Present(Option<Name>),
+    Declined(BTreeSet<PartitionId>),
 }
 
 impl Says {
@@ -168,6 +181,7 @@ pub(crate) struct RecoveryResponse {
     pub configuration: u64,
     pub term: u64,
     pub log: Evidence,
+    pub cold_start: ColdStart,
 }
 
 /// What a recovering replica needs to know of each replica, itself included.
@@ -248,6 +262,7 @@ pub(crate) struct Standing {
     pub room: Option<Room>,
     /// The number of the configuration of voters on its disk.
     pub configuration: u64,
+    pub cold_start: ColdStart,
     /// Its store's [pace](crate::pace).
     pub delay_ms: u32,
     pub has_paused: bool,

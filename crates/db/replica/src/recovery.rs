@@ -30,13 +30,14 @@
 //!
 //! A cluster's first start is no exception: see [bootstrap](crate::bootstrap).
 
+use crate::cold_start::ColdStart;
 use crate::context::Context;
 use crate::log::Position;
 use crate::peer::{Evidence, RecoveryResponse};
 use std::collections::BTreeMap;
-use tablestack_wire::NodeId;
 use tablestack_wire::cluster::{ClusterMap, Partition};
 use tablestack_wire::excuses::Excuse;
+use tablestack_wire::{NodeId, Time};
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -44,11 +45,14 @@ pub(crate) struct Recovery {
     /// The end of the newest log in the last responses, until this replica's log is as new.
     best: Option<Position>,
     round: u64,
+    /// When this round began, unless it is the first.
+    began_at: Option<Time>,
     /// Who has responded in this round, in which incarnation, and with what.
     answers: BTreeMap<NodeId, (u64, Evidence)>,
     /// The incarnations that responded in the round before.
     incarnations: Vec<u64>,
-    has_found_loss: bool,
+    /// How many rounds have found too many logs incomplete.
+    rounds_with_loss: u32,
     /// Whether it recovered by responses in which the replicas that were not themselves recovering were no majority.
     pub needed_recovering: bool,
 }
@@ -57,7 +61,8 @@ pub(crate) struct Recovery {
 pub(crate) enum Progress {
     Idle,
     NextRound,
-    Cleared,
+    /// With the cold start that this was, if it needed the word of recovering replicas.
+    Cleared(Option<ColdStart>),
     /// Too many logs are incomplete. This is returned only once.
     FoundLoss,
 }
@@ -101,10 +106,10 @@ impl Recovery {
 
     /// Ends the round, if all the other voters have answered.
     pub fn weigh(&mut self, cx: &Context, members: &Partition, own: Evidence) -> Progress {
-        // Had these voters been replaced, one in any majority of them would have heard of it, and is not excused.
+        // Had these voters been replaced, a majority would have heard of it, of those that count in the next configuration.
         let is_trusted = |node: &NodeId| self.answers.get(node).is_some_and(|(_, log)| !log.recovering);
-        let trusted = members.needed_for(Excuse::Commits).filter(is_trusted).count();
-        let needs_recovering = trusted + members.excused.len() <= members.replicas.len() / 2;
+        let untrusted = members.needed_for(Excuse::Elections).filter(|node| !is_trusted(node)).count();
+        let needs_recovering = untrusted >= members.replicas.len().div_ceil(2);
         let mut asked = members.needed_for(Excuse::Recoveries).filter(|&node| node != cx.node);
         if asked.any(|node| !self.answers.contains_key(&node)) || needs_recovering && !cx.has_greeted {
             return Progress::Idle;
@@ -112,6 +117,9 @@ impl Recovery {
         let answers = std::mem::take(&mut self.answers);
         let incarnations: Vec<u64> = answers.values().map(|&(incarnation, _)| incarnation).collect();
         self.round += 1;
+        let now = cx.stamp().time;
+        // Only a replica that has nobody to ask is done after one round.
+        let at = self.began_at.replace(now).unwrap_or(now);
         if incarnations != self.incarnations {
             self.incarnations = incarnations;
             return Progress::NextRound;
@@ -125,12 +133,18 @@ impl Recovery {
         let logs: Vec<_> = others.clone().chain(Some((cx.node, own)).filter(matters)).collect();
         if members.could_have_saved_on(count_lost(&cx.map, &logs)) && !members.accepts_loss {
             let may_be_new = own.bootstrap.is_some() && cx.map.bootstrap_folders.is_empty();
-            let is_news = !may_be_new && !std::mem::replace(&mut self.has_found_loss, true);
-            return if is_news { Progress::FoundLoss } else { Progress::Idle };
+            if may_be_new {
+                return Progress::Idle;
+            }
+            // One round may have a new cluster's first entry beside responses from before its first election.
+            self.rounds_with_loss = self.rounds_with_loss.saturating_add(1);
+            return if self.rounds_with_loss == 2 { Progress::FoundLoss } else { Progress::Idle };
         }
         self.needed_recovering |= needs_recovering;
         self.best = others.map(|(_, log)| log.last).max();
-        if std::mem::take(&mut self.recovering) { Progress::Cleared } else { Progress::Idle }
+        let end = logs.iter().map(|(_, log)| log.last.index).max().unwrap_or(0);
+        let start = needs_recovering.then_some(ColdStart { at, configuration: members.configuration, end });
+        if std::mem::take(&mut self.recovering) { Progress::Cleared(start) } else { Progress::Idle }
     }
 
     /// This replica's own log is durable up to `last`.

@@ -29,7 +29,7 @@ fn tell(story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
     tell_with(|scenario| scenario, story);
 }
 
-fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
+pub fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
     let scenario = change(Scenario {
         work_partitions: 1,
         workers: vec![(1, 16); 3],
@@ -57,7 +57,7 @@ fn links(from: &[Endpoint], to: &[Endpoint]) -> Vec<(Endpoint, Endpoint)> {
     from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
 }
 
-fn with_tcp(scenario: Scenario) -> Scenario {
+pub fn with_tcp(scenario: Scenario) -> Scenario {
     Scenario { climate: Climate::Failovers, latency_ms: 1, sync_ms: 2, ..scenario }
 }
 
@@ -149,6 +149,27 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
         client.jobs().wait(&job, |_| {}).await.unwrap();
         assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, 1);
     });
+}
+
+#[test]
+fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
+    for (wait, attempts) in [(100, 1), (200, 2)] {
+        tell(async |sim, client| {
+            let _workers = Workers::start(sim);
+            let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
+            let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
+            let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
+            while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < 20 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sim.world().store(shortage.node).set_shortage(Some(shortage));
+            sleep(Duration::from_secs(wait)).await;
+            assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
+            sim.world().store(shortage.node).set_shortage(None);
+            client.jobs().wait(&job, |_| {}).await.unwrap();
+            assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, attempts);
+        });
+    }
 }
 
 #[test]

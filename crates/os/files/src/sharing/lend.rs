@@ -12,8 +12,8 @@ use super::purge::destroy;
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, Key, Lent, Need, TxnTimestamp};
 use tablestack_engine::{OrBroken, System, Txn};
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, PartitionId};
 
 impl Lent {
     fn conflicts_with(&self, exclusive: bool) -> bool {
@@ -32,7 +32,7 @@ impl Files {
 
     /// Whether anybody holds or awaits a name that is at home here.
     pub(super) fn is_contested(&self, key: &Key) -> bool {
-        self.lent.contains(key) || self.demand(key).is_some()
+        self.lent.contains(key) || self.demand(key).is_some() || self.may_have_spread(key.directory)
     }
 
     pub(crate) fn on_borrow(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, demand: Demand) {
@@ -72,6 +72,9 @@ impl Files {
         } else if is_back {
             self.lent.remove(&key);
         }
+        if key.directory == Inode::ROOT && txn.format().has::<9>() {
+            self.unsettled.push(key.clone());
+        }
         match node {
             Some(node) if purged => destroy(txn, node),
             Some(node) => _ = self.names.write(&key, Some(node)),
@@ -91,6 +94,9 @@ impl Files {
     }
 
     pub(crate) fn settle_lending(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
+        if self.may_have_spread(key.directory) {
+            return;
+        }
         if self
             .lent
             .get(key)

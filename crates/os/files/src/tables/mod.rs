@@ -10,7 +10,7 @@ mod waiting;
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
 pub(crate) use loans::IDLE_DIRECTORY_TICKS;
-pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers};
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers, SecondHand};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use waiting::ParkedCalls;
@@ -60,10 +60,21 @@ pub struct Files {
     #[table(key(.., asker), value(name_exists))]
     #[since(9)]
     pub held_up_askers: Tree<(Key, PartitionId), bool>,
+    /// The partitions to which the partition has given second-hand copies, and whether it has recalled those.
+    #[table(name = "passed_on_names", key(.., reader), value(recalled))]
+    #[since(9)]
+    pub passed_on: Tree<(Key, PartitionId), bool>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
     pub(crate) recounting: BTreeSet<PartitionId>,
+    /// Those of them that may know of a spread which the partition has forgotten.
+    #[since(9)]
+    pub(crate) asked_for_spreads: BTreeSet<PartitionId>,
+    /// The forgotten spreads that it has been told of, until all have answered.
+    #[since(9)]
+    #[table(key(directory))]
+    pub(crate) recalled_spreads: Tree<Inode, Arc<Spread>>,
     /// The serial number of the partition's latest inode.
     pub(crate) inodes_made: u64,
     /// How often a transaction has had to wait for names.
@@ -104,6 +115,11 @@ impl Files {
         }
     }
 
+    /// Whether a directory whose names seem to be at home here may have spread in the time that was lost.
+    pub(crate) fn may_have_spread(&self, directory: Inode) -> bool {
+        !self.asked_for_spreads.is_empty() && !self.spreads.contains(&directory)
+    }
+
     /// The nodes of other homes' names, of which this partition has the only copy.
     pub fn foreign_nodes(&self) -> impl Iterator<Item = (&Key, &Node)> {
         let loans = self.names.loans().iter();
@@ -126,18 +142,32 @@ impl Files {
     pub(crate) fn at_hand(&self, here: PartitionId, key: &Key, need: Need) -> Option<AtHand<'_>> {
         let (row, writable) = if self.home(key) == here {
             let lent = self.lent.get(key).filter(|lent| !lent.holders.is_empty());
-            if lent.is_some_and(|lent| lent.exclusive) {
+            if lent.is_some_and(|lent| lent.exclusive) || self.may_have_spread(key.directory) {
                 return None;
             }
             let node = self.names.entries().get(key);
             let is_shared = lent.is_some() && !Bug::WriteSharedName.is_planted()
                 || need == Need::Write && self.is_read_locked(key.directory, node);
             (AtHand { node, fresh_until: u64::MAX }, !is_shared)
+        } else if let Some(held) = self.names.loans().get(key).and_then(Loan::held) {
+            let writable = held.exclusive && self.second_hand_readers(key).next().is_none();
+            (AtHand { node: held.node.as_ref(), fresh_until: held.fresh_until() }, writable)
         } else {
-            let held = self.names.loans().get(key)?.held()?;
-            (AtHand { node: held.node.as_ref(), fresh_until: held.fresh_until() }, held.exclusive)
+            (AtHand { node: Some(&self.names.second_hand().get(key)?.node), fresh_until: u64::MAX }, false)
         };
         (writable || !need.is_exclusive(row.node.is_some())).then_some(row)
+    }
+
+    /// The partitions that have second-hand copies of a name from here, and whether each has been recalled.
+    pub(crate) fn second_hand_readers<'a>(
+        &'a self,
+        key: &'a Key,
+    ) -> impl Iterator<Item = (PartitionId, bool)> {
+        let rows =
+            (!self.passed_on.is_empty()).then(|| self.passed_on.iter_from(&(key.clone(), PartitionId(0))));
+        rows.into_iter()
+            .flatten()
+            .map_while(move |((of, reader), recalled)| (of == key).then_some((*reader, *recalled)))
     }
 
     /// Whether others may have copies of `node`, whose name is at home here in `directory`.
