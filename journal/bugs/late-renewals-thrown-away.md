@@ -11,4 +11,4 @@
 **Cost.** A worker has up to four renewals in flight at a partition that is late, not two.
 
 **What remains.** A longer round trip still ends programs, and so does an election that takes several slow syncs (`slow-disks-rerun-tasks`). A worker cannot tell either from being cut off, and must then stop before its lease can end.
-A longer lease would break the 10 s for a dead worker's tasks. What would do is a renewal that needs no leader and no disk, on the word of a majority about the ticks in their logs. It was not built.
+A longer lease would break the 10 s for a dead worker's tasks. What might do is a renewal that needs no leader and no disk, on the word of a majority about the ticks in their logs. It was not built.

@@ -4,7 +4,7 @@
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
 use crate::roles::Credential;
-use crate::{Name, NodeId, PartitionId, Refusal, Since, Time, ids};
+use crate::{Name, NodeId, PartitionId, Since, Time, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -463,14 +463,6 @@ pub struct Alert {
 impl Alert {
     /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
     pub const OUT_OF_STEP: &str = "out_of_step";
-
-    pub fn out_of_step(partition: PartitionId) -> Alert {
-        Alert {
-            kind: Alert::OUT_OF_STEP.into(),
-            subject: format!("partition {partition}").into(),
-            detail: Refusal::OutOfStep.to_string().into(),
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! The database's own reasons are the variants of [`Refusal`]. A service names its reasons in enums of its own, which
 //! [`refusals!`](crate::refusals) declares. They travel inside a `Refusal`, and [`Refusal::named`] gets them back.
 
-use crate::cluster::PartitionKind;
+use crate::cluster::{Alert, PartitionKind};
 use crate::codec::{self, DecodeError};
 use crate::roles::{Credential, Right, Role};
 use crate::{Name, NodeId, PartitionId, Time};
@@ -211,5 +211,15 @@ impl fmt::Display for Excess {
         let Excess { what, unit, advice, max, .. } = self;
         let size = self.size.map_or("more".into(), |size| size.to_string());
         write!(f, "{what} may have at most {max} {unit}, and this one has {size}; {advice}")
+    }
+}
+
+impl Alert {
+    pub fn out_of_step(partition: PartitionId) -> Alert {
+        Alert {
+            kind: Alert::OUT_OF_STEP.into(),
+            subject: format!("partition {partition}").into(),
+            detail: Refusal::OutOfStep.to_string().into(),
+        }
     }
 }
