@@ -3,7 +3,7 @@
 **How it showed.** `restore-after-growing`, in one run of four: a backup of three stores was restored, and a fourth that had joined since was started too. Some files read as in the backup and some as later, and `status` only said that replicas were catching up.
 
 **Cause.** If the restored stores were a little quicker than the fourth, they recovered on each other's word, and committed entries in the backup's configuration. Then they took the later map, and shared partitions with a replica whose log contradicted theirs
-under the same terms and indexes. Partition 0 could not commit, so [its greetings](restore-after-growing.md) never left, and the others served. Besides, every partition served between its election and the greeting.
+under the same terms and indexes. (A store that was [excused](one-store-missing.md) in the backup, and is not in it, does the same without any growing.) Partition 0 could not commit, so [its greetings](restore-after-growing.md) never left, and the others served. Besides, every partition served between its election and the greeting.
 
 **Fix.** A replica notes each *cold start*, a recovery on the word of other recovering replicas, with the cluster's time, its configuration and the end of its log. The map notes when each partition's last configuration settled.
 In one history no cold start comes after a later configuration has settled. So a replica that sees that is *revived*. It passes for one that has lost its log, but keeps its files, and tells all partitions to serve nothing, which needs no log.

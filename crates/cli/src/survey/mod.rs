@@ -111,7 +111,7 @@ pub enum Stuck {
     LogsLost { stores: Vec<String> },
     /// Their tables differed from a leader's, and no other replica has any.
     Diverged { stores: Vec<String> },
-    /// It has a leader, which serves nothing. These are the stores that have joined since the bootstrap.
+    /// It has a leader, which serves nothing. These are the stores that a backup may lack.
     OutOfStep { stores: Vec<String> },
     /// Too few vote, and those that have restarted need an answer from all.
     AwaitsStores { stores: Vec<String>, recovering: Vec<String> },
@@ -293,7 +293,7 @@ impl PartitionView {
         });
         let stuck =
             Stuck::of(partition, &voters.collect::<Vec<_>>()).filter(|_| health == Health::Unavailable);
-        let stuck = is_out_of_step.then(|| Stuck::out_of_step(map)).or(stuck);
+        let stuck = is_out_of_step.then(|| Stuck::out_of_step(map, answers)).or(stuck);
         let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
         let view = |node| ReplicaView {
             node: name(node),
@@ -334,9 +334,18 @@ impl PartitionView {
 }
 
 impl Stuck {
-    fn out_of_step(map: &ClusterMap) -> Stuck {
-        let joined = map.members().filter(|(node, _)| !map.bootstrap_folders.contains_key(node));
-        Stuck::OutOfStep { stores: joined.map(|(_, store)| store.name.to_string()).collect() }
+    /// It names the stores that have joined since the bootstrap, or that have not gone on from a backup as others have.
+    fn out_of_step(map: &ClusterMap, answers: &Answers) -> Stuck {
+        let replicas =
+            || answers.values().flatten().flat_map(|it| it.replicas.iter().map(|replica| (it.node, replica)));
+        let revived: BTreeSet<_> =
+            replicas().filter(|(_, it)| it.revived).map(|(_, it)| it.partition).collect();
+        let is_later = |it: &ReplicaStatus| revived.contains(&it.partition) && !it.revived && !it.incomplete;
+        let suspects = map.members().filter(|&(node, _)| {
+            !map.bootstrap_folders.contains_key(&node)
+                || replicas().any(|(on, it)| on == node && is_later(it))
+        });
+        Stuck::OutOfStep { stores: suspects.map(|(_, store)| store.name.to_string()).collect() }
     }
 
     fn of(partition: &Partition, voters: &[Voter]) -> Option<Stuck> {

@@ -28,8 +28,10 @@ impl Run<Jobs> for StopJob {
 
 impl Run<Jobs> for RetryJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<u32, Refusal> {
+        let is_whole = self.job > jobs.newest_at_loss;
         let row = jobs.row(self.job)?;
         ensure(row.job.state == JobState::Failed, JobRefusal::Is(row.job.state))?;
+        ensure(is_whole || !txn.format().has::<9>(), JobRefusal::MayLackTasks)?;
 
         row.job.state = JobState::Running;
         row.job.settled = false;
@@ -124,6 +126,9 @@ impl Jobs {
     }
 
     pub(crate) fn cancel_all_after_loss(&mut self, txn: &mut Txn) {
+        if txn.format().has::<9>() {
+            self.newest_at_loss = self.newest;
+        }
         let unsettled = self.rows.iter().filter(|(_, row)| !row.job.settled);
         for (id, mut row) in unsettled.cloned().collect::<Vec<_>>() {
             row.cancel_after_loss(txn);
@@ -140,6 +145,10 @@ impl JobRow {
         // The job is announced again, since a partition that has forgotten it must still report that it has halted.
         self.tell_parts(txn, PartOrder::Open(self.job.id, self.job.owner));
         self.tell_parts(txn, PartOrder::Stop(self.job.id, self.job.state));
+        // Nor would its report count, if it has forgotten a retry.
+        if self.round > 0 && txn.format().has::<9>() {
+            self.tell_parts(txn, PartOrder::Retry { job: self.job.id, round: self.round });
+        }
     }
 
     fn end(&mut self, txn: &mut Txn, state: JobState) {

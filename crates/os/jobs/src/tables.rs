@@ -27,6 +27,9 @@ pub struct Jobs {
     pub(crate) newest: JobId,
     /// For how many unsafe recoveries that number has skipped ahead.
     pub(crate) skips: u32,
+    /// What the latest job's number was at any partition's last unsafe recovery. No job up to that one can be retried.
+    #[since(9)]
+    pub(crate) newest_at_loss: JobId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

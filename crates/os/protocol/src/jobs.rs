@@ -259,6 +259,8 @@ refusals! {
         Closed,
         #[error("the job belongs to {0}, and only that credential or an admin's can add to it; choose another name")]
         NotYours(Name),
+        #[error("an unsafe recovery may have lost some of the job's tasks, so it cannot be retried; remove it, and submit it again")]
+        MayLackTasks,
     }
 }
 

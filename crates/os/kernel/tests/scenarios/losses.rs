@@ -31,7 +31,7 @@ impl Scenario {
     }
 
     /// The partition goes back to `earlier`, by its so-manyth unsafe recovery.
-    fn recover(&mut self, at: usize, earlier: Database, unsafe_recoveries: u32) {
+    pub fn recover(&mut self, at: usize, earlier: Database, unsafe_recoveries: u32) {
         let header = Header { unsafe_recoveries, ticks: 0, ..*earlier.header() };
         self.databases[at] = earlier;
         self.entry_with(at, header, None::<Call>);

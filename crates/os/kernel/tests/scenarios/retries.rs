@@ -6,7 +6,7 @@ use tablestack_protocol::exchange::{Blame, Effects, Exchange, Opening, Outcome, 
 use tablestack_protocol::growing::{
     Additions, BeginJob, CloseJob, Ending, FindEnding, Grow, NamedTask, Yield, home,
 };
-use tablestack_protocol::jobs::{AwaitRound, JobState, RetryJob, StopJob};
+use tablestack_protocol::jobs::{AwaitRound, JobRefusal, JobState, RetryJob, StopJob};
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{Name, PartitionId, Refusal, SessionId, Time, WorkerId, codec};
 
@@ -162,4 +162,32 @@ fn a_saved_task_gets_its_row_though_its_job_is_cancelled_while_it_is_on_its_way(
     scenario.settle(ALL);
     assert_eq!([1, 2].map(|at| count(&scenario, at, TaskState::Cancelled)).iter().sum::<usize>(), 20);
     assert_eq!(scenario.job().progress.tasks, 20);
+}
+
+#[test]
+fn a_job_that_a_partition_may_have_forgotten_is_not_retried_or_else_is_cancelled_and_settles() {
+    for retried_before in [false, true] {
+        let mut scenario = Scenario::new(1);
+        let earlier = scenario.databases[1].clone();
+        scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default() }).unwrap();
+        scenario.settle(&[MAP, 1]);
+        let additions = Additions { constants: Vec::new(), tasks: vec![task(&"only".into(), &[])] };
+        scenario.call(1, Grow { job: JOB, additions }).unwrap();
+        scenario.call(MAP, CloseJob { job: JOB }).unwrap();
+        work(&mut scenario, 1, &Outcome::Failed { error: "no".into(), blame: Blame::Task }, Vec::new());
+        scenario.settle(&[MAP, 1]);
+        if retried_before {
+            scenario.call(MAP, RetryJob { job: JOB }).unwrap();
+            scenario.settle(&[MAP, 1]);
+        }
+
+        scenario.recover(1, earlier, 1);
+        scenario.settle(&[MAP, 1]);
+        let refusal = scenario.call(MAP, RetryJob { job: JOB }).unwrap_err();
+        assert!(refusal.is(match retried_before {
+            true => JobRefusal::Is(JobState::Cancelled),
+            false => JobRefusal::MayLackTasks,
+        }));
+        assert!(scenario.job().settled);
+    }
 }

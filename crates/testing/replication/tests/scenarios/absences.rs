@@ -35,7 +35,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn await_excused(&mut self, node: NodeId) {
+    pub fn await_excused(&mut self, node: NodeId) {
         self.run_until(|cluster| {
             let mut partitions = cluster.newest_map().partitions.values();
             partitions.all(|it| it.settled && it.is_excused(node, Excuse::Recoveries))
@@ -43,14 +43,14 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn await_no_excuse(&mut self) {
+    pub fn await_no_excuse(&mut self) {
         self.run_until(|cluster| {
             cluster.newest_map().partitions.values().all(|it| it.settled && it.excused.is_empty())
         });
     }
 
     /// The client has looked for a newer map, which replicas that have all restarted demand while a store is silent.
-    fn confirm(&mut self) {
+    pub fn confirm(&mut self) {
         let leader = self.await_leader();
         self.ask(leader, Ask::Confirm { partition: HOME });
     }

@@ -3,9 +3,10 @@
 use crate::cluster::{Cluster, Disks, Store, seconds};
 use crate::{A, AWAY, B, C, D, HOME};
 use std::sync::Arc;
-use tablestack_protocol::admin::{AddStore, SetStoreState};
+use tablestack_protocol::admin::{AddStore, Revoke, SetStoreState};
 use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
 use tablestack_protocol::frames::Ask;
+use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::{NodeId, PartitionId, Refusal};
 
 const INITIAL: [NodeId; 3] = [A, B, C];
@@ -181,4 +182,46 @@ fn a_whole_restore_serves_as_soon_as_the_map_partition_has_answered() {
     let elected_at = cluster.now;
     assert_eq!(cluster.words(), ["backup"]);
     assert!(cluster.now - elected_at < seconds(1.0));
+}
+
+/// C is away when the backup is made, so its folder is not in it, and the others go on from the backup without asking it.
+#[test]
+fn a_store_that_was_excused_in_the_backup_brings_no_later_time_into_it() {
+    for has_later_map in [true, false] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(A, "backup");
+        cluster.kill(C);
+        cluster.await_excused(C);
+        cluster.stop_all();
+        let [a, b] = [A, B].map(|node| (cluster.copy_disks(node), cluster.store(node).map.clone()));
+        cluster.start_on_time(&INITIAL);
+        cluster.await_no_excuse();
+        cluster.save_word("mistake");
+        let later = (cluster.copy_disks(C), cluster.store(C).map.clone());
+        cluster.restore([a, b, later]);
+        cluster.start_on_time(&[A, B]);
+        cluster.confirm();
+        cluster.save_word("since");
+        // These versions of the restored stores' map overtake C's.
+        for number in (0..100).filter(|_| !has_later_map) {
+            cluster.ask(
+                cluster.leader_of(PartitionId::MAP).unwrap(),
+                Ask::Confirm { partition: PartitionId::MAP },
+            );
+            cluster.administer(Revoke(Credential { role: Role::Observer, number }));
+        }
+
+        cluster.start_on_time(&[C]);
+        if has_later_map {
+            cluster.run_until(|cluster| cluster.is_revived(A) && cluster.is_revived(B));
+            cluster.run(seconds(5.0));
+            assert_eq!(cluster.leader(), None);
+        } else {
+            cluster.await_no_excuse();
+            assert!(cluster.set_aside.contains(&(C, HOME)));
+            cluster.kill(A);
+            cluster.run(seconds(3.0));
+            assert_eq!(cluster.words(), ["backup", "since"]);
+        }
+    }
 }
