@@ -340,7 +340,13 @@ impl Stuck {
             || answers.values().flatten().flat_map(|it| it.replicas.iter().map(|replica| (it.node, replica)));
         let revived: BTreeSet<_> =
             replicas().filter(|(_, it)| it.revived).map(|(_, it)| it.partition).collect();
-        let is_later = |it: &ReplicaStatus| revived.contains(&it.partition) && !it.revived && !it.incomplete;
+        // One that still votes has only not seen the later map yet.
+        let is_later = |it: &ReplicaStatus| {
+            revived.contains(&it.partition)
+                && !it.revived
+                && !it.incomplete
+                && it.role == ReplicaRole::Recovering
+        };
         let suspects = map.members().filter(|&(node, _)| {
             !map.bootstrap_folders.contains_key(&node)
                 || replicas().any(|(on, it)| on == node && is_later(it))

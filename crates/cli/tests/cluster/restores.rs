@@ -37,10 +37,15 @@ impl Cluster {
         stores.iter().for_each(|store| copy(&self.path(&format!("backup-of-{store}")), &self.path(store)));
     }
 
-    fn await_out_of_step(&self) {
+    pub fn await_out_of_step(&self) {
         self.up_with(&[]);
         eventually("every partition has noticed", || {
-            let partitions = self.status()["partitions"].as_array().cloned().unwrap_or_default();
+            // `up` waits only for most stores, and `status` trusts no map that lacks a listed store which is silent.
+            let status = self.run(&["status", "--json"]);
+            if status.stderr.contains("have never heard of") {
+                return false;
+            }
+            let partitions = status.json()["partitions"].as_array().cloned().unwrap_or_default();
             !partitions.is_empty() && partitions.iter().all(|it| it["stuck"]["why"] == "out_of_step")
         });
     }

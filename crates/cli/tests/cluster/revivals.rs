@@ -25,11 +25,7 @@ fn restored_stores_that_meet_a_later_one_serve_nothing_until_that_is_abandoned()
     cluster.heal();
     cluster.put("/since", b"since");
     fs::rename(cluster.path("hidden"), cluster.path("joined.json")).unwrap();
-    cluster.up_with(&["--timeout=1"]);
-    eventually("every partition has noticed", || {
-        let partitions = cluster.status()["partitions"].as_array().cloned().unwrap_or_default();
-        !partitions.is_empty() && partitions.iter().all(|it| it["stuck"]["why"] == "out_of_step")
-    });
+    cluster.await_out_of_step();
     cluster.run(&["status"]).fails(3, "keep store-4 stopped");
     cluster.run(&["fs", "get", "/file", "-", "--timeout=1"]).fails(3, "");
     eventually("only store-4 stands in the way", || {
