@@ -12,3 +12,6 @@ Asking the file system for holes would not do: a backup, or a file system that c
 
 **Cost.** Under a microsecond for each value. The column `checksum` differs from the CRC-32 for such values. One that was saved under format 8 is read as before,
 and keeps its weakness until it is written anew: its row is the same as that of real zeros.
+
+**Limit.** A CRC is linear. So a hole over just a *part* of a value, or over one of an entry's blobs, still goes unseen if that part has the CRC of as many zeros. By chance that is one hole in 2^32,
+as for any other damage. On purpose, a writer can do it only to her own bytes. Ending it takes a cryptographic hash in every row.
