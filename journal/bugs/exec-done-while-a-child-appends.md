@@ -10,6 +10,7 @@ or has lately when `timeout_s` is up, the attempt fails. The wait ends with the 
 **Test.** `cli`: `a_child_that_opens_an_output_for_each_line_is_waited_for…`.
 
 **Cost.** A program that has outputs and leaves an idle daemon is done 10 s later, or up to 20 s. With a `timeout_s` that ends within that time, it fails if a child changed an output after its exit.
+The programs of `faults --real-work` leave such a daemon, so fewer of them run in a trial.
 
 **Open.** `exec-done-though-a-child-sleeps`: a child that first does nothing for over 10 s. No wait can mend that. For any limit, `(sleep LONGER; echo >> out) &` and `(sleep LONGER; true) &` do the same until it is up,
 and the second is the idle daemon that the manual promises to kill. Only to fail every task that leaves a process would, and with it `server & client > out`.

@@ -9,4 +9,4 @@ Frozen objects are swept between two tasks, for a twentieth of the time at most.
 
 **Test.** `python/tests/test_isolation.py`: `a_finalizer_prints_into_the_log_of_the_task_that_left_it`, and `what_one_task_keeps_and_another_drops_is_freed`.
 
-**Cost.** Some microseconds for each short task, and up to about a tenth of an interpreter's time. In a task that follows a short one, `gc.collect()` does not free the cycles of earlier tasks.
+**Cost.** About a microsecond for each short task that leaves nothing, about 25 ms for a sweep of a bare interpreter, and up to about a tenth of an interpreter's time. In a task that follows a short one, `gc.collect()` does not free the cycles of earlier tasks.

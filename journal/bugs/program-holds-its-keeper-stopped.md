@@ -9,5 +9,6 @@ It keeps the worker's rights, so under `--run-as` no program can signal it. A pr
 Landlock would forbid that on Linux 6.12 and later, but also every signal to a process that the program did not start.
 
 **Test.** `cli`: `a_tree_that_holds_its_keeper_stopped_ends…`, and `the_tree_of_a_keeper_that_is_killed_ends_though_its_worker_is_paused`.
+The test that plays a suspended machine now stops the warden with that machine's other processes.
 
 **Cost.** One process of a keeper's size for each worker's process, from its first program on, and one system call for each program. The warden wakes 20 times a second while some keeper has been idle for over 4.7 s.
