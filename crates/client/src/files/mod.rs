@@ -36,7 +36,7 @@ impl Client {
 impl Files<'_> {
     pub async fn stat(self, path: &Path) -> Result<Node> {
         let stat = FileOp::Stat { path: path.clone() };
-        let nodes = self.run(self.near(path), stat, Bytes::new()).await.map_err(Error::harmless)?;
+        let nodes = self.run(self.near(path).await, stat, Bytes::new()).await.map_err(Error::harmless)?;
         nodes
             .into_iter()
             .flatten()
@@ -47,18 +47,18 @@ impl Files<'_> {
     /// Makes a directory and its missing parents. With `existing_ok`, it may be there already.
     pub async fn make_directory(self, path: &Path, existing_ok: bool) -> Result<()> {
         let make = FileOp::MakeDirectory { path: path.clone(), existing_ok };
-        self.run(self.within(path.as_str()), make, Bytes::new()).await.map(drop)
+        self.run(self.within(path.as_str()).await, make, Bytes::new()).await.map(drop)
     }
 
     /// Moves a file or directory atomically. With `replace`, a file may take another's place.
     pub async fn rename(self, from: &Path, to: &Path, replace: bool) -> Result<()> {
         let rename = FileOp::Rename { from: from.clone(), to: to.clone(), replace };
-        self.run(self.near(to), rename, Bytes::new()).await.map(drop)
+        self.run(self.near(to).await, rename, Bytes::new()).await.map(drop)
     }
 
     /// Deletes a file, or with `recursive` a directory and all that it holds, atomically.
     pub async fn delete(self, path: &Path, recursive: bool) -> Result<()> {
-        self.run(self.near(path), FileOp::Delete { path: path.clone(), recursive }, Bytes::new())
+        self.run(self.near(path).await, FileOp::Delete { path: path.clone(), recursive }, Bytes::new())
             .await
             .map(drop)
     }
@@ -68,12 +68,12 @@ impl Files<'_> {
     }
 
     /// The partition that most likely holds this name.
-    fn near(self, path: &Path) -> PartitionId {
-        self.within(path::split(path.as_str()).map_or("", |(parent, _)| parent))
+    async fn near(self, path: &Path) -> PartitionId {
+        self.within(path::split(path.as_str()).map_or("", |(parent, _)| parent)).await
     }
 
-    fn within(self, directory: &str) -> PartitionId {
-        partition_for(&self.0.map(), directory)
+    async fn within(self, directory: &str) -> PartitionId {
+        partition_for(&*self.0.recent_map().await, directory)
     }
 }
 

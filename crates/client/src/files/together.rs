@@ -11,12 +11,14 @@ use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::limits::{CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::{PartitionId, Path};
 use tokio::io::AsyncRead;
+use tokio::sync::OnceCell;
 
 /// A transaction that is put together step by step. To drop it is to give it up.
 pub struct Transaction {
     client: Client,
-    partition: PartitionId,
-    uploads: Uploads,
+    near: Path,
+    /// The partition on which it runs is chosen when that is first needed.
+    place: OnceCell<(PartitionId, Uploads)>,
     steps: Mutex<Steps>,
 }
 
@@ -29,9 +31,12 @@ struct Steps {
 impl Files<'_> {
     /// Begins a transaction on the partition that most likely holds `near`.
     pub fn begin(self, near: &Path) -> Transaction {
-        let partition = self.near(near);
-        let uploads = Uploads::new(self.0, partition);
-        Transaction { client: self.0.clone(), partition, uploads, steps: Mutex::default() }
+        Transaction {
+            client: self.0.clone(),
+            near: near.clone(),
+            place: OnceCell::new(),
+            steps: Mutex::default(),
+        }
     }
 }
 
@@ -51,7 +56,7 @@ impl Transaction {
         let first = read_block(&mut source, Some(size)).await?;
         let content = match self.carry(&first) {
             Some(content) => content,
-            None => self.uploads.write(blocks_from(first, source), Some(size), WINDOW).await?,
+            None => self.place().await.1.write(blocks_from(first, source), Some(size), WINDOW).await?,
         };
         self.add(FileOp::Write { path, content, replace });
         Ok(())
@@ -59,7 +64,15 @@ impl Transaction {
 
     pub async fn commit(&self) -> Result<()> {
         let Steps { ops, blob } = mem::take(&mut *self.steps());
-        self.client.call_with(self.partition, Transact { ops }, blob.into_bytes()).await.map(drop)
+        self.client.call_with(self.place().await.0, Transact { ops }, blob.into_bytes()).await.map(drop)
+    }
+
+    async fn place(&self) -> &(PartitionId, Uploads) {
+        let choose = async || {
+            let partition = self.client.files().near(&self.near).await;
+            (partition, Uploads::new(&self.client, partition))
+        };
+        self.place.get_or_init(choose).await
     }
 
     /// A small file rides in the call, for as long as that has room.

@@ -28,7 +28,12 @@ impl Files<'_> {
 
     /// Like [`transact`](Files::transact), and returns all that they read.
     pub async fn transact_for_all(self, near: &Path, ops: Vec<FileOp>) -> Result<Vec<Option<Node>>> {
-        self.0.call(self.near(near), Transact { ops }).await
+        self.0.call(self.near(near).await, Transact { ops }).await
+    }
+
+    /// The same on the partition that is to have the names in a `directory`, for a transaction that makes it.
+    pub async fn transact_within(self, directory: &Path, ops: Vec<FileOp>) -> Result<Vec<Option<Node>>> {
+        self.0.call(self.within(directory.as_str()).await, Transact { ops }).await
     }
 
     /// Sends `size` bytes ahead, which come in whole blocks, for a file that will be at or near `near`.
@@ -38,7 +43,7 @@ impl Files<'_> {
         size: u64,
         blocks: impl Stream<Item = Result<Bytes>>,
     ) -> Result<Staged> {
-        let (partition, mut blob) = (self.near(near), Blob::default());
+        let (partition, mut blob) = (self.near(near).await, Blob::default());
         let uploads = (size > MAX_BLOB_CONTENT_BYTES as u64).then(|| Uploads::new(self.0, partition));
         let content = match &uploads {
             Some(uploads) => uploads.write(blocks, Some(size), WINDOW).await?,

@@ -28,9 +28,9 @@ impl Files<'_> {
         mut source: impl AsyncRead + Unpin + Send,
         options: WriteOptions,
     ) -> Result<u64> {
-        let partition = self.near(path);
         let link = |content| FileOp::Write { path: path.clone(), content, replace: options.replace };
         let first = read_block(&mut source, options.expected_size).await?;
+        let partition = self.near(path).await;
         if first.len() <= MAX_BLOB_CONTENT_BYTES {
             let mut blob = Blob::default();
             self.run(partition, link(blob.add(&first)), blob.into_bytes()).await?;

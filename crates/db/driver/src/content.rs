@@ -114,7 +114,7 @@ impl Uploads {
         expected_size: Option<u64>,
         window: usize,
     ) -> Result<NewContent> {
-        let stripes = &self.choose_stripes(expected_size)?;
+        let stripes = &self.choose_stripes(expected_size).await?;
         let begin = BeginUpload { stripes: stripes.clone() };
         let upload = self.call(self.partition, begin, Bytes::new()).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
@@ -138,8 +138,8 @@ impl Uploads {
         Ok(NewContent::Uploaded { upload, size })
     }
 
-    fn choose_stripes(&self, expected_size: Option<u64>) -> Result<Vec<PartitionId>> {
-        let mut bulk = self.driver.map().fit_for_new_work(PartitionKind::Bulk);
+    async fn choose_stripes(&self, expected_size: Option<u64>) -> Result<Vec<PartitionId>> {
+        let mut bulk = self.driver.recent_map().await.fit_for_new_work(PartitionKind::Bulk);
         if bulk.is_empty() {
             return Err(Error::refused(Misuse::NoBulkPartition));
         }

@@ -26,6 +26,10 @@ pub(crate) struct Directory {
     pub confirmed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// The same for [reading its list of stores](crate::discovery) again.
     pub listed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// The same for asking for a [recent map](crate::Driver::recent_map).
+    pub refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// When a store last told its status.
+    pub learned_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +63,7 @@ impl Directory {
         if !self.trusts(status.map_version, status.history) || self.map.disowns(&status.map) {
             return;
         }
+        self.learned_at = Some(Instant::now());
         self.sightings.note(&status);
         if status.map.version > self.map.version {
             self.hints.retain(|&partition, hint| status.map.holds(hint.leader, partition));

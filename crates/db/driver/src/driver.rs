@@ -11,8 +11,11 @@ use crate::lock::lock;
 use crate::network::Network;
 use crate::throttle::Throttle;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -33,6 +36,9 @@ const SUBSCRIBER_LINKS: usize = 8;
 const SUBSCRIBER_BULK_LINKS: usize = 32;
 /// How long one store is given to tell its status before it is asked again.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
+/// A map is [recent](Driver::recent_map) for this long, and a newer one is waited for no longer than that.
+const MAP_AGE: Duration = Duration::from_secs(1);
+const MAP_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -132,6 +138,45 @@ impl Driver {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.directory().map.clone()
+    }
+
+    /// The map, for choosing where new work goes. Otherwise a client hears that a partition is down only by trying it.
+    ///
+    /// A client that keeps coming here asks for the map in the background. One that has been idle waits for it, briefly.
+    pub async fn recent_map(&self) -> Arc<ClusterMap> {
+        let refreshed_at = self.directory().refreshed_at.clone();
+        let mut refreshed_at = refreshed_at.lock().await;
+        let age = self.directory().learned_at.max(*refreshed_at).map_or(Duration::MAX, |at| at.elapsed());
+        if age > 2 * MAP_AGE {
+            let known_map = self.map().version;
+            let ask = async |link: Arc<Link>| {
+                link.learn(codec::decode(&link.ask(Ask::Status { known_map }).await.ok()?.ok()?).ok()?);
+                Some(())
+            };
+            let mut asked: FuturesUnordered<_> = self.liveliest_links(3).into_iter().map(ask).collect();
+            let _ = timeout(MAP_PATIENCE, async { while let Some(None) = asked.next().await {} }).await;
+        } else if age > MAP_AGE {
+            self.liveliest_links(1).iter().for_each(|link| link.survey());
+        } else {
+            return self.map();
+        }
+        *refreshed_at = Some(Instant::now());
+        self.map()
+    }
+
+    /// Up to so many ordinary connections, those first that were heard from last. If none is open, one to partition 0.
+    fn liveliest_links(&self, count: usize) -> Vec<Arc<Link>> {
+        let mut open: Vec<_> = (lock(&self.shared.links).iter())
+            .filter(|(route, link)| !route.bulk && link.is_sound())
+            .map(|(_, link)| link.clone())
+            .collect();
+        open.sort_by_cached_key(|link| Reverse(link.heard_at()));
+        open.truncate(count);
+        if open.is_empty() {
+            let leader = self.directory().route_to_leader(PartitionId::MAP);
+            open.extend(leader.map(|(_, route)| self.link(&route)));
+        }
+        open
     }
 
     /// The cluster's time and epoch, as far as this client has heard.

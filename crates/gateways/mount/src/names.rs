@@ -189,7 +189,12 @@ impl Volume {
             guards.extend(place.guard()?);
             directories.push(place.parent.path()?);
         }
-        let found = self.client.files().transact_for_all(&places[0].path()?, [guards, ops].concat()).await;
+        let (files, path) = (self.client.files(), places[0].path()?);
+        // A directory's names stay where it is made. Those at the top would otherwise all be on the root's partition.
+        let found = match ops.first() {
+            Some(FileOp::MakeDirectory { .. }) => files.transact_within(&path, [guards, ops].concat()).await,
+            _ => files.transact_for_all(&path, [guards, ops].concat()).await,
+        };
         found.map_err(|error| directories.iter().fold(error.into(), Failure::within))
     }
 

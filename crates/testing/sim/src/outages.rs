@@ -6,6 +6,7 @@ use crate::{Climate, Scenario, checks, simulate, workloads};
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_client::files::WriteOptions;
 use tablestack_client::{Client, Error, Result};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Transact};
@@ -118,4 +119,27 @@ async fn take_turns(sim: &Arc<Sim>) {
     }
     await_rest(sim).await;
     await_emptiness(sim).await;
+}
+
+#[test]
+fn the_first_new_file_of_a_client_that_was_idle_keeps_off_a_partition_that_is_down() {
+    // The second is a bulk partition.
+    for down in [DOWN, PartitionId(5)] {
+        let scenario = Scenario { config: Config::default(), stores: 7, bulk_partitions: 2, ..apart(0) };
+        let outcome = simulate(&scenario, false, async |sim| {
+            await_bootstrap(sim).await;
+            let mut clients = Vec::new();
+            for _ in 0..24 {
+                clients.push(sim.connect(sim.new_process(), Duration::from_secs(5)).await);
+            }
+            let node = store_of(sim, down);
+            sim.world().crash(node, true);
+            sleep(Duration::from_secs(8)).await;
+            for (number, client) in clients.iter().enumerate() {
+                let (file, bytes) = (path(&format!("/new{number}/file")), vec![1; 100_000]);
+                client.files().write(&file, &bytes[..], WriteOptions::default()).await.unwrap();
+            }
+        });
+        assert_eq!(outcome.violation, None);
+    }
 }

@@ -88,6 +88,16 @@ fn names_and_times_behave() {
     play("names_and_times");
 }
 
+/// Otherwise nothing that was saved through a mount could be read while partition 1 is down.
+#[test]
+fn directories_at_the_top_are_made_on_all_partitions() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=3"]);
+    let Some(mount) = Mount::new(&cluster, "here", &[]) else { return };
+    mount.shell("for n in $(seq 20); do mkdir d$n; touch d$n/file; done").ok();
+    let makers = "select count(distinct inode >> 48) from directories where path <> '/'";
+    assert_eq!(cluster.session().query(makers), "3");
+}
+
 #[test]
 fn what_a_move_has_buried_is_within_reach() {
     play("buried");

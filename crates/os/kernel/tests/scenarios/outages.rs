@@ -509,3 +509,20 @@ fn many_jobs_do_not_fetch_their_inputs_all_at_once_either() {
     // The first jobs have taken their shares while those were large.
     assert!(parked(scenario, HERE) < 2000, "{} tasks fetch", parked(scenario, HERE));
 }
+
+#[test]
+fn a_job_with_very_many_tasks_that_wait_for_inputs_starts_no_more_until_those_come() {
+    let scenario = &mut two_directories();
+    submit(scenario, JOB, 67_000, &["/down/f"]);
+    let worker = Puppet::hire(scenario, HERE, 256);
+    for _ in 0..140 {
+        let header = Header { ticks: 30, ..*scenario.databases[HERE].header() };
+        scenario.entry_with(HERE, header, None::<Call>);
+        worker.beat(scenario);
+    }
+    assert_eq!(parked(scenario, HERE), 65_536);
+    assert_eq!(scenario.databases[HERE].os().scheduler.obstacle(JOB, 66_999), Some(Obstacle::Names));
+    scenario.drain(ALL);
+    worker.beat(scenario);
+    assert_eq!((worker.leases(scenario).len(), parked(scenario, HERE)), (256, 0));
+}

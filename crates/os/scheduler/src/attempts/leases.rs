@@ -94,6 +94,7 @@ impl Scheduler {
         if let Some(mut part) = self.edit_part(job) {
             part.stopped = Some(state);
             part.ready = Tree::default();
+            part.parked_starts = 0;
         }
         cx.files.unpark_starts(cx.txn, job);
         for id in self.sessions_where(|session| session.leases.iter().any(|lease| lease.job == job)) {

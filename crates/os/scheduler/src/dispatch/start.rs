@@ -54,7 +54,7 @@ impl Scheduler {
         let inputs = match part.find_inputs(cx, None, number)? {
             Found::Inputs(inputs) => inputs,
             Found::Parked => {
-                part.count_fetch(cx.txn.ticks(), 1);
+                part.count_fetch(cx.txn, 1);
                 self.staging += 1;
                 return Some(Start::Fetching);
             }
@@ -97,7 +97,7 @@ impl Scheduler {
         let Some(mut part) = is_open.then(|| self.edit_part(job)).flatten() else {
             return cx.files.unpark(cx.txn, parked);
         };
-        part.count_fetch(cx.txn.ticks(), -1);
+        part.count_fetch(cx.txn, -1);
         if cx.txn.format().has::<9>()
             && let Some(pending) = part.tasks.edit(number).pending_mut()
         {
@@ -110,7 +110,7 @@ impl Scheduler {
         match part.find_inputs(cx, parked, number) {
             Some(Found::Inputs(_)) => part.requeue(number),
             Some(Found::Parked) => {
-                part.count_fetch(cx.txn.ticks(), 1);
+                part.count_fetch(cx.txn, 1);
                 self.staging += 1;
                 return;
             }

@@ -8,7 +8,7 @@ use super::sections::Sections;
 use super::task::{History, Pending, Task};
 use super::task_rows::TaskRows;
 use std::iter::successors;
-use tablestack_engine::OrBroken;
+use tablestack_engine::{OrBroken, System};
 use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
 use tablestack_protocol::jobs::{JobState, Owner, Progress};
@@ -20,6 +20,8 @@ use tablestack_tables::{Fold, Tables, Tree};
 const MAX_FOLDED_TASKS: TaskNumber = 64;
 /// Slots do not bound a job's stuck commits, so this does.
 const MAX_STUCK_COMMITS: u32 = 4096;
+/// Nor do they bound its tasks that wait for inputs that do not come.
+const MAX_PARKED_STARTS: u32 = 64 << 10;
 /// If none of a job's parked tasks has got an input for so many ticks, they all seem stuck.
 const FETCH_TICKS: u64 = 30;
 
@@ -69,6 +71,9 @@ pub struct Part {
     pub(crate) stuck_commits: u32,
     /// How many of its tasks are parked for their inputs, not counting those that seem stuck.
     pub(crate) fetching: u32,
+    /// The same, counting those too.
+    #[since(9)]
+    pub(crate) parked_starts: u32,
     /// The tick at which one of its tasks was last parked for its inputs, or got some.
     pub(crate) fetched_at: u64,
     /// The credential that opened the job, once the job has been announced.
@@ -125,9 +130,9 @@ impl Part {
         *self.slots_mut(is_reserved) -= u64::from(slots);
     }
 
-    /// Whether it starts no task until some of its commits have ended.
+    /// Whether it starts no task until some of its commits have ended, or some of its tasks have their inputs.
     pub(crate) fn has_too_many_stuck(&self) -> bool {
-        self.stuck_commits >= MAX_STUCK_COMMITS
+        self.stuck_commits >= MAX_STUCK_COMMITS || self.parked_starts >= MAX_PARKED_STARTS
     }
 
     /// How many of its tasks are fetching their inputs. Those that seem stuck must not hold up the others.
@@ -136,7 +141,11 @@ impl Part {
     }
 
     /// Notes that a task has been parked for its inputs (1), or has been woken (-1).
-    pub(crate) fn count_fetch(&mut self, ticks: u64, change: i32) {
+    pub(crate) fn count_fetch(&mut self, system: &System, change: i32) {
+        let ticks = system.ticks();
+        if system.format().has::<9>() {
+            self.parked_starts = self.parked_starts.saturating_add_signed(change);
+        }
         let before = if change > 0 { self.fetching(ticks) } else { self.fetching };
         self.fetching = before.saturating_add_signed(change);
         self.fetched_at = ticks;
