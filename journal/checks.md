@@ -61,6 +61,10 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `ad5be16` | 32007 | outage and rot; 1,000; 260 | 171,589 | 6 | passed |
 | `99d0c23` | 32008 | all 14; 1,000; 20 to 190 | 1,507,157 | 123 | Nothing was lost or answered wrongly, all 7,775 snapshots were in order, and all 64 lies were caught. **Failed**: `majority-serves` twice (`one-store-missing`), and **`writes-go-on` once, which is new**. In mild with three stores, a message took 8.8 s while its leader was starved, at a load average of 30 to 80. The last leadership had left that store 8 s before the answer, and others' messages to the same mailbox had long been answered. Why this one waited was not found then. [A cause that fits](bugs/unsure-save-held-again-and-again.md) has been mended since |
 | `99d0c23` | 32009 | mixed with five stores, and only splits, tangles, isolation and one-way cuts; 1,000; about 30 | 232,733 | 30 | passed, with 1,112 snapshots in order |
+| `aa0492e` | 33001 | 7: the new unharmed, wiretap, giant, restored, forced and twins; 1,000; 25 to 110 | 308,146 | 27 | Nothing was lost or answered wrongly. **Failed**: `steady`, where the stores logged that they were starved of CPU and handed leaderships on; and twice by mistakes in the new checks |
+| `aa0492e` | 33002 | all 21; 1,000; 50 to 510 | 1,218,985 | 140 | No promised data was lost. 82 lies were caught, and one could not be told, since no transfer succeeded. **Failed**: `majority-serves` twice (`restart-before-excuse`), `transfer` (`slow-link-never-finishes`), `others-go-on` once (`first-partition-down-hides-all-files`), and **forced with five stores hung, by a new bug** (`retry-after-forcing-hangs`). Two failures were the checker's own: it looked for a word that `node list` does not print, and it [listed a store before that had joined](#a-store-that-was-listed-too-soon) |
+| `aa0492e` | 33003 | mixed with 3, 4 and 5 stores, and only faults of stores, four times as long, so that they are excused; 500; 85 to 315 | 773,972 | 56 | passed, with 44 changes of members |
+| `aa0492e` | 33004 | forced with 4, 5 and 6 stores; 500; 135 to 220 | 161,059 | 13 | **Failed**: with five stores `retry-after-forcing-hangs` again, and that trial was ended by hand. The other two passed |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -71,6 +75,31 @@ They show only in some runs, or on a busier machine, and nothing is known to hav
 
 The scripts of the 135 bugs that were known at `7d4ea00` were adapted to the new flags and format, and run on `8c10da2`, on `108281d` if they had shown, and on `dc4f203`. Each that left
 [the known issues](../README.md#known-issues) was seen to behave rightly on a build with its fix. Five showed only in some runs, so one pass proves little: `bad-sector-kills-store` passed once and then showed again.
+
+On `aa0492e` all 121 scripts and attacks passed, at load averages of 50 to 315. Of the 135 scripts of old bugs 124 passed, at up to 510, and seven showed a known issue. Two more passed once their set-up fitted today's limits and bootstrap.
+`rename-makes-files-unreadable` fails on the null that SQL gives for so long a path, though the file can be read. **`down-partition-takes-all-slots` failed** at a load average of about 450, with 1,643 of 1,900 tasks done after its 10 s.
+A copy that kept looking, at 240, had all 1,900 at its first look. So the load is the likely cause, but that is not shown.
+
+### The five that need forged calls
+
+These had never been run on their fixes. Their client was brought to today's protocol, and they ran on `aa0492e`, at load averages of 240 to 490.
+
+| script | at `7d4ea00` | now |
+| --- | --- | --- |
+| `forged-epoch` | SQL counted 1 file of 4, and then failed | it counts each of 6 at once, also after a restart |
+| `poison-entry`, as a submitter and as a worker | a majority died at every start | the call is refused as too large. No store dies in three restarts, and the file is there |
+| `observer-crash-loop` | three stores passed 2,000 MiB | its names of 2,000 bytes are refused. With 255 bytes, 996 calls are taken and no store passes 284 MiB. No task runs again |
+| `fan-out-blocks-stream` | half of 140,000 tasks never appeared, and other jobs hung | all appear, no stream is blocked, and three other jobs end. The largest store took 1,277 MiB |
+| `many-jobs` | 2.2 GB a store, and calls stalled for 450 ms | 269 MiB, and 49 ms at worst |
+
+### A store that was listed too soon
+
+The checker put a new store into the access files before it had joined, which [the runbook](../docs/operations.md#shrinking) forbids. In seed 33002 a wiped store then refused the others as retired, the map's partition waited for it,
+and the new store for that partition. The checker now lists a store once it has joined.
+
+### Old files below a moved directory
+
+In seed 33002, four files from long before the unsafe recovery had no path after it, since the directories above them had been moved in the lost time. The runbook allows that: a rename may show neither name.
 
 ## Reruns on slow disks
 
