@@ -66,12 +66,32 @@ impl Sightings {
 
     /// Whom to ask for a tunnel to a store that has been out of reach `since`, and that the map may call up.
     pub fn next_way(&mut self, store: NodeId, is_up: bool, since: Instant) -> Option<NodeId> {
-        let mut ways: Vec<_> = self.followers(store, since).collect();
+        // A follower may itself have been heard through a tunnel.
+        let is_in_reach = |node: &NodeId| self.answered.get(node).is_some_and(|at| at.elapsed() < STALE);
+        let mut ways: Vec<_> = self.followers(store, since).filter(is_in_reach).collect();
         if ways.is_empty() && is_up {
             ways.extend(self.bystanders(store, since));
         }
         let next = ways[self.turn.checked_rem(ways.len())?];
         self.turn += 1;
         Some(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn no_tunnel_is_asked_of_a_follower_that_is_heard_only_through_another() {
+        let [leader, follower, bystander] = [1, 2, 3].map(NodeId);
+        let (mut sightings, since) = (Sightings::default(), Instant::now());
+        tokio::time::sleep(PATIENCE_WITH_MAP).await;
+        sightings.named.entry(leader).or_default().insert(follower, Instant::now());
+        sightings.note_direct_answer(bystander);
+        assert_eq!(sightings.next_way(leader, true, since), Some(bystander));
+        assert_eq!(sightings.next_way(leader, false, since), None);
+        sightings.note_direct_answer(follower);
+        assert_eq!(sightings.next_way(leader, true, since), Some(follower));
     }
 }

@@ -373,6 +373,10 @@ impl<W: Workers> Faults<'_, W> {
     async fn bootstrap_again(&self, time: Duration, random: &mut SmallRng) {
         let spared = NodeId(random.random_range(1..=self.sim.setup.stores));
         let nodes: Vec<_> = self.sim.world().stores.keys().copied().filter(|&node| node != spared).collect();
+        // A partition may rightly go on without an excused voter's log. The disks that come back would then be an old majority.
+        if self.sim.world().learn_map().partitions.values().any(|it| !it.excused.is_empty()) {
+            return;
+        }
         {
             let (world, mut harmed) = (self.sim.world(), lock(&self.harmed));
             if !harmed.iter().all(|&node| has_recovered(&world, node)) {
