@@ -2,9 +2,7 @@
 //!
 //! DataFusion also refuses two columns of one name. So a repeat gets a suffix, which its client never sees.
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, Query, SelectItem, SetExpr, Statement, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::*;
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
@@ -14,6 +12,7 @@ const SUFFIX_MARK: char = '\0';
 pub fn name_columns(body: &mut SetExpr) {
     let select = match body {
         SetExpr::Select(select) => select,
+        SetExpr::Query(query) => return name_columns(&mut query.body),
         SetExpr::SetOperation { left, .. } => return name_columns(left),
         _ => return,
     };
@@ -54,7 +53,7 @@ pub fn name_subqueries(statement: &mut Statement) {
             seen.len() - 1
         });
         if number > 0 {
-            let alias = Ident::with_quote('"', format!("{} {number}", name_of(expr)));
+            let alias = Ident::with_quote('"', with_suffix(&name_of(expr), number));
             *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
         }
     };
@@ -75,14 +74,84 @@ pub fn heading(name: &str) -> &str {
     name.split(SUFFIX_MARK).next().unwrap_or(name)
 }
 
+/// What [`name_of`] gives for a subquery whose column has the name of whatever its `*` stands for.
+pub const UNKNOWN_NAME: &str = "*";
+
+/// What PostgreSQL calls a column that has no `AS`. `ORDER BY` and the queries around it know it by that name.
 pub fn name_of(expression: &Expr) -> String {
-    match expression {
-        Expr::Identifier(name) => name.value.to_lowercase(),
-        Expr::CompoundIdentifier(parts) => {
-            parts.last().map(|name| name.value.to_lowercase()).unwrap_or_default()
+    firm_name(expression).unwrap_or_else(|| last_resort(expression).into())
+}
+
+/// A name that also a cast of the expression has, or a `CASE` that ends with it.
+fn firm_name(expression: &Expr) -> Option<String> {
+    let word = match expression {
+        Expr::Identifier(name) => return Some(folded(name)),
+        Expr::CompoundIdentifier(parts) => return parts.last().map(folded),
+        Expr::Function(call) => return call.name.0.last()?.as_ident().map(folded),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) | Expr::Case { else_result: Some(expr), .. } => {
+            return firm_name(expr);
         }
-        Expr::Function(call) => call.name.to_string().to_lowercase(),
-        Expr::Cast { expr, .. } | Expr::Nested(expr) => name_of(expr),
-        _ => "?column?".into(),
+        Expr::Subquery(query) => return Some(first_name(&query.body)),
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Extract { .. } => "extract",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::Position { .. } => "position",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "btrim",
+        _ => return None,
+    };
+    Some(word.into())
+}
+
+fn first_name(body: &SetExpr) -> String {
+    match body {
+        SetExpr::Select(select) => match select.projection.first() {
+            Some(SelectItem::UnnamedExpr(value)) => name_of(value),
+            Some(SelectItem::ExprWithAlias { alias, .. }) => heading(&folded(alias)).into(),
+            _ => UNKNOWN_NAME.into(),
+        },
+        SetExpr::Query(query) => first_name(&query.body),
+        SetExpr::SetOperation { left, .. } => first_name(left),
+        _ => "column1".into(),
     }
+}
+
+fn last_resort(expression: &Expr) -> &'static str {
+    match expression {
+        Expr::Nested(inner) => last_resort(inner),
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            name_of_type(data_type)
+        }
+        Expr::Interval(_) => "interval",
+        Expr::Case { .. } => "case",
+        _ => "?column?",
+    }
+}
+
+fn name_of_type(kind: &DataType) -> &'static str {
+    use DataType::*;
+    match kind {
+        Bool | Boolean => "bool",
+        SmallInt(_) | Int2(_) => "int2",
+        Int(_) | Integer(_) | Int4(_) => "int4",
+        BigInt(_) | Int8(_) => "int8",
+        DoublePrecision | Float8 | Float(_) => "float8",
+        Numeric(_) | Decimal(_) | Dec(_) => "numeric",
+        Text => "text",
+        Varchar(_) | CharacterVarying(_) => "varchar",
+        Date => "date",
+        Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => "timestamp",
+        Timestamp(..) => "timestamptz",
+        Interval { .. } => "interval",
+        _ => "?column?",
+    }
+}
+
+pub fn folded(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
 }

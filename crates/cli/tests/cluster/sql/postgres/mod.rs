@@ -169,6 +169,7 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select count(*) from tasks a join tasks b on (a.id, a.slots) = (b.id, b.slots)",
         "select n / 2 from (select 1 as n) a join (select 1.0 as n) b using (n)",
         "select id, slots from tasks group by id, rollup (slots)",
+        "select (select * from (select -t.n as n) u) from (values (1), (2)) t(n) order by n",
         r#"select n, -n as "count(Int64(1))" from (values (1), (2), (2)) t(n) group by n order by count(*)"#,
         r#"with "public.tasks" as (select 1) select count(*) from public.tasks"#,
         "select string_agg(id, ',' order by (select min(id) from tasks), id) from tasks",

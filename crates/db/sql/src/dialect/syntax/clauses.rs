@@ -1,7 +1,7 @@
 //! Clauses that DataFusion would accept, and give another meaning than PostgreSQL's.
 
 use super::build::{quoted, refuse, select_all_from, string};
-use super::order::folded;
+use crate::dialect::headings::folded;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;

@@ -8,6 +8,7 @@ mod clauses;
 mod named;
 mod operators;
 mod order;
+mod outputs;
 mod precedence;
 mod scope;
 mod using;

@@ -2,9 +2,10 @@
 
 use super::build::{arguments, call, give_type, refuse, string, take};
 use super::clauses;
-use super::order::{folded, has_subquery};
+use super::order::has_subquery;
 use crate::dialect::aggregates::Aggregate;
 use crate::dialect::functions::CATALOG;
+use crate::dialect::headings::folded;
 use crate::error::{Error, Result};
 use chrono::{DateTime, SecondsFormat, Utc};
 use datafusion::sql::sqlparser::ast::*;

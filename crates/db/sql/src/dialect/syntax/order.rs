@@ -1,10 +1,10 @@
 //! What a name in `ORDER BY` means.
 //!
 //! To PostgreSQL, a name that stands alone is first looked for among the result's columns, and one inside an
-//! expression only among the tables'. DataFusion prefers the result's in both, and does not name a cast after its column.
+//! expression only among the tables'. DataFusion prefers the result's in both.
 
 use super::build::{refuse, signed_number};
-use crate::dialect::headings::{heading, name_of, with_suffix};
+use crate::dialect::headings::{folded, name_of, with_suffix};
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
@@ -19,9 +19,9 @@ pub fn mend(query: &mut Query) -> Result<()> {
         if let Some(position) = signed_number(key).and_then(|number| number.parse().ok()) {
             name_column(position, select);
         }
-        match bare_name(key) {
-            Some(name) => cast_named(&name, select).into_iter().for_each(|cast| *key = cast.clone()),
-            None => check_aliases(key, select).and_then(|()| qualify_hidden(key, select))?,
+        if bare_name(key).is_none() {
+            check_aliases(key, select)?;
+            qualify_hidden(key, select)?;
         }
     }
     Ok(())
@@ -53,7 +53,7 @@ pub fn mend_distinct_on(select: &mut Select) -> Result<()> {
         check_key(key)?;
         match (signed_number(key).and_then(|number| number.parse().ok()), bare_name(key)) {
             (Some(position), _) => *key = selected_at(position, select)?,
-            (_, Some(name)) => cast_named(&name, select).into_iter().for_each(|cast| *key = cast.clone()),
+            (_, Some(_)) => {}
             _ => qualify_hidden(key, select)?,
         }
     }
@@ -85,17 +85,6 @@ pub fn check_key(key: &Expr) -> Result<()> {
         )),
         _ => Ok(()),
     }
-}
-
-/// The column of the result that is a cast of the column of this name, and has no other name.
-fn cast_named<'a>(name: &str, select: &'a Select) -> Option<&'a Expr> {
-    let unnamed = select.projection.iter().filter_map(|item| match item {
-        SelectItem::UnnamedExpr(expr) => Some(expr),
-        SelectItem::ExprWithAlias { expr, alias } => (heading(&alias.value) != alias.value).then_some(expr),
-        _ => None,
-    });
-    let mut casts = unnamed.filter(|expr| matches!(expr, Expr::Cast { .. }));
-    casts.find(|cast| column_under(cast).is_some_and(|column| column == name))
 }
 
 /// Puts its table before each name in `key` that a column of the result would hide.
@@ -157,23 +146,10 @@ fn only_table(select: &Select) -> Option<&Ident> {
     }
 }
 
-fn bare_name(key: &Expr) -> Option<String> {
+pub fn bare_name(key: &Expr) -> Option<String> {
     match key {
         Expr::Identifier(name) => Some(folded(name)),
         Expr::Nested(inner) => bare_name(inner),
         _ => None,
     }
-}
-
-fn column_under(cast: &Expr) -> Option<String> {
-    match cast {
-        Expr::Cast { expr, .. } | Expr::Nested(expr) => column_under(expr),
-        Expr::CompoundIdentifier(parts) => parts.last().map(folded),
-        Expr::Function(call) => call.name.0.last()?.as_ident().map(folded),
-        other => bare_name(other),
-    }
-}
-
-pub fn folded(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
 }

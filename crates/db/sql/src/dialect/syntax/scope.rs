@@ -1,8 +1,8 @@
 //! The names that a `FROM` offers, and what a join with [`USING`](super::using) makes of them.
 
 use super::build::{call, quoted, refuse};
-use super::order::folded;
 use crate::dialect::forms::MATCHES;
+use crate::dialect::headings::folded;
 use crate::error::{Error, Result};
 use crate::view::PUBLIC;
 use datafusion::sql::sqlparser::ast::*;

@@ -5,10 +5,10 @@
 //! So the names that each `FROM` offers are found here, and wherever one means such a column, its value is put in.
 
 use super::build::{quoted, select_all_from};
-use super::order::folded;
+use super::outputs::{self, Output};
 use super::scope::{self, Column, Scope, Shown, Table};
 use crate::dialect::forms::MATCHES;
-use crate::dialect::headings::{heading, name_of, with_suffix};
+use crate::dialect::headings::{folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
@@ -22,10 +22,11 @@ pub fn write_out(statement: &mut Statement, tables: &Tables) -> Result<()> {
     Walk { tables, named: Vec::new(), scopes: Vec::new(), depth: 0 }.visit(statement)
 }
 
-/// A column of a query's result.
-struct Output {
-    name: String,
-    is_pair: bool,
+/// Whether a query around this one can name its columns.
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Table,
+    Values,
 }
 
 struct Walk<'a> {
@@ -42,7 +43,7 @@ impl VisitorMut for Walk<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         if self.depth == 0 {
-            super::flow(self.query(query).map(drop))?;
+            super::flow(self.query(query, Use::Values).map(drop))?;
         }
         self.depth += 1;
         ControlFlow::Continue(())
@@ -83,25 +84,43 @@ impl Walk<'_> {
     }
 
     /// Returns the names of its columns.
-    fn query(&mut self, query: &mut Query) -> Result<Vec<String>> {
+    fn query(&mut self, query: &mut Query, used: Use) -> Result<Vec<String>> {
         let in_sight = self.named.len();
         for With { recursive, cte_tables, .. } in query.with.iter_mut() {
             for Cte { alias, query, .. } in cte_tables {
                 if let (true, SetExpr::SetOperation { left, .. }) = (*recursive, &mut *query.body) {
-                    let first_term = self.body(left, None)?;
+                    let first_term = self.body(left, None, Use::Values)?;
                     self.named.push((folded(&alias.name), renamed(first_term, alias)));
                 }
-                let columns = self.query(query)?;
+                let columns = self.subquery(query, Some(alias))?;
                 self.named.push((folded(&alias.name), renamed(columns, alias)));
             }
         }
-        let columns = self.body(&mut query.body, query.order_by.as_mut())?;
+        let columns = self.body(&mut query.body, query.order_by.as_mut(), used)?;
+        if query.body.as_select().is_none() {
+            outputs::number_keys(&mut keys_of(query.order_by.as_mut()), |name| {
+                columns.iter().position(|it| it == name)
+            });
+        }
         self.visit(&mut query.limit_clause)?;
         self.named.truncate(in_sight);
         Ok(columns)
     }
 
-    fn body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>) -> Result<Vec<String>> {
+    /// DataFusion cannot order by `t.n` beside a column named `n`. So a query with an order gets its names from outside.
+    fn subquery(&mut self, query: &mut Query, alias: Option<&mut TableAlias>) -> Result<Vec<String>> {
+        match alias {
+            Some(alias) if !alias.columns.is_empty() => self.query(query, Use::Values),
+            Some(alias) if query.order_by.is_some() && outputs::has_implied(&query.body) => {
+                let names = self.query(query, Use::Values)?;
+                alias.columns = outputs::list(&names)?;
+                Ok(names)
+            }
+            _ => self.query(query, Use::Table),
+        }
+    }
+
+    fn body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>, used: Use) -> Result<Vec<String>> {
         match body {
             SetExpr::Select(select) => {
                 let mut from = take(&mut select.from);
@@ -110,12 +129,14 @@ impl Walk<'_> {
                     let next = self.joins(joins, &scope)?;
                     scope = scope.beside(&next);
                 }
-                let columns = self.within(&scope, |walk| walk.select(select, order, &scope));
+                let columns = self.within(&scope, |walk| walk.select(select, order, &scope, used));
                 select.from = from;
                 columns
             }
-            SetExpr::Query(query) => self.query(query),
-            SetExpr::SetOperation { left, right, .. } => self.body(right, None).and(self.body(left, None)),
+            SetExpr::Query(query) => self.query(query, used),
+            SetExpr::SetOperation { left, right, .. } => {
+                self.body(right, None, Use::Values).and(self.body(left, None, used))
+            }
             SetExpr::Values(values) => {
                 self.visit(values)?;
                 let width = values.rows.first().map_or(0, |row| row.len());
@@ -131,23 +152,28 @@ impl Walk<'_> {
         select: &mut Select,
         order: Option<&mut OrderBy>,
         scope: &Scope,
+        used: Use,
     ) -> Result<Vec<String>> {
         let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
+        if used == Use::Table {
+            outputs::give_names(&mut select.projection, &outputs)?;
+        }
         let (mut items, mut distinct) = (take(&mut select.projection), take(&mut select.distinct));
         let mut group_by = std::mem::replace(&mut select.group_by, GroupByExpr::Expressions(vec![], vec![]));
         self.visit(select)?;
 
         // A name that stands alone may mean a column of the result: in GROUP BY only if no table has it.
         let is_output = |name: &String| outputs.iter().any(|it| it.name == *name && !it.is_pair);
-        let mut keys: Vec<&mut Expr> = Vec::new();
-        if let Some(OrderBy { kind: OrderByKind::Expressions(order), .. }) = order {
-            keys.extend(order.iter_mut().map(|key| &mut key.expr));
-        }
+        let mut keys = keys_of(order);
         if let Some(Distinct::On(on)) = &mut distinct {
             keys.extend(on);
         }
+        outputs::number_implied(&mut keys, &outputs)?;
         keys.retain(|key| !bare_name(key).is_some_and(|name| is_output(&name)));
         if let GroupByExpr::Expressions(groups, _) = &mut group_by {
+            let of_no_table =
+                groups.iter_mut().filter(|key| bare_name(key).is_some_and(|it| !scope.has(&it)));
+            outputs::number_implied(&mut of_no_table.collect::<Vec<_>>(), &outputs)?;
             keys.extend(
                 groups
                     .iter_mut()
@@ -180,20 +206,19 @@ impl Walk<'_> {
     }
 
     fn outputs(&self, item: &SelectItem, scope: &Scope) -> Vec<Output> {
-        let plain = |name: &str| Output { name: name.into(), is_pair: false };
         match item {
             SelectItem::UnnamedExpr(value) => {
-                vec![Output { name: name_of(value), is_pair: self.pair_named(value).is_some() }]
+                vec![Output { is_pair: self.pair_named(value).is_some(), ..Output::unnamed(value) }]
             }
-            SelectItem::ExprWithAlias { alias, .. } => vec![plain(heading(&folded(alias)))],
+            SelectItem::ExprWithAlias { alias, .. } => vec![Output::named(&folded(alias))],
             SelectItem::Wildcard(_) => {
-                let output = |it: &Column| Output { name: it.name.clone(), is_pair: it.is_pair() };
+                let output = |it: &Column| Output { is_pair: it.is_pair(), ..Output::named(&it.name) };
                 scope.columns.iter().map(output).collect()
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
                 let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
                 let tables = scope.tables.iter().filter(|table| table.called == wanted);
-                tables.flat_map(|table| &table.columns).map(|name| plain(name)).collect()
+                tables.flat_map(|table| &table.columns).map(|name| Output::named(name)).collect()
             }
             _ => Vec::new(),
         }
@@ -240,9 +265,11 @@ impl Walk<'_> {
                 return self.table(table, before);
             }
             TableFactor::Derived { lateral: true, subquery, alias, .. } => {
-                (Vec::new(), self.within(before, |walk| walk.query(subquery))?, alias)
+                (Vec::new(), self.within(before, |walk| walk.subquery(subquery, alias.as_mut()))?, alias)
             }
-            TableFactor::Derived { subquery, alias, .. } => (Vec::new(), self.query(subquery)?, alias),
+            TableFactor::Derived { subquery, alias, .. } => {
+                (Vec::new(), self.subquery(subquery, alias.as_mut())?, alias)
+            }
             TableFactor::Table { args: Some(_), alias, .. } => {
                 // A function's alias is also the name of its one column.
                 if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
@@ -283,8 +310,17 @@ fn show(name: &str, value: Expr, all: &[Output]) -> SelectItem {
     }
 }
 
+fn keys_of(order: Option<&mut OrderBy>) -> Vec<&mut Expr> {
+    match order {
+        Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => {
+            keys.iter_mut().map(|key| &mut key.expr).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 fn renamed(mut columns: Vec<String>, alias: &TableAlias) -> Vec<String> {
-    columns.iter_mut().zip(&alias.columns).for_each(|(name, new)| *name = folded(&new.name));
+    columns.iter_mut().zip(&alias.columns).for_each(|(name, new)| *name = heading(&folded(&new.name)).into());
     columns
 }
 

@@ -3,7 +3,7 @@
 //! DataFusion would do so only in the list of columns, and there also inside subqueries, which have windows of
 //! their own. In `ORDER BY` it would take the call for a plain aggregate.
 
-use super::order::folded;
+use crate::dialect::headings::folded;
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::ops::ControlFlow;

@@ -153,3 +153,20 @@ select a, not (a is null) from (values (null::bool), (true)) t(a) group by a, 2 
 select bool_and(not (a and b)), bool_and((not a) and b), bool_or(b or (a and a)), bool_or((b or a) and a) from (values (false, false), (false, true)) t(a, b)
 select (slots = 1 or state = 'done') and attempts > 0, count(*) from tasks group by slots = 1 or state = 'done', attempts
 select job, id from tasks where (job = 'bad' or job = 'good') and not (slots = 1 and id <> 't1') and slots not between 3 and 4
+-- A column without AS has the name that PostgreSQL gives it, in ORDER BY and in the query around it.
+select (select state from jobs j where j.job = t.job) from tasks t order by state -- in order
+select case when slots = 1 then 9 else slots end from tasks order by slots -- in order
+select distinct on (slots) case when slots = 1 then 2 else slots end from tasks
+select job, (select count(*) from tasks t where t.job = j.job) from jobs j order by count, job -- in order
+select (select job from (select j.job::text from jobs j order by 1 limit 1) x) from jobs
+select (select count from (select count(*) from jobs) x) from (values (99)) t(count)
+select * from (select abs(abs) from (values (-3), (2)) t(abs) order by abs limit 1) x
+with c as (select job, count(*) from tasks group by job) select job, count from c order by count desc, job -- in order
+select * from (select slots::int4 from tasks group by slots) x natural join (values (1), (8)) v(slots)
+select * from (select slots::text from tasks order by tasks.slots desc limit 3) x
+select * from (select job::text, count(*) from tasks join logs using (job) group by job order by job limit 1) x
+select * from (select *, tasks::text, count(*) over (), count(job) over () from (select job, tasks from jobs) j) x
+select (select count(*) from (select lower(job) from tasks group by lower) x) from (values (1)) t(lower)
+select slots::int4 from tasks union all select 0 order by slots -- in order
+with c as (select *, count(*) over (), 1, 2 from (select job, tasks from jobs) j order by job limit 2) select * from c where count > 0
+with recursive r as (select count(*) from jobs union all select count - 1 from r where count > 2) select * from r

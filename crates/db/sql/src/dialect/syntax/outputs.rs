@@ -1,0 +1,88 @@
+//! The columns of a query's result that have no `AS`.
+//!
+//! PostgreSQL [names](name_of) each, as `count` or `n` for `count(*)` or `n::text`. DataFusion does not, and so would
+//! take such a name for a column of some table, if there is one.
+
+use super::build::{quoted, refuse};
+use super::order::bare_name;
+use crate::dialect::headings::{UNKNOWN_NAME, heading, name_of, with_suffix};
+use crate::error::{Error, Result};
+use datafusion::sql::sqlparser::ast::*;
+
+pub struct Output {
+    pub name: String,
+    /// Whether it stands for two columns of a join with `USING`.
+    pub is_pair: bool,
+    /// Whether DataFusion knows it by another name.
+    pub is_implied: bool,
+}
+
+impl Output {
+    pub fn named(name: &str) -> Output {
+        Output { name: heading(name).into(), is_pair: false, is_implied: heading(name) != name }
+    }
+
+    pub fn unnamed(value: &Expr) -> Output {
+        let is_column = matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        Output { name: name_of(value), is_pair: false, is_implied: !is_column }
+    }
+}
+
+/// Writes out each name by which a query around this one could mean a column. One that is there twice is ambiguous.
+pub fn give_names(items: &mut [SelectItem], all: &[Output]) -> Result<()> {
+    check_known(all)?;
+    for item in items {
+        let SelectItem::UnnamedExpr(value) = item else { continue };
+        let Output { name, is_implied, .. } = Output::unnamed(value);
+        if is_implied && all.iter().filter(|other| other.name == name).count() == 1 {
+            *item = SelectItem::ExprWithAlias { expr: value.clone(), alias: quoted(&name) };
+        }
+    }
+    Ok(())
+}
+
+pub fn has_implied(body: &SetExpr) -> bool {
+    let mut items = body.as_select().into_iter().flat_map(|select| &select.projection);
+    items.any(|item| matches!(item, SelectItem::UnnamedExpr(value) if Output::unnamed(value).is_implied))
+}
+
+/// The names, as they follow a table's alias. Those that are there twice get suffixes.
+pub fn list(names: &[String]) -> Result<Vec<TableAliasColumnDef>> {
+    let column = |(at, name): (usize, &String)| {
+        let name = match names.iter().filter(|&other| other == name).count() {
+            _ if name == UNKNOWN_NAME => return Err(unknown_name()),
+            1 => quoted(name),
+            _ => quoted(&with_suffix(name, at)),
+        };
+        Ok(TableAliasColumnDef { name, data_type: None })
+    };
+    names.iter().enumerate().map(column).collect()
+}
+
+/// Puts a column's position in the place of each key that is its implied name.
+pub fn number_implied(keys: &mut [&mut Expr], all: &[Output]) -> Result<()> {
+    if keys.iter().any(|key| bare_name(key).is_some()) {
+        check_known(all)?;
+    }
+    number_keys(keys, |name| all.iter().position(|it| it.name == name).filter(|&at| all[at].is_implied));
+    Ok(())
+}
+
+pub fn number_keys(keys: &mut [&mut Expr], find: impl Fn(&str) -> Option<usize>) {
+    for key in keys {
+        if let Some(at) = bare_name(key).and_then(|name| find(&name)) {
+            **key = Expr::value(Value::Number((at + 1).to_string(), false));
+        }
+    }
+}
+
+fn check_known(all: &[Output]) -> Result<()> {
+    if all.iter().any(|it| it.is_implied && it.name == UNKNOWN_NAME) {
+        return Err(unknown_name());
+    }
+    Ok(())
+}
+
+fn unknown_name() -> Error {
+    refuse("name for a column that is a subquery of *", "give it one with AS")
+}
