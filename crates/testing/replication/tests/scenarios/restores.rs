@@ -2,6 +2,7 @@
 
 use crate::cluster::{Cluster, Disks, Store, seconds};
 use crate::{A, AWAY, B, C, D, HOME};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::admin::{AddStore, Revoke, SetStoreState};
 use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
@@ -94,6 +95,7 @@ fn stores_that_have_gone_on_from_a_backup_stop_when_a_later_store_is_back() {
 
 #[test]
 fn whenever_the_later_store_starts_the_replicas_agree_or_say_why_not() {
+    let mut outcomes = BTreeSet::new();
     for moment in 0..60 {
         let mut cluster = Cluster::restored_after_growing();
         cluster.start_on_time(&INITIAL);
@@ -107,7 +109,10 @@ fn whenever_the_later_store_starts_the_replicas_agree_or_say_why_not() {
                 replicas.iter().all(|it| it.role != ReplicaRole::Recovering && it.committed + 3 > newest);
             assert!(agree || replicas.iter().any(|it| it.revived), "at {moment}: {replicas:#?}");
         }
+        assert!([A, B, C, D].into_iter().all(|node| cluster.replica_thread(node).divergences() == 0));
+        outcomes.insert(cluster.is_revived(A));
     }
+    assert_eq!(outcomes.len(), 2, "the moments lie on both sides of the cold start");
 }
 
 #[test]
