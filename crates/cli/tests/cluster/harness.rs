@@ -236,6 +236,11 @@ impl Drop for Cluster {
                 let lines: Vec<_> = text.lines().collect();
                 eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(40)..].join("\n"));
             }
+            // A process that is killed says nothing of it.
+            let nodes = fs::read(self.path("nodes.json")).unwrap_or_default();
+            let mut nodes: Vec<Node> = serde_json::from_slice(&nodes).unwrap_or_default();
+            nodes.retain(|node| !node.pid.is_some_and(is_running));
+            eprintln!("--- not running: {:?}", Vec::from_iter(nodes.iter().map(|node| &node.name)));
         }
         // Waiting closes its input.
         let _ = self.janitor.wait();
