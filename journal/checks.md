@@ -65,6 +65,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `aa0492e` | 33002 | all 21; 1,000; 50 to 510 | 1,218,985 | 140 | No promised data was lost. 82 lies were caught, and one could not be told, since no transfer succeeded. **Failed**: `majority-serves` twice (`restart-before-excuse`), `transfer` (`slow-link-never-finishes`), `others-go-on` once (`first-partition-down-hides-all-files`), and **forced with five stores hung, by a new bug** (`retry-after-forcing-hangs`). Two failures were the checker's own: it looked for a word that `node list` does not print, and it [listed a store before that had joined](#a-store-that-was-listed-too-soon) |
 | `aa0492e` | 33003 | mixed with 3, 4 and 5 stores, and only faults of stores, four times as long, so that they are excused; 500; 85 to 315 | 773,972 | 56 | passed, with 44 changes of members |
 | `aa0492e` | 33004 | forced with 4, 5 and 6 stores; 500; 135 to 220 | 161,059 | 13 | **Failed**: with five stores `retry-after-forcing-hangs` again, and that trial was ended by hand. The other two passed |
+| `20b9a52` | 33005 | all 21; 1,000; 80 to 580 | 1,125,074 | 133 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed**: `majority-serves` twice (`restart-before-excuse`), and `excused-serves` once, with a wait of 10.7 s. At a load average of 570 the store took 6.5 s to open its port, and every partition had a leader 4 s later, while the third store was still dead |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -79,6 +80,12 @@ The scripts of the 135 bugs that were known at `7d4ea00` were adapted to the new
 On `aa0492e` all 121 scripts and attacks passed, at load averages of 50 to 315. Of the 135 scripts of old bugs 124 passed, at up to 510, and seven showed a known issue. Two more passed once their set-up fitted today's limits and bootstrap.
 `rename-makes-files-unreadable` fails on the null that SQL gives for so long a path, though the file can be read. **`down-partition-takes-all-slots` failed** at a load average of about 450, with 1,643 of 1,900 tasks done after its 10 s.
 A copy that kept looking, at 240, had all 1,900 at its first look. So the load is the likely cause, but that is not shown.
+
+The 34 scripts of the issues that were known at `d7f50b2` ran on `20b9a52`, at load averages of 85 to 330. 28 did not show, though `starved-store-reruns-tasks` never has. Six showed:
+
+- `sql-session-stays-with-a-cut-off-store` and `slow-disks-rerun-tasks` are still listed.
+- `one-store-missing`, `short-voter-blocks-deleting` and `first-partition-down-hides-all-files` meet what their fixes have left: `restart-before-excuse`, `excused-store-cannot-stand-in` and `new-name-in-root-needs-first-partition`.
+- `foreign-inputs-overrun-memory` kept its memory and ended, but had 17 elections where it allows 4. In a second run, at a load average of 330, the stores' logs explained 48 of 55 as hand-overs of a store that was starved of CPU or slow.
 
 ### The five that need forged calls
 
