@@ -27,23 +27,15 @@ pub fn mend(query: &mut Query) -> Result<()> {
     Ok(())
 }
 
-/// DataFusion cannot sort by the position of an expression of aggregates that has no name.
+/// DataFusion cannot sort by the position of an expression that has no name, if the query has groups.
 fn name_column(position: usize, select: &mut Select) {
     let Some(item) = position.checked_sub(1).and_then(|at| select.projection.get_mut(at)) else { return };
     if let SelectItem::UnnamedExpr(expr) = item
-        && has_call(expr)
+        && !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
     {
         let alias = Ident::with_quote('"', with_suffix(&name_of(expr), position - 1));
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
     }
-}
-
-fn has_call(expression: &Expr) -> bool {
-    let stop_at_call = |part: &Expr| match part {
-        Expr::Function(_) => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    visit_expressions(expression, stop_at_call).is_break()
 }
 
 /// `DISTINCT ON` reads its keys as `ORDER BY` does. DataFusion would take a position for a constant.
