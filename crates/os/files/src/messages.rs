@@ -84,6 +84,13 @@ pub enum FileMessage {
 
     /// An unsafe recovery has brought back a name at its directory's maker, and the receiver has become its home since.
     HandOver(Key, Node),
+
+    /// Like `Recounted`, which it replaces in format 9, and says which unsafe recovery it answers.
+    RecountedAfter {
+        losses_heard: u64,
+        /// The sender has had one too, and still waits for the answer to that.
+        wants_answer: bool,
+    },
 }
 
 impl FileMessage {

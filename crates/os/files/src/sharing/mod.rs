@@ -59,9 +59,9 @@ impl Handle<Files> for FileMessage {
             FileMessage::Spread(directory, spread) => files.on_spread(txn, directory, spread),
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
-            FileMessage::Recounted => {
-                files.end_recount(txn, from);
-                files.on_spreads_repeated(txn, from);
+            FileMessage::Recounted => files.on_recounted(txn, from),
+            FileMessage::RecountedAfter { losses_heard, wants_answer } => {
+                files.on_recounted_after(txn, from, losses_heard, wants_answer)
             }
             FileMessage::HandOver(key, node) => files.on_hand_over(key, node),
 

@@ -5,6 +5,9 @@
 //! takes no request and no loan from the other, since those may belong to the past that it has lost. Nor does it ask
 //! for any, since the return of an old loan would be taken for that of the new one.
 //!
+//! Only the answer to its latest recovery counts. What the other has lent since an earlier one, it is about to write off.
+//! A question may be lost by the other's own recovery, so one that still waits asks again as it answers.
+//!
 //! A name whose only copy was lost is gone. One whose last change was lost is back as it was before.
 
 use crate::messages::FileMessage;
@@ -28,14 +31,40 @@ impl Files {
 
     /// The other partition has had an unsafe recovery, and has given back all the loans that it remembers.
     pub(crate) fn answer_recount(&mut self, txn: &mut Txn, recovered: PartitionId) {
-        self.recounting.insert(recovered);
-        self.end_recount(txn, recovered);
-        self.on_spreads_repeated(txn, recovered);
+        let wants_answer = !self.recounting.insert(recovered);
+        self.on_recounted(txn, recovered);
         self.repeat_spreads(txn, recovered);
-        txn.send(recovered, &FileMessage::Recounted);
+        if !txn.format().has::<9>() {
+            return txn.send(recovered, &FileMessage::Recounted);
+        }
+        if wants_answer {
+            self.recounting.insert(recovered);
+        }
+        send_answer(txn, recovered, wants_answer);
     }
 
-    pub(crate) fn end_recount(&mut self, txn: &mut Txn, other: PartitionId) {
+    pub(super) fn on_recounted_after(
+        &mut self,
+        txn: &mut Txn,
+        other: PartitionId,
+        losses_heard: u64,
+        wants_answer: bool,
+    ) {
+        if losses_heard < txn.header().unsafe_recoveries.into() {
+            return;
+        }
+        self.on_recounted(txn, other);
+        if wants_answer {
+            send_answer(txn, other, false);
+        }
+    }
+
+    pub(super) fn on_recounted(&mut self, txn: &mut Txn, other: PartitionId) {
+        self.end_recount(txn, other);
+        self.on_spreads_repeated(txn, other);
+    }
+
+    fn end_recount(&mut self, txn: &mut Txn, other: PartitionId) {
         if !self.recounting.remove(&other) {
             return;
         }
@@ -82,4 +111,9 @@ impl Files {
             self.touched.push(key);
         }
     }
+}
+
+fn send_answer(txn: &mut Txn, to: PartitionId, wants_answer: bool) {
+    let losses_heard = txn.streams.losses_heard(to);
+    txn.send(to, &FileMessage::RecountedAfter { losses_heard, wants_answer });
 }
