@@ -198,6 +198,7 @@ impl Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::discovery;
     use crate::driver::Options;
     use crate::network::{Connection, Network};
     use futures::channel::mpsc;
@@ -282,6 +283,35 @@ mod tests {
             .send_with_id(PartitionId(1), Class::Growth, HoldUnsureSaves, Envelope::default())
             .await
             .unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_its_caller_leaves_unpolled_holds_up_no_other() {
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver =
+            Driver::connect(Arc::new(HoldsUnsureSaves::default()), &["store".into()], options).await.unwrap();
+        let steps = || {
+            [
+                ("list", discovery::consult_list(&driver).boxed()),
+                ("witnesses", discovery::confirm_map(&driver).boxed()),
+                ("map", driver.recent_map().map(drop).boxed()),
+                ("epoch", catch_up_with_epoch(&driver).map(drop).boxed()),
+            ]
+        };
+        let locks = {
+            let directory = driver.directory();
+            [&directory.listed_at, &directory.confirmed_at, &directory.refreshed_at].map(Arc::clone)
+        };
+        let held = locks.each_ref().map(|lock| lock.try_lock().unwrap());
+        let mut unpolled = steps();
+        assert!(unpolled.iter_mut().all(|(_, step)| step.now_or_never().is_none()));
+        drop(held);
+
+        let mut stuck = Vec::new();
+        for (name, step) in steps() {
+            stuck.extend(timeout(Duration::from_secs(60), step).await.err().map(|_| name));
+        }
+        assert_eq!(stuck, [""; 0]);
     }
 
     /// Whether a heartbeat can wait at its first try, which is refused, and at its second.

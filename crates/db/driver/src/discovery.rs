@@ -65,6 +65,10 @@ async fn find_map(driver: &Driver, listed: &[Name]) -> Result<()> {
 
 /// Looks for a newer map than the client has. Clients that share a directory share one round of asking.
 pub(crate) async fn confirm_map(driver: &Driver) {
+    driver.apart(|driver| async move { confirm_in_turn(&driver).await }).await
+}
+
+async fn confirm_in_turn(driver: &Driver) {
     let (asked_at, confirmed_at) = (Instant::now(), driver.directory().confirmed_at.clone());
     let mut confirmed_at = confirmed_at.lock().await;
     if confirmed_at.is_none_or(|at| at + CONFIRMED_FOR < asked_at) && !Bug::BelieveFirstMap.is_planted() {
@@ -76,6 +80,10 @@ pub(crate) async fn confirm_map(driver: &Driver) {
 
 /// Hears the stores that were listed after the client began, and that its map has never heard of.
 pub(crate) async fn consult_list(driver: &Driver) {
+    driver.apart(|driver| async move { consult_in_turn(&driver).await }).await
+}
+
+async fn consult_in_turn(driver: &Driver) {
     let listed_at = driver.directory().listed_at.clone();
     let mut listed_at = listed_at.lock().await;
     if listed_at.is_none_or(|at| at.elapsed() > CONFIRMED_FOR) {

@@ -9,6 +9,7 @@ use crate::error::{Error, Result};
 use crate::link::{Broken, Link};
 use crate::lock::lock;
 use crate::network::Network;
+use crate::task::Owned;
 use crate::throttle::Throttle;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -144,6 +145,19 @@ impl Driver {
     ///
     /// A client that keeps coming here asks for the map in the background. One that has been idle waits for it, briefly.
     pub async fn recent_map(&self) -> Arc<ClusterMap> {
+        self.apart(|driver| async move { driver.refresh_in_turn().await }).await
+    }
+
+    /// For work under a lock that all calls share. A caller may leave its future unpolled while it awaits another
+    /// call, and that would wait for the lock for ever. So the work is a task of its own, which ends with that future.
+    pub(crate) fn apart<F>(&self, work: impl FnOnce(Driver) -> F) -> Owned<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        Owned::spawn(work(self.clone()))
+    }
+
+    async fn refresh_in_turn(&self) -> Arc<ClusterMap> {
         let refreshed_at = self.directory().refreshed_at.clone();
         let mut refreshed_at = refreshed_at.lock().await;
         let age = self.directory().learned_at.max(*refreshed_at).map_or(Duration::MAX, |at| at.elapsed());

@@ -321,8 +321,10 @@ impl<'a> Errand<'a> {
 /// Has the driver learn of [every epoch](epoch) that has been opened, and says whether it has. The future is boxed because it makes a request and
 /// is also awaited inside one, so its type would contain itself.
 pub(crate) fn catch_up_with_epoch(driver: &Driver) -> BoxFuture<'_, bool> {
-    let watch = || Owned::spawn(await_map_partition(driver.sibling()));
-    Box::pin(driver.epoch_questions().catch_up(ask_for_epoch(driver), watch))
+    Box::pin(driver.apart(|driver| async move {
+        let watch = || Owned::spawn(await_map_partition(driver.sibling()));
+        driver.epoch_questions().catch_up(ask_for_epoch(&driver), watch).await
+    }))
 }
 
 async fn ask_for_epoch(driver: &Driver) -> Result<()> {
