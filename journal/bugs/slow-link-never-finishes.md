@@ -6,7 +6,7 @@
 
 **Fix.** The receiving end of a connection reports when frames are arriving and that takes time. A request is timed from when its connection last moved, unless 64 later ones have overtaken it.
 Progress is only ever reported when bytes have just come, so a dead or frozen store is left as soon as before. A fetch that moves is hedged only one at a time, and seldom unless that helps.
-Each connection has a window for its blocks, which begins at two, grows with each answer, and is halved by a slow frame. A heartbeat takes a spare connection while its own is crowded.
+Each connection has a window for its blocks, which begins at two, grows with each answer, and is halved by a slow frame. A block holds its share on a task of its own, so that a reader that pauses holds up no other. A heartbeat takes a spare connection while its own is crowded.
 A store times a large request, and its own fetch from another store, by progress too.
 
 **Test.** The driver's `thin_links`, `slow_links::a_store_says_that_a_slow_request_is_arriving_and_then_answers_it`, and `store`: `a_peer_is_waited_for_as_long_as_its_answer_keeps_coming`.

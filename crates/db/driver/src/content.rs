@@ -30,7 +30,7 @@ const BLOCKS_A_STRIPE: u64 = 4;
 /// An upload is touched this many times in the period after which it would be abandoned.
 const TOUCHES: u32 = 6;
 /// How long uploads that hold much [wait for room](Uploads::waiting_for_room).
-const ROOM_PATIENCE: Duration = Duration::from_secs(120);
+const ROOM_PATIENCE: Duration = Duration::from_secs(45);
 /// How many blocks are located in one read.
 const LOCATE_BLOCKS: u32 = 1024;
 

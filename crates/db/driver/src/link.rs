@@ -114,12 +114,21 @@ impl Link {
 
     /// Sends one request, and waits for its answer for as long as the link lasts.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
-        self.ask_after(Stamp::default(), ask, 0).await
+        self.ask_in_line(Stamp::default(), ask, 0).await
     }
 
     /// Like [`ask`](Link::ask), for a call that must come after `stamp`, or a request that takes `bytes` of the
     /// [window](crate::line).
-    pub async fn ask_after(&self, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
+    pub async fn ask_after(self: &Arc<Link>, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
+        if bytes == 0 {
+            return self.ask_in_line(stamp, ask, 0).await;
+        }
+        // A caller may stop polling, as a reader does that has read ahead. It must not keep the window from others.
+        let link = self.clone();
+        Owned::spawn(async move { link.ask_in_line(stamp, ask, bytes).await }).await
+    }
+
+    async fn ask_in_line(&self, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
         let standing = self.line.join(bytes).await;
         let closed = || Broken {
             cause: "the runtime has ended".into(),

@@ -172,3 +172,12 @@ async fn a_block_that_finds_no_room_is_told_so_though_an_earlier_try_went_unansw
     let error = driver.call_with(BULK, put, TOO_MUCH.into()).await.unwrap_err();
     assert!(matches!(error, Error::Refused(Refusal::Full(_))), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn fetches_that_nobody_polls_hold_up_no_others() {
+    let driver = driver_with_thin_link_to(&[]).await;
+    let mut paused = fetch_all(&driver).boxed();
+    assert!((&mut paused).now_or_never().is_none());
+    assert_eq!(fetch_all(&driver).await, Duration::ZERO);
+    paused.await;
+}

@@ -153,7 +153,7 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
 
 #[test]
 fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
-    for (wait, attempts) in [(100, 1), (200, 2)] {
+    for (wait, attempts) in [(40, 1), (100, 2)] {
         tell(async |sim, client| {
             let _workers = Workers::start(sim);
             let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
