@@ -11,5 +11,7 @@ A store times a large request, and its own fetch from another store, by progress
 
 **Test.** The driver's `thin_links`, `slow_links::a_store_says_that_a_slow_request_is_arriving_and_then_answers_it`, and `store`: `a_peer_is_waited_for_as_long_as_its_answer_keeps_coming`.
 
+A block goes on a task of its own, but joins its line before that: else all of a burst note the same place, and those after the 64th seem passed over (`uploads_that_begin_together_are_not_taken_to_have_overtaken_each_other`).
+
 **Cost.** The protocol has a new frame. A new connection takes three more round trips to reach 16 blocks in flight. A store whose disk is slow, but which keeps answering, is no longer hedged round.
 A client can keep its credential's allowance for unfinished frames busy for longer: 128 KiB in 30 s is enough.

@@ -10,7 +10,7 @@ use crate::network::{Connection, Network};
 use crate::task::Owned;
 use crate::tunnel;
 use futures::future::{self, BoxFuture};
-use futures::{SinkExt, StreamExt};
+use futures::{FutureExt, SinkExt, StreamExt};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -125,7 +125,12 @@ impl Link {
         }
         // A caller may stop polling, as a reader does that has read ahead. It must not keep the window from others.
         let link = self.clone();
-        Owned::spawn(async move { link.ask_in_line(stamp, ask, bytes).await }).await
+        let mut asking = Box::pin(async move { link.ask_in_line(stamp, ask, bytes).await });
+        // It joins the line at once, since the caller has just noted its place there.
+        match asking.as_mut().now_or_never() {
+            Some(answer) => answer,
+            None => Owned::spawn(asking).await,
+        }
     }
 
     async fn ask_in_line(&self, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
@@ -295,7 +300,7 @@ impl Carrier {
 mod tests {
     use super::*;
     use crate::clock::Clock;
-    use futures::{FutureExt, channel, stream};
+    use futures::{channel, stream};
 
     /// Takes every request, and answers none.
     struct Drain(channel::mpsc::UnboundedSender<Request>);

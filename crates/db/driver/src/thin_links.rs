@@ -181,3 +181,12 @@ async fn fetches_that_nobody_polls_hold_up_no_others() {
     assert_eq!(fetch_all(&driver).await, Duration::ZERO);
     paused.await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_begin_together_are_not_taken_to_have_overtaken_each_other() {
+    let driver = driver_with_thin_link_to(&map().partitions[&BULK].replicas).await;
+    let put = PutBlock { upload: UploadId(1), block: 0, checksum: 0 };
+    for saved in join_all((0..200).map(|_| driver.call_with(BULK, put.clone(), block()))).await {
+        saved.unwrap();
+    }
+}
