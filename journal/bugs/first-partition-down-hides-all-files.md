@@ -6,11 +6,13 @@
 
 **Fix.** The partition that made a directory at the top has the names in it, so nothing below can do without that one anyway. It now keeps a [standing loan](../../crates/os/files/src/sharing/top.rs) of the directory's own name.
 A partition that cannot reach the home asks around, and gets a second-hand copy from the maker. The maker neither changes the name nor returns its loan until all those copies are back, so none is ever stale, and no clock is involved.
+If a partition goes down with such a copy, the maker tells the home that the name is held up, so a writer expires and blocks no reader.
 After an unsafe recovery a partition drops its copies as it hears of that, as it does its loans, and takes none that was made without knowing of it.
 
 To lend those names to all partitions for good was rejected: any partition that is down would then keep every one of them from being changed.
 
 **Test.** In the kernel's `outages`: `files_elsewhere_stay_within_reach_while_the_partition_of_the_root_is_down`, `no_name_changes_while_a_second_hand_copy_of_it_is_out`,
+`a_writer_that_waits_for_a_second_hand_copy_on_a_partition_that_is_down_expires_and_blocks_no_reader`,
 `no_second_hand_copy_is_used_by_a_partition_that_has_heard_of_an_unsafe_recovery` and `only_its_maker_keeps_a_directory_at_the_top_from_being_moved`.
 The kernel's `shuffled_outages` moves and deletes such directories at random while partitions take turns at being down, and checks each answer in the entry that gives it.
 

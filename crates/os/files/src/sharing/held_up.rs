@@ -3,6 +3,8 @@
 //! Only a name's home can see that. It tells each partition that waits for the name, and tells it again when that is
 //! over. In between, that partition's writers stand back, so that its readers can [overtake](super::lend) as others do.
 //! And it knows that the transactions which wait for the name cannot end, so they let go of their other names.
+//!
+//! The home cannot see who has [second-hand](super::top) copies. If one of those is down, their maker tells the home in the same way.
 
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, HeldUp, Key, Loan, Parked, TxnTimestamp};
@@ -10,10 +12,19 @@ use tablestack_engine::{System, Txn};
 use tablestack_protocol::PartitionId;
 
 impl Files {
-    /// Whether a name that is at home here is held up.
+    /// Whether a name is held up that is at home here, or of which this partition has given second-hand copies.
     fn is_held_up(&self, system: &System, key: &Key) -> bool {
         self.lent.get(key).is_some_and(|lent| lent.holders.iter().any(|&holder| system.is_stalled(holder)))
             || self.is_read_lock_held_up(system, key)
+            || self
+                .second_hand_readers(key)
+                .any(|(reader, is_recalled)| is_recalled && system.is_stalled(reader))
+            || self.is_held_up_at_maker(system, key)
+    }
+
+    /// Whether a name is at home here, and its holder has said that it cannot get its second-hand copies back.
+    pub(super) fn is_held_up_at_maker(&self, system: &System, key: &Key) -> bool {
+        self.held_up.contains(key) && self.home(key) == system.here() && self.lent.contains(key)
     }
 
     /// Whether the read locks that cover a file have been recalled from a reader that seems down.
@@ -41,7 +52,8 @@ impl Files {
             .lent
             .iter()
             .flat_map(|(key, lent)| lent.requests.iter().map(move |&(asker, _)| (key, asker)));
-        let news = told.chain(waiting).filter_map(|(key, asker)| {
+        let homes = self.passed_on.iter().map(|((key, _), _)| (key, self.home(key)));
+        let news = told.chain(waiting).chain(homes).filter_map(|(key, asker)| {
             let name_exists = self.is_held_up(txn, key).then(|| self.names.entries().contains(key));
             let row = (key.clone(), asker);
             (self.held_up_askers.get(&row).copied() != name_exists).then_some((row, name_exists))

@@ -26,7 +26,8 @@ impl Files {
     fn may_be_overtaken(&self, system: &System, key: &Key, lent: &Lent) -> bool {
         let holds_up = |holder: &PartitionId| system.is_stalled(*holder) && !lent.overtakers.contains(holder);
         !lent.exclusive
-            && (lent.recalled.is_some() && lent.holders.iter().any(holds_up)
+            && (lent.recalled.is_some()
+                && (lent.holders.iter().any(holds_up) || self.is_held_up_at_maker(system, key))
                 || self.is_read_lock_held_up(system, key))
     }
 

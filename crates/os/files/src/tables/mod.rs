@@ -52,7 +52,7 @@ pub struct Files {
     /// The directories that are about to spread, with the partitions that have yet to answer their roll call.
     #[table(name = "roll_calls", key(directory), value(awaited))]
     pub roll_calls: Tree<Inode, Vec<PartitionId>>,
-    /// The names whose homes have said that they wait for a partition that seems down.
+    /// The names of which another partition, mostly their home, has said that they wait for a partition that seems down.
     #[table(name = "held_up_names", key(..))]
     #[since(9)]
     pub held_up: Tree<Key, HeldUp>,

@@ -477,6 +477,37 @@ fn no_second_hand_copy_is_used_by_a_partition_that_has_heard_of_an_unsafe_recove
 }
 
 #[test]
+fn a_writer_that_waits_for_a_second_hand_copy_on_a_partition_that_is_down_expires_and_blocks_no_reader() {
+    const OTHER: usize = 4;
+    let (all, up) = (&[MAP, ROOT, HERE, MAKER, OTHER], &[MAP, ROOT, MAKER, OTHER]);
+    for writer in [ROOT, MAKER, OTHER] {
+        let scenario = &mut Scenario::new(4);
+        ask(scenario, all, MAKER, write("/top/f", false)).unwrap();
+        wait(scenario, all, 10);
+        transact(scenario, HERE, stat("/top")).unwrap_err();
+        wait(scenario, WITHOUT_ROOT, 4);
+        wait(scenario, up, 4);
+
+        transact(scenario, writer, rename("/top", "/moved")).unwrap_err();
+        let id = scenario.last_call();
+        wait(scenario, up, 7);
+        for reader in [ROOT, MAKER, OTHER] {
+            ask(scenario, up, reader, stat("/top/f")).unwrap();
+        }
+        wait(scenario, up, 5);
+        assert_eq!(answer_to(scenario, writer, id), Err(Refusal::Expired));
+
+        wait(scenario, all, 4);
+        ask(scenario, all, writer, rename("/top", "/moved")).unwrap();
+        for reader in [ROOT, HERE, MAKER, OTHER] {
+            assert!(
+                ask(scenario, all, reader, stat("/top")).unwrap_err().is(FileError::NotFound("/top".into()))
+            );
+        }
+    }
+}
+
+#[test]
 fn only_its_maker_keeps_a_directory_at_the_top_from_being_moved() {
     let scenario = &mut Scenario::new(3);
     ask(scenario, ALL, HERE, write("/up/f", false)).unwrap();
