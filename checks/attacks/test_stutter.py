@@ -1,6 +1,7 @@
 """Stores that are paused again and again, and the leadership that is to leave them."""
 
 import contextlib
+import json
 import threading
 import time
 
@@ -74,7 +75,12 @@ def test_a_stutter_loses_no_write_and_reruns_no_task(cluster):
 
 @pytest.mark.parametrize("paused", [0.2, 0.5, 0.8])
 def test_leadership_leaves_a_store_that_stutters_and_comes_back(cluster, paused):
-    leader = cluster.leader_of(1)
+    # It comes back to the map's first replica, which on a busy machine may have handed it on for a while.
+    [preferred, *_] = json.loads(cluster.run("status", "--json", check=False).stdout)["partitions"][1][
+        "replicas"
+    ]
+    leader = next(store for store in cluster.stores if store.name == preferred["node"])
+    until(lambda: cluster.leader_of(1) is leader, "the preferred replica leads")
     with stuttering(leader, paused):
         await_leadership_transfer(cluster, leader)
     until(lambda: cluster.leader_of(1) is leader, "it leads again")
