@@ -39,3 +39,18 @@ The same commands, with seed 270103, after [the fixes for lost bytes, two histor
 
 **Reading.** The rate is again within the noise. By the medians a task costs the stores a fifth more processor time and a quarter more memory, which is over the target of 600 bytes.
 In this unpaced night the slowest hundredth of the tasks wait six times as long. Which fixes did that has not been separated.
+
+## The fixes of format 9
+
+The same again, before and after the fixes for excused voters, restores, slow links, wide tasks and outages. Every run was verified, with one digest and no rerun.
+
+| commit | tasks/s | store µs a task | worker µs a task | bytes a task, a replica | p99 of the wait for a slot, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d7f50b2` | 152,476 | 87 | 33 | 726 | 8.1 | 4 |
+| `cde020e` | 235,758 | 67 | 32 | 717 | 7.1 | 1 |
+| `d7f50b2` | 153,516 | 68 | 32 | 718 | 8.9 | 2 |
+| `cde020e` | 154,434 | 70 | 34 | 711 | 8.9 | 2 |
+| `d7f50b2` | 239,122 | 70 | 32 | 765 | 3.4 | 11 |
+| `cde020e` | 159,030 | 65 | 32 | 707 | 6.3 | 1 |
+
+**Reading.** No cost shows. Runs of either commit fall into two groups, of about 155,000 and 237,000 tasks a second. The few fixes after that commit were not measured.

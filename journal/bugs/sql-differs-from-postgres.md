@@ -16,4 +16,15 @@ PostgreSQL 15 itself loses a group in `select distinct slots … where slots = 1
 The tester as it is here compared 9,080 answers on new seeds, and 271 more queries (2.9%) were refused. One answer differed: a subquery in `HAVING` repeated an expression of a `ROLLUP`.
 There PostgreSQL 15 gives one row, but gives our two when `OFFSET 0` keeps it from rewriting the subquery.
 
-**Open.** The run of 50,000 has not been made: `SQL_SEED=7 SQL_QUERIES=50000 cargo test --workspace --test cluster generated_queries_of_the_views -- --nocapture`.
+Later, on new seeds (`SQL_SEED=311 SQL_QUERIES=14500 cargo test --workspace --test cluster generated_queries_of_the_views -- --nocapture` runs the same queries):
+
+| commit | tester and seeds | compared | differed | refused |
+| --- | --- | --- | --- | --- |
+| `aa0492e` | this one, 311 to 314 | 54,411 | 0 | 1,432 (2.6%) |
+| `20b9a52` | this one, 321 and 322 | 28,002 | 0 | 825 (2.9%) |
+| `1255713` | the script, 331 | 4,163 | 0 | 111 (2.6%) |
+
+`7d4ea00` answered about 79% of the script's queries rightly. So even if all that are refused now were among those, 96 in 100 of them are still answered.
+
+Meanwhile queries that were written by hand showed three more wrong answers, of [windows](named-window-is-anothers.md), [orders](order-by-takes-a-namesake.md) and [names](unnamed-column-passes-for-another.md).
+The tester gives every column and window a name of its own, and so cannot find such.
