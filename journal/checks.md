@@ -66,6 +66,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `aa0492e` | 33003 | mixed with 3, 4 and 5 stores, and only faults of stores, four times as long, so that they are excused; 500; 85 to 315 | 773,972 | 56 | passed, with 44 changes of members |
 | `aa0492e` | 33004 | forced with 4, 5 and 6 stores; 500; 135 to 220 | 161,059 | 13 | **Failed**: with five stores `retry-after-forcing-hangs` again, and that trial was ended by hand. The other two passed |
 | `20b9a52` | 33005 | all 21; 1,000; 80 to 580 | 1,125,074 | 133 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed**: `majority-serves` twice (`restart-before-excuse`), and `excused-serves` once, with a wait of 10.7 s. At a load average of 570 the store took 6.5 s to open its port, and every partition had a leader 4 s later, while the third store was still dead |
+| `267cf80` | 33006 | all 21; 1,000; 90 to 280 | 1,554,840 | 155 | Nothing was lost or answered wrongly. **Failed**: `majority-serves` twice (`restart-before-excuse`), and `steady`, where a store that had logged that it was starved of CPU got its leaderships back. So the lie for that could not be told; the other 82 were caught |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -86,6 +87,16 @@ The 34 scripts of the issues that were known at `d7f50b2` ran on `20b9a52`, at l
 - `sql-session-stays-with-a-cut-off-store` and `slow-disks-rerun-tasks` are still listed.
 - `one-store-missing`, `short-voter-blocks-deleting` and `first-partition-down-hides-all-files` meet what their fixes have left: `restart-before-excuse`, `excused-store-cannot-stand-in` and `new-name-in-root-needs-first-partition`.
 - `foreign-inputs-overrun-memory` kept its memory and ended, but had 17 elections where it allows 4. In a second run, at a load average of 330, the stores' logs explained 48 of 55 as hand-overs of a store that was starved of CPU or slow.
+
+On `267cf80` 118 of the 121 scripts and attacks passed, at load averages of 90 to 280.
+
+| script that failed | why |
+| --- | --- |
+| `fsspec_leaves` | **A new bug**: its night's `run` hung for good (`unpolled-call-holds-up-its-client`). It had been there at `d7f50b2` too. Eight more runs, made to catch it again, passed |
+| `no_disk_could_hold` | **A new bug, of a fix**: with `full-disk-reruns-large-upload` mended, a task whose output can never fit had not failed after 180 s. `6fe7f93` shortens its wait, and lists that issue again. Only its author has run this script since: it passed, close to its limit |
+| `leadership_leaves` | The script was wrong. It took whoever led for the preferred replica, and that one had been starved of CPU and handed over 2 s before. It now stutters the preferred one |
+
+On `9e3bbb3` the other 120 passed, at load averages of 150 to 450. `no_disk_could_hold` was left out, since nothing had mended it yet.
 
 ### The five that need forged calls
 
