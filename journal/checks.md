@@ -68,6 +68,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `20b9a52` | 33005 | all 21; 1,000; 80 to 580 | 1,125,074 | 133 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed**: `majority-serves` twice (`restart-before-excuse`), and `excused-serves` once, with a wait of 10.7 s. At a load average of 570 the store took 6.5 s to open its port, and every partition had a leader 4 s later, while the third store was still dead |
 | `267cf80` | 33006 | all 21; 1,000; 90 to 280 | 1,554,840 | 155 | Nothing was lost or answered wrongly. **Failed**: `majority-serves` twice (`restart-before-excuse`), and `steady`, where a store that had logged that it was starved of CPU got its leaderships back. So the lie for that could not be told; the other 82 were caught |
 | `1255713` | 33007 | all 21; 1,000; 115 to 470 | 1,290,342 | 150 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed** only by `majority-serves`, twice (`restart-before-excuse`) |
+| `9e3bbb3` | 33008 | mixed for 120 s, retired and forced: 5; 1,000; 60 to 155 | 347,739 | 51 | passed |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
