@@ -23,6 +23,7 @@ The script, once each, with a load average of about 400 on 32 cores:
 | after | 1,583 | 388 MiB | 3 | 14,871 |
 
 Three later runs, with load averages of about 200, took 373 to 437 MiB and had 0, 3 and 30 elections, so the script's limit of four is not always kept on such a machine. Where the logs give a reason, a leader that was
-starved, slow or stuttering had handed over. Sampled once, a store's replica threads were busy 12% of the time. It has not been run on a quiet machine. Loans still go back no sooner when memory is short.
+starved, slow or stuttering had handed over. Sampled once, a store's replica threads were busy 12% of the time.
+On a quiet machine all 40,801 tasks ended, with 397 MiB, no election and no failed query. Loans still go back no sooner when memory is short.
 
 That costs a job with deep inputs speed where round trips are long, since fewer of its tasks wait for them side by side. Format 9 has one more counter.
