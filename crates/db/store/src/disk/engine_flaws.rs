@@ -15,6 +15,8 @@ const VERSION_OFFSET: u64 = 53;
 const FIRST_VERSION: u64 = 1;
 /// The name of a marker file, which is left in the folder of a log that has made the engine panic.
 const HAS_A_HOLE: &str = "has-a-hole";
+/// The file that the engine locks.
+pub(super) const LOCK: &str = "LOCK";
 const COPIER: &str = "log-copier";
 
 /// The engine panics on threads of its own, so logs are opened in turn, to know which is to blame.
@@ -54,11 +56,18 @@ fn header(path: &Path) -> Option<[u64; 2]> {
 }
 
 pub fn watch<T>(folder: &Path, open: impl FnOnce() -> T) -> T {
+    await_lock(folder);
     let _turn = TURN.lock();
     *OPENING.lock() = Some(folder.into());
     let opened = open();
     *OPENING.lock() = None;
     opened
+}
+
+/// The engine gives up at once if its lock is held. Whoever has the data folder finds it so only for a moment: a process
+/// that is ending has not closed it yet, or one that is being started still has a copy. The engine reports any error.
+fn await_lock(folder: &Path) {
+    let _ = File::open(folder.join(LOCK)).and_then(|file| file.lock().and_then(|()| file.unlock()));
 }
 
 /// Does work in which the engine copies records, and panics at a damaged one. Returns whether it met none.

@@ -57,6 +57,7 @@ fn is_appended_to(path: &Path) -> bool {
 mod tests {
     use super::*;
     use crate::disk::engine_files::EngineFiles;
+    use crate::disk::engine_flaws;
     use crate::disk::serial::Salt;
     use raft_engine::{Config, Engine, LogBatch, ReadableSize};
     use std::sync::Arc;
@@ -71,7 +72,7 @@ mod tests {
             copied: Default::default(),
             spares: Spares::default(),
         };
-        Engine::open_with_file_system(config, Arc::new(files)).unwrap()
+        engine_flaws::watch(folder, || Engine::open_with_file_system(config, Arc::new(files))).unwrap()
     }
 
     fn count_spares(folder: &Path) -> usize {

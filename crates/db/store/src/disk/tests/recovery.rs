@@ -4,9 +4,10 @@ use super::folder::map;
 use super::{files, flip_byte};
 use crate::StoreError;
 use crate::disk::log::{LARGE_BLOBS_BYTES, Log};
-use crate::disk::{Folder, ReplicaThreadDisk, Span, explain_panic};
+use crate::disk::{Folder, ReplicaThreadDisk, Span, engine_flaws, explain_panic};
 use crate::error::Result;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{LazyLock, Once};
 use std::time::Duration;
@@ -295,9 +296,30 @@ fn a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file() 
     // The engine gives that file a header of an older kind, and a purge then copies records after it.
     let config =
         raft_engine::Config { dir: disk.folder.log(0).to_string_lossy().into(), ..Default::default() };
-    raft_engine::Engine::open(config).unwrap().purge_manager().must_rewrite_append_queue(None, None);
+    let engine = engine_flaws::watch(&disk.folder.log(0), || raft_engine::Engine::open(config)).unwrap();
+    engine.purge_manager().must_rewrite_append_queue(None, None);
+    drop(engine);
     let log = Log::open(disk.folder.log(0)).unwrap();
     assert_eq!(log.read(BULK, 1..2, usize::MAX).unwrap().len(), 1);
+}
+
+#[test]
+fn a_log_opens_as_soon_as_another_process_has_let_go_of_its_lock() {
+    let disk = Disk::with_blocks(&[SMALL; 3]);
+    let lock = fs::File::open(disk.folder.log(0).join(engine_flaws::LOCK)).unwrap();
+    lock.lock().unwrap();
+    let inode = format!(":{} ", lock.metadata().unwrap().ino());
+    let is_awaited = || {
+        let locks = fs::read_to_string("/proc/locks").unwrap();
+        locks.lines().any(|line| line.contains("->") && line.contains(&inode))
+    };
+    let folder = disk.folder.log(0);
+    let opening = std::thread::spawn(|| Log::open(folder));
+    while !opening.is_finished() && !is_awaited() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(lock);
+    assert_eq!(opening.join().unwrap().unwrap().read(BULK, 1..2, usize::MAX).unwrap().len(), 1);
 }
 
 /// The copies are the only ones, and no later write is in their file.
