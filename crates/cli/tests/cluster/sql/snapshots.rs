@@ -1,7 +1,7 @@
 //! Invariants that span partitions hold in every snapshot of a busy, failing cluster; and they do not
 //! when partitions are read one by one, so these checks can see a torn snapshot.
 
-use super::Session;
+use super::{Error, Session};
 use crate::harness::{Cluster, STORES, eventually, is_running, report_untested};
 use futures::future::try_join_all;
 use serde_json::json;
@@ -17,6 +17,7 @@ use tablestack_protocol::{PartitionId, Path};
 /// Of each invariant.
 const QUERIES: usize = 1000;
 const PARTITIONS: u16 = 4;
+const TEAR: &str = "set tablestack.snapshot = 'torn'";
 /// This many letters go round a ring of as many mailboxes, and as many directories are moved about.
 const RING: usize = 6;
 
@@ -143,7 +144,6 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
 
 #[test]
 fn every_invariant_fails_when_partitions_are_read_one_by_one() {
-    const TEAR: &str = "set tablestack.snapshot = 'torn'";
     if !cfg!(debug_assertions) {
         Cluster::start(&["--workers=0"]).session().fails(TEAR, "42000");
         return report_untested("debug assertions");
@@ -152,14 +152,47 @@ fn every_invariant_fails_when_partitions_are_read_one_by_one() {
         let mut session = cluster.session();
         session.query(TEAR);
         // The last can be torn only while `pairs` runs.
-        for (query, right) in INVARIANTS.into_iter().rev() {
-            if query == CAPACITY {
-                let_workers_roam(cluster);
-            }
+        for (query, right) in INVARIANTS.into_iter().rev().filter(|&(query, _)| query != CAPACITY) {
             eventually(&format!("{query} is wrong"), || {
                 session.try_query(query).is_ok_and(|rows| rows != right)
             });
         }
+    });
+    capacity_is_torn_by_a_worker_that_moves_between_two_reads();
+}
+
+/// The same reads of one snapshot stay right.
+fn capacity_is_torn_by_a_worker_that_moves_between_two_reads() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=1", "--worker-processes=1"]);
+    let (mut outside, mut jobs) = (cluster.session(), 0);
+    let mut occupy_anew = || {
+        if jobs > 0 {
+            cluster.run(&["job", "cancel", &format!("job{jobs}")]).ok();
+        }
+        jobs += 1;
+        let task = json!({"id": jobs.to_string(), "sim": {"sleep_ms": 3_600_000}});
+        cluster.with_job("submit", &format!("job{jobs}"), [task]).ok();
+        let (place, mut partition) =
+            (format!("select partition_id from leases where job = 'job{jobs}'"), String::new());
+        eventually("its task runs", || {
+            partition = outside.try_query(&place).unwrap_or_default();
+            !partition.is_empty()
+        });
+        partition
+    };
+    // A change of leader may cost a transaction its snapshot. Any answer that it gets counts.
+    let mut read_around_a_move = |[torn, whole]: &mut [Session; 2]| {
+        let first = occupy_anew();
+        let begin = format!("begin; select count(*) from leases where partition_id = {first}");
+        assert_eq!([torn.try_query(&begin)?, whole.try_query(&begin)?], ["1", "1"]);
+        eventually("the worker has moved", || occupy_anew() != first);
+        assert_eq!([torn.try_query(CAPACITY)?, whole.try_query(CAPACITY)?], ["1", "0"]);
+        Ok::<_, Error>(())
+    };
+    eventually("both transactions are answered", || {
+        let mut sessions = [cluster.session(), cluster.session()];
+        sessions[0].query(TEAR);
+        read_around_a_move(&mut sessions).inspect_err(|error| eprintln!("{error}")).is_ok()
     });
 }
 

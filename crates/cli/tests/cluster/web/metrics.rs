@@ -152,7 +152,8 @@ fn prometheus_scrapes_over_tls_fills_every_grafana_panel_and_sees_a_lost_majorit
     eventually("the alert is raised", || prometheus.finds(alert));
 }
 
-/// An election is worth a line, and a loaded machine may have one at any time.
+/// An election is worth a line, and a loaded machine may have one at any time. So is a worker's giving up on
+/// a partition that has had one.
 #[test]
 fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
     let cluster = Cluster::unstarted();
@@ -168,9 +169,9 @@ fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
     let lines = || {
         let logs = cluster.nodes().iter().map(|node| cluster.log(&node.name)).collect::<String>();
         let lines = logs.lines().map(|line| serde_json::from_str::<Value>(line).expect(line));
-        lines
-            .filter(|line| !line["target"].as_str().unwrap().starts_with("tablestack_replica"))
-            .collect::<Vec<_>>()
+        let (elections, lines): (Vec<_>, Vec<_>) =
+            lines.partition(|line| line["target"].as_str().unwrap().starts_with("tablestack_replica"));
+        without_moves_due_to(&elections, lines)
     };
     eventually("the workers have started", || {
         lines().iter().filter(|line| line["message"] == "working").count() == 4
@@ -184,4 +185,23 @@ fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
     cluster.session().query("select count(*) from tasks");
     std::thread::sleep(Duration::from_secs(1));
     assert_eq!(lines(), before);
+}
+
+/// Leaves out the two lines of a worker that has left a partition whose leader has changed.
+fn without_moves_due_to(elections: &[Value], lines: Vec<Value>) -> Vec<Value> {
+    let is_explained = |line: &Value| {
+        line["message"] == "gets no answer; takes its free slots elsewhere"
+            && elections
+                .iter()
+                .any(|it| it["message"] == "no longer leading" && it["partition"] == line["partition"])
+    };
+    let (mut lines, mut kept) = (lines.into_iter().peekable(), Vec::new());
+    while let Some(line) = lines.next() {
+        if is_explained(&line) {
+            lines.next_if(|next| next["message"] == "has lost a session, and so takes this new name");
+        } else {
+            kept.push(line);
+        }
+    }
+    kept
 }

@@ -20,7 +20,7 @@ pub enum Isolation {
     /// All partitions are read at one epoch.
     #[default]
     Serializable,
-    /// Each is read at an epoch of its own. This bug is planted to show that a check can fail, and like
+    /// Each is read at an epoch of its own, when it is first needed. This bug is planted to show that a check can fail, and like
     /// [the others](tablestack_wire::planted) it is not in a release build.
     #[cfg(debug_assertions)]
     Torn,
@@ -84,6 +84,9 @@ impl GlobalSnapshot {
     }
 
     async fn hold_all(self: Arc<Self>) {
+        if self.isolation != Isolation::Serializable {
+            return;
+        }
         let partitions: Vec<_> =
             self.map().await.iter().flat_map(|map| map.partitions.keys().copied()).collect();
         join_all(partitions.into_iter().map(|partition| self.promise(partition))).await;
