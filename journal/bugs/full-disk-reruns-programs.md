@@ -10,4 +10,4 @@
 
 **Cost.** A waiting task keeps its slots.
 
-A task that has uploaded more [waits for 45 s](full-disk-reruns-large-upload.md).
+A task that has uploaded more [waits by how much of the disk it holds](full-disk-reruns-large-upload.md).

@@ -9,6 +9,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use tablestack_protocol::NodeId;
 
 const MIB: usize = 1 << 20;
 const RESERVE_MIB: usize = 40;
@@ -161,6 +162,21 @@ fn a_voter_that_has_no_room_for_the_files_makes_a_majority_and_fetches_them_once
         it.bytes_under("blob_logs") < 12 * MIB && bytes.chunks(MIB).all(holds)
     });
     cluster.put("/new", &bytes);
+}
+
+/// By this a worker tells whether its task is what fills the disk.
+#[test]
+fn a_store_says_how_large_its_disk_is_above_the_reserve() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&SMALL);
+    let _cramped = Cramped::replace(&cluster, 3, 150);
+    let address = cluster.with_client(async |client| Ok(client.map().stores[&NodeId(3)].address.clone()));
+    eventually("it says so", || {
+        let status = cluster.with_client(async |client| Ok(client.status(&address).await.ok()));
+        status.and_then(|status| status.disk_bytes) == Some(((150 - RESERVE_MIB) * MIB) as u64)
+    });
 }
 
 #[test]

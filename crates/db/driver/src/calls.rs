@@ -223,6 +223,7 @@ mod tests {
             map,
             replicas: Vec::new(),
             short_of: None,
+            disk_bytes: None,
             ailment: None,
         })
     }

@@ -9,7 +9,7 @@ use crate::error::{Error, Result};
 use crate::lock::lock;
 use crate::task::Owned;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt};
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -29,6 +29,8 @@ use tokio::time::Instant;
 const BLOCKS_A_STRIPE: u64 = 4;
 /// An upload is touched this many times in the period after which it would be abandoned.
 const TOUCHES: u32 = 6;
+/// Uploads hold much of a disk from this share on.
+const MUCH: f64 = 0.25;
 /// How long uploads that hold much [wait for room](Uploads::waiting_for_room).
 const ROOM_PATIENCE: Duration = Duration::from_secs(45);
 /// How many blocks are located in one read.
@@ -90,24 +92,52 @@ impl Uploads {
     }
 
     /// Has the first `bytes` wait for room, however long that takes. Uploads that hold more may themselves be what fills
-    /// the stores, and must in the end give up for there to be room. They wait for [`ROOM_PATIENCE`].
+    /// the stores, and must in the end give up for there to be room. The less of a disk they hold, the later that is.
     pub fn waiting_for_room(self, bytes: u64) -> Uploads {
         Uploads { patient_bytes: Some(bytes), ..self }
     }
 
-    async fn call<C: Call + Clone>(&self, partition: PartitionId, call: C, blob: Bytes) -> Result<C::Output> {
+    /// The call belongs to an upload that will put `share` bytes on that partition.
+    async fn call<C: Call + Clone>(
+        &self,
+        partition: PartitionId,
+        share: u64,
+        call: C,
+        blob: Bytes,
+    ) -> Result<C::Output> {
         let began = Instant::now();
-        let may_wait = |bytes| self.saved_bytes.load(Relaxed) < bytes || began.elapsed() < ROOM_PATIENCE;
         loop {
-            match self.driver.call_with(partition, call.clone(), blob.clone()).await {
-                Err(Error::Refused(Refusal::Full(_))) if self.patient_bytes.is_some_and(may_wait) => {}
-                outcome => return outcome,
+            let outcome = self.driver.call_with(partition, call.clone(), blob.clone()).await;
+            let is_full = matches!(outcome, Err(Error::Refused(Refusal::Full(_))));
+            if !is_full || !Box::pin(self.may_wait(partition, share, began)).await {
+                return outcome;
             }
         }
     }
 
+    async fn may_wait(&self, partition: PartitionId, share: u64, since: Instant) -> bool {
+        let (Some(patient_bytes), saved) = (self.patient_bytes, self.saved_bytes.load(Relaxed)) else {
+            return false;
+        };
+        if saved < patient_bytes {
+            return true;
+        }
+        let Some(disk) = self.smallest_disk(partition).await else { return true };
+        // Five minutes for a tenth of the disk, and eight hours for a hundredth.
+        let times = (MUCH * disk as f64 / saved as f64).max(1.0);
+        share <= disk && since.elapsed().div_duration_f64(ROOM_PATIENCE) < times * times
+    }
+
+    /// Among the partition's replicas that answer.
+    async fn smallest_disk(&self, partition: PartitionId) -> Option<u64> {
+        let map = self.driver.map();
+        let stores = map.partitions.get(&partition)?.replicas.iter().filter_map(|node| map.stores.get(node));
+        let statuses = join_all(stores.map(|store| self.driver.status(&store.address))).await;
+        statuses.into_iter().filter_map(|status| status.ok()?.disk_bytes).min()
+    }
+
     /// Saves `blocks`, all but the last of which have [`BLOCK_BYTES`], with up to `window` in flight.
-    /// `expected_size` only decides over how many partitions they are striped.
+    /// `expected_size` only decides over how many partitions they are striped, and whether they could ever fit.
     pub async fn write(
         &self,
         blocks: impl Stream<Item = Result<Bytes>>,
@@ -116,8 +146,9 @@ impl Uploads {
     ) -> Result<NewContent> {
         let stripes = &self.choose_stripes(expected_size).await?;
         let begin = BeginUpload { stripes: stripes.clone() };
-        let upload = self.call(self.partition, begin, Bytes::new()).await.map_err(Error::harmless)?;
+        let upload = self.call(self.partition, 0, begin, Bytes::new()).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
+        let share = expected_size.unwrap_or(0) / stripes.len() as u64;
         let unsafe_recoveries = &Mutex::new(BTreeMap::new());
         let put = |(block, bytes): (usize, Result<Bytes>)| async move {
             let bytes = bytes?;
@@ -125,7 +156,7 @@ impl Uploads {
             let call = PutBlock { upload, block: block as u64, checksum };
             let (stripe, throttle) = (stripes[block % stripes.len()], self.driver.throttle());
             let _counted = throttle.unsaved.count(stripe, bytes.len());
-            let now = self.call(stripe, call, bytes).await?;
+            let now = self.call(stripe, share, call, bytes).await?;
             // The partition that will link the upload hears of a loss too, but perhaps only after the link.
             ensure(*lock(unsafe_recoveries).entry(stripe).or_insert(now) == now, Refusal::UploadExpired)?;
             throttle.saved(size as usize);

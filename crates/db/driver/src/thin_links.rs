@@ -100,6 +100,7 @@ async fn serve(
                     history,
                     replicas,
                     short_of,
+                    disk_bytes: None,
                     ailment,
                 }))
             }

@@ -12,6 +12,10 @@ pub fn free_disk(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)
 }
 
+pub fn disk_size(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize))
+}
+
 /// The memory of this machine, or of this container if that is less.
 pub fn machine_memory() -> u64 {
     let system = rustix::system::sysinfo();

@@ -2,7 +2,7 @@
 
 use crate::Settings;
 use crate::disk::ReplicaThreadDisk;
-use crate::machine::{free_disk, resident_memory};
+use crate::machine::{disk_size, free_disk, resident_memory};
 use crate::node::{Input, Node};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,6 +43,8 @@ pub async fn watch(node: Arc<Node>) {
     let (mut before, mut room_before, mut purged_at) = (None, None, Instant::now());
     let mut declined_before = BTreeSet::new();
     loop {
+        let disk_bytes = disk_size(&node.settings.data);
+        *node.disk_bytes.lock() = disk_bytes.map(|size| size.saturating_sub(node.settings.disk_reserve));
         let now = shortage(&node.settings, reserve(&node), spare_disk(&node), before);
         if now != before {
             match now {

@@ -382,6 +382,8 @@ pub struct StoreStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The resource of which the store has so little that its partitions refuse new work.
     pub short_of: Option<Resource>,
+    /// The size of its disk, less the reserve.
+    pub disk_bytes: Option<u64>,
     pub ailment: Option<Ailment>,
 }
 

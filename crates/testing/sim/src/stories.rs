@@ -1,6 +1,7 @@
 //! Bugs that need a whole cluster, and that seeds have found, as scripted tests that need no luck.
 
 mod reassignment;
+mod uploads;
 
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
@@ -155,6 +156,8 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
 fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
     for (wait, attempts) in [(40, 1), (100, 2)] {
         tell(async |sim, client| {
+            // The task will hold over a quarter of this.
+            sim.world().store(NodeId(3)).disk_bytes = 64 << 20;
             let _workers = Workers::start(sim);
             let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
             let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();

@@ -101,8 +101,20 @@ mod tests {
                 alerts: Vec::new(),
             };
             let (map, map_version, replicas) = (map.clone(), map.version, vec![replica]);
-            let (history, short_of, ailment) = Default::default();
-            (node, Some(StoreStatus { node, map, map_version, history, replicas, short_of, ailment }))
+            let (history, short_of, disk_bytes, ailment) = Default::default();
+            (
+                node,
+                Some(StoreStatus {
+                    node,
+                    map,
+                    map_version,
+                    history,
+                    replicas,
+                    short_of,
+                    disk_bytes,
+                    ailment,
+                }),
+            )
         };
         let mut statuses: BTreeMap<_, _> = voters.iter().map(status).collect();
         harm(&mut map, statuses.get_mut(&voters[2]).unwrap());

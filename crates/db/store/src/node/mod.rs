@@ -55,6 +55,8 @@ pub struct Node {
     pub tunnels: Tunnels,
     pub runtime: Handle,
     pub short_of: Mutex<Option<Resource>>,
+    /// The size of the disk, less the reserve.
+    pub disk_bytes: Mutex<Option<u64>>,
     pub is_stopping: AtomicBool,
     replica_thread_of: BTreeMap<PartitionId, usize>,
     stop: mpsc::SyncSender<Result<()>>,
@@ -109,6 +111,7 @@ impl Node {
             incarnation: RandomState::new().hash_one(SystemTime::now()),
             throttle: Arc::default(),
             short_of: Mutex::default(),
+            disk_bytes: Mutex::default(),
             is_stopping: false.into(),
             admission: Admission::new(settings.memory_limit),
             maps,

@@ -191,6 +191,7 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         history: kept.history(),
         replicas,
         short_of,
+        disk_bytes: *node.disk_bytes.lock(),
         ailment: node.ailment(),
     };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }

@@ -29,6 +29,8 @@ pub struct Store {
     pub node: NodeId,
     pub partitions: Vec<PartitionId>,
     pub disk: Disk,
+    /// How large it says that its disk is. Only [`set_shortage`](Store::set_shortage) fills it.
+    pub disk_bytes: u64,
     pub wear: Wear,
     /// The partitions whose blob logs this store has just released parts of, each with the time of the checkpoint that
     /// allowed it.
@@ -107,6 +109,7 @@ impl Store {
             node,
             partitions,
             disk: Disk::bootstrap(&map, node, FolderId(node.0.into())),
+            disk_bytes: 1 << 40,
             wear,
             released: Vec::new(),
             with_delta: Vec::new(),
@@ -291,6 +294,7 @@ impl Store {
                     history: incarnation.replica_thread.map().history(),
                     replicas: incarnation.replica_thread.status(),
                     short_of: None,
+                    disk_bytes: Some(self.disk_bytes),
                     ailment: None,
                 };
                 Ok(codec::encode(&status))

@@ -1,0 +1,72 @@
+//! Uploads that meet a full disk or an outage on their way.
+
+use super::tell;
+use crate::sim::Sim;
+use crate::workers::Workers;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_client::submit::{Pace, submit};
+use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::Resource;
+use tablestack_protocol::jobs::Job;
+use tablestack_replica::Shortage;
+use tokio::time::sleep;
+
+const FULL: Shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
+
+async fn await_blocks(sim: &Sim, count: usize) {
+    while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < count {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Submits a task that writes so many bytes, and fills a disk once it has saved more than a window of them.
+async fn fill_a_disk_under(sim: &Sim, client: &Client, bytes: u64) -> Job {
+    let line = format!(r#"{{"id":"t","sim":{{"writes":[{{"path":"/out","bytes":{bytes}}}]}}}}"#);
+    let job = submit(client, "job", line.as_bytes(), Pace::default()).await.unwrap();
+    await_blocks(sim, 20).await;
+    sim.world().store(FULL.node).set_shortage(Some(FULL));
+    job
+}
+
+async fn attempts(client: &Client, job: &Job) -> u32 {
+    client.jobs().explain(job, "t").await.unwrap().explanation.task.attempts
+}
+
+#[test]
+fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
+    tell(async |sim, client| {
+        let _workers = Workers::start(sim);
+        let job = fill_a_disk_under(sim, &client, 50_000_000).await;
+        sleep(Duration::from_secs(200)).await;
+        assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
+        sim.world().store(FULL.node).set_shortage(None);
+        client.jobs().wait(&job, |_| {}).await.unwrap();
+        assert_eq!(attempts(&client, &job).await, 1);
+        assert_eq!(client.files().read(&"/out".parse().unwrap()).await.unwrap().len(), 50_000_000);
+    });
+}
+
+/// Ten such tasks could fill a disk between them, with no file for anybody to delete.
+#[test]
+fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
+    tell(async |sim, client| {
+        sim.world().store(FULL.node).disk_bytes = 250 << 20;
+        let _workers = Workers::start(sim);
+        let job = fill_a_disk_under(sim, &client, 100_000_000).await;
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(attempts(&client, &job).await, 1);
+        sleep(Duration::from_secs(400)).await;
+        assert_eq!(attempts(&client, &job).await, 2);
+    });
+}
+
+#[test]
+fn a_task_whose_file_is_larger_than_the_disks_does_not_wait_for_room() {
+    tell(async |sim, client| {
+        let _workers = Workers::start(sim);
+        let job = fill_a_disk_under(sim, &client, 1 << 50).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(attempts(&client, &job).await, 2);
+    });
+}
