@@ -21,7 +21,7 @@ use tablestack_protocol::growing::{Additions, ConstantId, Grow, NamedTask, Value
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::{JobId, PartitionId};
+use tablestack_protocol::{JobId, PartitionId, Refusal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
 
@@ -31,6 +31,8 @@ const QUEUE_BYTES: usize = 4 * CALL_BYTES;
 const MENTION_BYTES: usize = 8;
 /// The pause before a batch is sent again, since some calls fail at once.
 const SEND_AGAIN: Duration = Duration::from_millis(200);
+/// An upload expires if this client is cut off for long. A large constant is then sent anew, up to so many times in all.
+const UPLOAD_TRIES: u32 = 3;
 
 /// After one refusal it adds nothing more, and gives that error to every caller.
 pub struct Feeder {
@@ -88,6 +90,16 @@ impl Feeder {
         if bytes.len() <= MAX_BLOB_CONTENT_BYTES {
             return self.enqueue(Queued::Constant(id, bytes)).await;
         }
+        for _ in 1..UPLOAD_TRIES {
+            match self.upload_constant(id, &bytes).await {
+                Err(Error::Refused(Refusal::UploadExpired)) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+        Ok(self.upload_constant(id, &bytes).await?)
+    }
+
+    async fn upload_constant(&self, id: ConstantId, bytes: &Bytes) -> Result<()> {
         let (partition, size) = (ValueName::Constant(id).home(&self.homes), bytes.len());
         let block = |start: usize| Ok(bytes.slice(start..size.min(start + BLOCK_BYTES)));
         let uploads = Uploads::new(&self.client, partition);
@@ -96,7 +108,7 @@ impl Feeder {
         let content = uploads.write(blocks, Some(size as u64), WINDOW).await?;
         let body = Body::Stored(Encrypted::new(content, key));
         let additions = Additions { constants: vec![(id, body)], tasks: Vec::new() };
-        Ok(self.client.call(partition, Grow { job: self.job, additions }).await?)
+        self.client.call(partition, Grow { job: self.job, additions }).await
     }
 
     /// Returns once all that was added before is saved.

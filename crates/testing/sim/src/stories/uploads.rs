@@ -1,17 +1,23 @@
 //! Uploads that meet a full disk or an outage on their way.
 
-use super::tell;
+use super::{cut_power, first_of, links, processes, stores, tell, tell_with, with_tcp};
 use crate::sim::Sim;
 use crate::workers::Workers;
+use crate::{Climate, Scenario};
 use std::time::Duration;
 use tablestack_client::Client;
+use tablestack_client::growing::Feeder;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::NodeId;
-use tablestack_protocol::cluster::Resource;
+use tablestack_protocol::cluster::{PartitionKind, Resource};
+use tablestack_protocol::growing::ConstantId;
 use tablestack_protocol::jobs::Job;
+use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_replica::Shortage;
 use tokio::time::sleep;
 
+/// Longer than an upload lasts untouched.
+const OUTAGE: Duration = Duration::from_secs(45);
 const FULL: Shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
 
 async fn await_blocks(sim: &Sim, count: usize) {
@@ -68,5 +74,50 @@ fn a_task_whose_file_is_larger_than_the_disks_does_not_wait_for_room() {
         let job = fill_a_disk_under(sim, &client, 1 << 50).await;
         sleep(Duration::from_secs(30)).await;
         assert_eq!(attempts(&client, &job).await, 2);
+    });
+}
+
+/// A patient feeder saves a large constant, and `outage` strikes once some blocks of that are saved.
+fn save_a_constant_despite(outage: impl AsyncFnOnce(&Sim, &Client)) {
+    tell_with(
+        |scenario| Scenario {
+            climate: Climate::Storm,
+            replicas: 1,
+            bulk_partitions: 1,
+            ..with_tcp(scenario)
+        },
+        async |sim, client| {
+            let client = client.with_timeout(Duration::from_secs(300));
+            let job = client.jobs().begin("job").await.unwrap();
+            let (feeder, bytes) = (Feeder::new(&client, &job), vec![7; 12 * BLOCK_BYTES]);
+            let strike = async {
+                await_blocks(sim, 1).await;
+                outage(sim, &client).await;
+            };
+            let (began, saving) = (sim.now(), feeder.add_constant(ConstantId([1; 16]), bytes.into()));
+            let ((), took) = tokio::join!(biased; strike, async {
+                saving.await.unwrap();
+                sim.now() - began
+            });
+            assert!(took > OUTAGE, "the outage came too late");
+        },
+    );
+}
+
+#[test]
+fn an_upload_does_not_expire_while_its_partition_is_down() {
+    save_a_constant_despite(async |sim, client| {
+        let home = client.map().partitions[&first_of(client, PartitionKind::Work)].replicas[0];
+        cut_power(sim, home, OUTAGE).await;
+    });
+}
+
+#[test]
+fn a_constant_whose_upload_has_expired_is_sent_again() {
+    save_a_constant_despite(async |sim, _| {
+        let pairs = links(&processes(sim), &stores(sim));
+        sim.world().network.cut(&pairs);
+        sleep(OUTAGE).await;
+        sim.world().network.mend(&pairs);
     });
 }
