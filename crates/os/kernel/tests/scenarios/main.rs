@@ -28,6 +28,7 @@ mod retries;
 mod runaways;
 mod scenario;
 mod shuffled_copies;
+mod shuffled_jobs;
 mod shuffled_losses;
 mod shuffled_outages;
 mod sizes;

@@ -1,16 +1,16 @@
 //! A partition that is down, or slow to lend, stalls only what needs it.
 
-use crate::puppet::{DONE, Puppet};
+use crate::puppet::{DONE, Puppet, session_proof};
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario, write};
 use tablestack_engine::{Header, Service};
 use tablestack_protocol::builtin::AwaitAnswer;
-use tablestack_protocol::exchange::{Effects, Report};
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Report, Worker};
 use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::jobs::{OpenJob, StopJob};
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
-use tablestack_protocol::{JobId, Refusal, codec};
+use tablestack_protocol::{JobId, Refusal, Time, codec};
 
 const ROOT: usize = 1;
 const HERE: usize = 2;
@@ -92,6 +92,40 @@ fn stuck_commits_give_up_their_slots_and_still_take_effect_once() {
     assert!(scheduler.sessions.iter().all(|(_, session)| session.free() == 2));
     assert_eq!(scheduler.parts[&JOB].busy_slots, 0);
     assert_eq!(scenario.databases[DOWN].os().files.names.entries().len(), 5);
+}
+
+/// A worker runs ahead with slots that are still lent to its last session. If it is sent on meanwhile, it never lends them here.
+#[test]
+fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
+    let scenario = &mut two_directories();
+    let wide = NewTask { number: 0, id: "wide".into(), slots: 4, spec: Spec::default() };
+    scenario.call(HERE, Submit { job: JOB, chunk: 0, tasks: vec![wide], edges: Vec::new() }).unwrap();
+    let (session, worker) =
+        (session_proof().session, Worker { name: "w".into(), node: "n".into(), slots: 4 });
+    let exchange = |lent, leaving, reports| Exchange {
+        session,
+        opening: Some(Opening { worker: worker.clone(), at: Time(0) }),
+        lent,
+        reserve: 4,
+        leaving,
+        goes_on: true,
+        resend_from: None,
+        renewals: 0,
+        reports,
+    };
+    scenario.call(HERE, exchange(0, false, Vec::new())).unwrap();
+    pass(scenario, HERE, 2);
+    let effects = Effects { files: vec![write("/down/wide", false)], ..Effects::default() };
+    let report = Report { lease_id: 0, part: 0, effects, outcome: DONE, worked: None };
+    scenario.call(HERE, exchange(3, true, vec![report])).unwrap();
+    assert_eq!(scenario.databases[HERE].os().scheduler.task(JOB, 0).unwrap().state, TaskState::Reserved);
+
+    pass(scenario, HERE, 21);
+    assert_eq!(scenario.databases[HERE].os().scheduler.assignments(session, 0)[0].released, 3);
+    scenario.drain(ALL);
+    scenario.databases[HERE].check().unwrap();
+    let part = &scenario.databases[HERE].os().scheduler.parts[&JOB];
+    assert_eq!((part.progress.done, part.leases, part.busy_slots, part.reserved_slots), (1, 0, 0, 0));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use super::weight::Weight;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
+use std::mem;
 use tablestack_files::{Inputs, TxnTimestamp};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
@@ -207,14 +208,27 @@ impl Session {
         let lease = self.leases.swap_remove(position);
         self.cancelled.retain(|&other| other != lease_id);
         self.withdrawn.retain(|&other| other != lease_id);
-        if lease.is_reserved {
-            self.reservations.retain(|other| other.lease_id != lease.lease_id);
-            self.reserved -= lease.slots;
-        } else {
-            self.busy -= lease.slots;
-        }
+        self.uncount(lease_id, lease.slots, lease.is_reserved);
         self.release_free_slots();
         Some(lease)
+    }
+
+    /// The lease at this position gives up its slots, or its reservation of them.
+    pub(crate) fn mark_stuck(&mut self, position: usize) {
+        let lease = &mut self.leases[position];
+        lease.is_stuck = true;
+        let (lease_id, slots, is_reserved) =
+            (lease.lease_id, mem::take(&mut lease.slots), mem::take(&mut lease.is_reserved));
+        self.uncount(lease_id, slots, is_reserved);
+    }
+
+    fn uncount(&mut self, lease_id: LeaseId, slots: u32, is_reserved: bool) {
+        if is_reserved {
+            self.reservations.retain(|other| other.lease_id != lease_id);
+            self.reserved -= slots;
+        } else {
+            self.busy -= slots;
+        }
     }
 
     /// The leases from lease id `from` on, in order.
