@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import gc
+import glob
 import gzip
 import os
 import pickle
@@ -261,6 +262,62 @@ def test_a_mapping_removes_just_what_it_is_told_or_raises(files, name, monkeypat
                 remove()
     mapping.clear()
     assert not mapping
+
+
+def test_a_mapping_gives_several_keys_as_it_gives_each(files, name, monkeypatch):
+    mapping, values = files.get_mapper(name), {"b": b"plain", "a[1]": b"odd", "./c": b"indirect"}
+    mapping.setitems(values)
+    for on_error in ["raise", "omit", "return"]:
+        assert mapping.getitems([*values], on_error) == values
+    assert mapping.getitems(["b", "none"], "omit") == {"b": b"plain"}
+    assert isinstance(mapping.getitems(["b", "none"], "return")["none"], KeyError)
+    with pytest.raises(KeyError):
+        mapping.getitems(["b", "none"])
+
+    def fail(*_, **__):
+        raise tablestack.Unavailable
+
+    monkeypatch.setattr(files, "cat_file", fail)
+    assert isinstance(mapping.getitems(["b"], "return")["b"], tablestack.Unavailable)
+    with pytest.raises(tablestack.Unavailable):
+        mapping.getitems(["b"], "omit")
+
+
+def test_a_name_is_not_taken_for_a_pattern_that_means_other_files(files, name, tmp_path):
+    folder, before = f"/{name}", {"/a1": b"plain", "/a[1]": b"odd", "/b?": b"odd", "/bb": b"plain"}
+    files.pipe({folder + path: data for path, data in before.items()})
+    for source in [f"{folder}/a[1]", f"{folder}/b?", files.ls(folder, detail=False)]:
+        for act, *target in [
+            (files.rm,),
+            (files.cat,),
+            (files.mv, f"{folder}/to/"),
+            (files.copy, f"{folder}/to/"),
+            (files.get, f"{tmp_path}/"),
+        ]:
+            with pytest.raises(OSError, match="glob.escape"):
+                act(source, *target)
+    assert contents(files, folder) == before
+
+    files.rm([glob.escape(f"{folder}/a[1]"), f"{folder}/[b]b", f"{folder}/[{'x' * 300}]"])
+    assert files.cat(f"{folder}/b?") == b"odd"
+    assert contents(files, folder) == {"/a1": b"plain", "/b?": b"odd"}
+
+
+def test_a_copy_of_a_list_leaves_out_nothing_in_silence(files, name, tmp_path):
+    here, local = [f"/{name}/a", f"/{name}/b"], [f"{tmp_path}/a", f"{tmp_path}/b"]
+    files.pipe(dict.fromkeys(here, b"bytes"))
+    files.get(here, local)
+    for copy, sources, folder in [
+        (files.copy, here, f"/{name}/to/"),
+        (files.get, here, f"{tmp_path}/to/"),
+        (files.put, local, f"/{name}/to/"),
+    ]:
+        with pytest.raises(ValueError, match="2 sources"):
+            copy(sources, [f"{folder}one"])
+        if sources is here:
+            with pytest.raises(FileNotFoundError):
+                copy([*sources, f"/{name}/none"], folder, recursive=True)
+    assert files.find(name) == here
 
 
 def test_a_mapping_that_is_made_from_a_url_passes_an_outage_on(cluster, name, monkeypatch):

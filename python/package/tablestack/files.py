@@ -44,6 +44,12 @@ def _outermost(paths: list[str]) -> list[str]:
     return [path for path in paths if lineage(path) & every == {path}]
 
 
+def _require_pairs(sources: Any, targets: Any) -> None:
+    """fsspec would stop at the end of the shorter list."""
+    if isinstance(sources, list) and isinstance(targets, list) and len(sources) != len(targets):
+        raise ValueError(f"there are {len(sources)} sources for {len(targets)} targets")
+
+
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     """Serves `tablestack:///path`. It finds its cluster as `Client` does."""
 
@@ -106,6 +112,25 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
             # Another directory has taken its place. `walk` and `find` would take the error for an empty one.
             return self.ls(path, detail)
         return found if detail else [details["name"] for details in found]
+
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> Any:
+        """fsspec's own may put other files in the place of one that is named, or leave that out."""
+        paths = self._strip_protocol([path] if isinstance(path, (str, os.PathLike)) else [*path])
+        for each in [] if options.get("assume_literal") else paths:
+            if has_magic(each):
+                self._require_one_meaning(each)
+            elif recursive:
+                self.info(each)
+        return super().expand_path(paths, recursive, maxdepth, **options)
+
+    def _require_one_meaning(self, pattern: str) -> None:
+        # A pattern need not be a valid path.
+        with contextlib.suppress(ValueError):
+            if self.exists(pattern) and self.glob(pattern) != [pattern]:
+                why = "it is a name and also a pattern; use glob.escape, or rm_file, cat_file and the like"
+                raise OSError(errno.EINVAL, why, pattern)
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], timezone.utc)
@@ -225,7 +250,16 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Unless it is told otherwise, fsspec leaves out a file that has gone meanwhile, and says nothing."""
+        _require_pairs(path1, path2)
         super().copy(path1, path2, recursive, maxdepth, on_error or "raise", **options)
+
+    def get(self, rpath: Any, lpath: Any, *more: Any, **options: Any) -> None:
+        _require_pairs(rpath, lpath)
+        super().get(rpath, lpath, *more, **options)
+
+    def put(self, lpath: Any, rpath: Any, *more: Any, **options: Any) -> None:
+        _require_pairs(lpath, rpath)
+        super().put(lpath, rpath, *more, **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         try:
@@ -362,6 +396,19 @@ class _Mapping(FSMap):  # type: ignore[misc]
             if default is None:
                 raise KeyError(key) from error
             return default
+
+    def getitems(self, keys: list[str], on_error: str = "raise") -> dict[str, Any]:
+        """Only a key that is missing is omitted."""
+        found = {}
+        for key in keys:
+            try:
+                found[key] = self[key]
+            except Exception as error:
+                if on_error == "return":
+                    found[key] = error
+                elif on_error == "raise" or not isinstance(error, KeyError):
+                    raise
+        return found
 
     def __delitem__(self, key: str) -> None:
         try:
