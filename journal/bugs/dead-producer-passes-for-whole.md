@@ -17,3 +17,15 @@ The reader gets the same bytes and the same end in both cases. Nor can it ask ho
 **Tried.** A prototype looked in `/proc` for the process whose standard output is the pipe, and asked how it had ended. Of 30 producers that were killed at once, it saw none.
 Of 30 that were killed after half a second, `/proc` told of 2, since the shell reaps them first. A pidfd's `PIDFD_GET_INFO` told of all 30, but it needs Linux 6.15 and `unsafe`, which the workspace denies.
 Nor would it help with a producer that fails by an exit code: a sound `for …; do test … && echo …; done` can end with 1 too.
+
+Neither `rustix` 1.1 nor `nix` 0.32 has a safe form of that call. So a second prototype listened to Linux's process events (`cn_proc`), which need no `unsafe`, for the death by a signal of whoever wrote to the pipe. In 30 runs each:
+
+| the producer | the prototype |
+| --- | --- |
+| is killed after 2 s | caught all |
+| is killed at once, as in the script | caught none: it is gone before the reader looks |
+| is killed behind `cat` | caught none |
+| is killed inside a container's namespaces | could not listen |
+| is sound, and kills a helper that has the same output | took all for dead |
+
+It was not kept. It must follow the processes of the whole machine, from a queue that may overflow, and then guess which of them is the producer. Whether a job is refused would depend on where and how fast it dies, so every producer would still need `|| echo broken`.
