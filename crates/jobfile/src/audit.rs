@@ -47,6 +47,10 @@ pub enum Violation {
     DamagedFile(String),
     #[error("file {path} cannot be read: {why}")]
     UnreadableFile { path: String, why: String },
+    #[error("{0} is still there, though the job deletes or moves it")]
+    NotRemoved(String),
+    #[error("directory {path} cannot be listed: {why}")]
+    UnlistableDirectory { path: String, why: String },
 }
 
 #[derive(Clone, Debug, Default)]

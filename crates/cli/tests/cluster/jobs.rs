@@ -221,6 +221,46 @@ fn verify_catches_what_a_run_did_not_do() {
     }
 }
 
+/// Deletions change no result, so a run without them has the digest of one with them.
+#[test]
+fn verify_catches_names_that_a_run_did_not_remove() {
+    let cluster = Cluster::start(&["--stores=1"]);
+    let job = |deletes: &str| {
+        let writes = ["/top", "/a/file", "/a/tree/file", "/emptied/file"];
+        let writes = writes.map(|path| format!("{{'path':'{path}','bytes':9}}")).join(",");
+        file(&[
+            &format!("{{'id':'make','sim':{{'writes':[{writes}],'deletes':['/emptied/file'{deletes}]}}}}"),
+            "{'id':'move','after':['make'],'sim':{'renames':[{'from':'/a','to':'/b'}]}}",
+        ])
+    };
+    run(&cluster, "job", &job("")).ok();
+    let catches = |deletes: &str, words: &str| {
+        let found = verify(&cluster, "job", &job(deletes)).fails(1, words).json();
+        assert_eq!(found["violations"], 1, "{found}");
+    };
+    catches(",'/top'", "/top is still there");
+    catches(",'/a/file'", "/b/file is still there");
+    catches(",'/a/tree'", "/b/tree is still there");
+
+    for path in ["/a", "/emptied/file"] {
+        cluster.put(path, b"the name is free for others");
+    }
+    verify(&cluster, "job", &job("")).ok();
+    cluster.run(&["fs", "rm", "--recursive", "/emptied"]).ok();
+    catches("", "/emptied cannot be listed");
+}
+
+#[test]
+fn verify_reads_a_file_that_the_job_has_buried() {
+    let cluster = Cluster::start(&["--stores=1"]);
+    let long = format!("/{}", "d".repeat(250)).repeat(9);
+    let writes = format!("'writes':[{{'path':'/run{long}/file','bytes':9}}]");
+    let renames = format!("'renames':[{{'from':'/run','to':'{long}'}}]");
+    let job = file(&[&format!("{{'id':'bury','sim':{{{writes},{renames}}}}}")]);
+    run(&cluster, "job", &job).ok();
+    assert_eq!(verify(&cluster, "job", &job).ok().json()["files_read"], 1);
+}
+
 /// It is interrupted when dropped, since one that is killed cannot stop its cluster.
 struct Bench(Background);
 

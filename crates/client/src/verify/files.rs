@@ -85,7 +85,7 @@ async fn judge(
 }
 
 /// Separates errors that stop the verification (the outer result) from findings about a file (the inner result).
-fn as_finding<T>(outcome: Result<T>) -> Result<Result<T>> {
+pub(super) fn as_finding<T>(outcome: Result<T>) -> Result<Result<T>> {
     match outcome {
         Err(error) if !is_about_the_file(&error) => Err(error),
         outcome => Ok(outcome),
@@ -98,8 +98,9 @@ fn is_about_the_file(error: &Error) -> bool {
         || error.named::<Unreadable>().is_some()
 }
 
-fn path_of(file: &ExpectedFile) -> Result<Path> {
-    file.path.parse::<Path>().map_err(|why| Error::refused(FileMisuse::BadPath(why.to_string())))
+/// The job's moves may have made it longer than a new path can be.
+pub(super) fn path_of(text: &str) -> Result<Path> {
+    Path::of_any_length(text).map_err(|why| Error::refused(FileMisuse::BadPath(why.to_string())))
 }
 
 /// One hash for each file.
@@ -108,7 +109,7 @@ async fn hash_all(
     partition: PartitionId,
     files: &[ExpectedFile],
 ) -> Result<Vec<blake3::Hash>> {
-    let stat = |file: &ExpectedFile| Ok(FileOp::Stat { path: path_of(file)? });
+    let stat = |file: &ExpectedFile| Ok(FileOp::Stat { path: path_of(&file.path)? });
     let ops = files.iter().map(stat).collect::<Result<_, Error>>()?;
     let mut nodes = client.call(partition, Transact { ops }).await?.into_iter();
 
@@ -136,7 +137,7 @@ async fn hash_all(
 }
 
 async fn hash_large(client: &Client, file: &ExpectedFile, content: Content) -> Result<blake3::Hash> {
-    let file = client.files().open_content(&path_of(file)?, content);
+    let file = client.files().open_content(&path_of(&file.path)?, content);
     let (mut pieces, mut hasher) = (file.stream(0..u64::MAX).boxed(), blake3::Hasher::new());
     while let Some(piece) = pieces.try_next().await? {
         hasher.update(&piece);

@@ -1,6 +1,7 @@
 //! Verifying a run: reads every task's row and the job's files, and shows them to an [`Audit`].
 
 mod files;
+mod removals;
 
 use crate::{Client, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -49,6 +50,7 @@ pub async fn verify(client: &Client, job: &Job, expected: &Expected, leniency: L
         outcome.unwrap_or_else(|violation| verdict.findings.add(violation));
     })
     .await?;
-    verdict.findings = audit.finish().and(verdict.findings);
+    let left_over = removals::check(client, job.id, expected).await?;
+    verdict.findings = audit.finish().and(verdict.findings).and(left_over);
     Ok(verdict)
 }

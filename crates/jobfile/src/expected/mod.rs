@@ -94,6 +94,11 @@ impl Expected {
         })
     }
 
+    /// Each directory that is there in the end, and from which the job has deleted or moved names, with those in order.
+    pub fn removed_names(&self) -> impl Iterator<Item = (String, Vec<Name>)> {
+        self.tree.removed()
+    }
+
     pub(crate) fn index_of(&self, id: &str) -> Option<Index> {
         self.indexes.get(Key::of(id)).copied()
     }

@@ -13,6 +13,8 @@ pub(super) struct Tree(Vec<BTreeMap<Name, Entry>>);
 enum Entry {
     File(u32),
     Directory(u32),
+    /// The name was deleted or moved away, and has not been used again.
+    Removed,
 }
 
 impl Default for Tree {
@@ -27,7 +29,7 @@ impl Tree {
         match directory.get(name) {
             Some(&Entry::File(file)) => Ok(file as usize),
             Some(Entry::Directory(_)) => Err(FileError::IsADirectory(path.into())),
-            None => Err(FileError::NotFound(path.into())),
+            None | Some(Entry::Removed) => Err(FileError::NotFound(path.into())),
         }
     }
 
@@ -48,29 +50,55 @@ impl Tree {
     }
 
     pub fn files(&self) -> impl Iterator<Item = (String, usize)> {
+        self.walk().filter_map(|(path, entry)| match entry {
+            Entry::File(file) => Some((path, file as usize)),
+            _ => None,
+        })
+    }
+
+    /// Each directory from which names were removed, with those names in order.
+    pub fn removed(&self) -> impl Iterator<Item = (String, Vec<Name>)> {
+        let root = ("/".into(), Entry::Directory(0));
+        iter::once(root).chain(self.walk()).filter_map(|(path, entry)| {
+            let Entry::Directory(directory) = entry else { return None };
+            let removed = self.0[directory as usize].iter().filter(|(_, it)| matches!(it, Entry::Removed));
+            let names: Vec<_> = removed.map(|(name, _)| name.clone()).collect();
+            (!names.is_empty()).then_some((path, names))
+        })
+    }
+
+    fn walk(&self) -> impl Iterator<Item = (String, Entry)> {
         let mut stack = vec![(String::new(), self.0[0].iter())];
         iter::from_fn(move || {
             loop {
                 let (directory, entries) = stack.last_mut()?;
-                match entries.next().map(|(name, entry)| ([directory, "/", name].concat(), *entry)) {
-                    Some((path, Entry::File(file))) => return Some((path, file as usize)),
-                    Some((path, Entry::Directory(inner))) => {
-                        stack.push((path, self.0[inner as usize].iter()))
-                    }
-                    None => drop(stack.pop()),
+                let Some((name, &entry)) = entries.next() else {
+                    stack.pop();
+                    continue;
+                };
+                let path = [directory, "/", name].concat();
+                if let Entry::Directory(inner) = entry {
+                    stack.push((path.clone(), self.0[inner as usize].iter()));
                 }
+                return Some((path, entry));
             }
         })
     }
 
     fn insert(&mut self, path: &Path, entry: Entry) -> Result<(), FileError> {
         let (directory, name) = self.locate(path.as_str(), true)?;
-        directory.insert(name.into(), entry).map_or(Ok(()), |_| Err(FileError::Exists(path.to_string())))
+        match directory.insert(name.into(), entry) {
+            None | Some(Entry::Removed) => Ok(()),
+            Some(_) => Err(FileError::Exists(path.to_string())),
+        }
     }
 
     fn remove(&mut self, path: &Path) -> Result<Entry, FileError> {
         let (directory, name) = self.locate(path.as_str(), false)?;
-        directory.remove(name).ok_or_else(|| FileError::NotFound(path.to_string()))
+        match directory.insert(name.into(), Entry::Removed) {
+            None | Some(Entry::Removed) => Err(FileError::NotFound(path.to_string())),
+            Some(entry) => Ok(entry),
+        }
     }
 
     /// The directory that holds a path's last part, and that part.
@@ -85,13 +113,13 @@ impl Tree {
             directory = match self.0[directory].get(part) {
                 Some(&Entry::Directory(inner)) => inner as usize,
                 Some(Entry::File(_)) => return Err(FileError::NotADirectory(path.into())),
-                None if make_parents => {
+                None | Some(Entry::Removed) if make_parents => {
                     let made = self.0.len();
                     self.0.push(BTreeMap::new());
                     self.0[directory].insert(part.into(), Entry::Directory(made as u32));
                     made
                 }
-                None => return Err(FileError::NotFound(path.into())),
+                None | Some(Entry::Removed) => return Err(FileError::NotFound(path.into())),
             };
         }
         Ok((&mut self.0[directory], name))
