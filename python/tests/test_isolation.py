@@ -203,6 +203,18 @@ def test_a_file_is_written_from_what_unpacks_an_input(lone, name):
     assert lone.files.cat(name) == data
 
 
+def test_a_file_is_not_written_empty_from_a_source_that_tells_no_size(lone, name):
+    def copy():
+        with open("/proc/sys/kernel/ostype", "rb") as source:
+            current_task().write(f"/{name}", source)
+
+    with lone.executor() as executor:
+        executor.submit(copy).result()
+        assert lone.files.cat(name) == b"Linux\n"
+        nothing = executor.submit(lambda: current_task().write(f"/{name}.none", None))
+        assert isinstance(nothing.exception(), TypeError)
+
+
 def test_a_function_that_becomes_a_program_fails_once(lone, tmp_path):
     def launch():
         (tmp_path / str(time.time())).touch()

@@ -79,6 +79,13 @@ def current_task() -> Task:
         return _made
 
 
+def _knows_its_size(file: IO[bytes]) -> bool:
+    """A file that takes no room, such as those in /proc, may only pretend to."""
+    kind = type(getattr(file, "raw", file))
+    is_stored = kind is io.BytesIO or kind is io.FileIO and os.fstat(file.fileno()).st_blocks > 0
+    return is_stored and file.seekable()
+
+
 class Spawner:
     """Adds tasks to the running task's job, all with the same options."""
 
@@ -152,12 +159,14 @@ class Task(Spawner):
 
     def write(self, path: str, data: bytes | str | IO[bytes], *, replace: bool = False) -> None:
         """Makes a file, of bytes, of text, or of the rest of an open file."""
+        if data is None:
+            raise TypeError("a file is made of bytes, text or an open file, and not of None")
         if not hasattr(data, "read"):
             data = io.BytesIO(data.encode() if isinstance(data, str) else data)
         file: IO[bytes] = data  # type: ignore[assignment]
         if not isinstance(file.read(0), bytes):
             raise TypeError("the file must be open in binary mode")
-        if type(getattr(file, "raw", file)) in (io.BytesIO, io.FileIO) and file.seekable():
+        if _knows_its_size(file):
             return self._pour(path, file, replace)
         # It may draw on one of the task's reads, and the line to the worker cannot carry two files at once.
         with tempfile.SpooledTemporaryFile(_SPOOLED_BYTES) as spool:
