@@ -25,6 +25,7 @@ the script, and the advice followed to the letter. The simulator has `--absences
 
 **Cost.** Availability: if a store was only cut off or paused, for over 10 s, and another of three dies before the first has been back for about a second, the two that are left cannot go on.
 They could before. They wait for the dead one, which may come back empty.
+No rule can give both. Were A and C to commit without B, then A might go back to a copy from the time of the excuse. It and B would hold and hear just what they do after a restart with C away, and must then serve.
 Two empty folders of three no longer stop a partition if one is the excused store's, which had nothing that is needed.
 Two old copies of three, both from a time when the third was excused, used to be outvoted by it, and now serve. So after a restore, a store whose folder is not in the backup must start on an empty one.
 Format and protocol: a field in each partition of the map, two in a leader's report, and two kinds of event.

@@ -131,7 +131,7 @@ impl Recovery {
         let matters = |&(node, _): &(NodeId, Evidence)| !members.is_excused(node, Excuse::Elections);
         let others = answers.iter().map(|(&node, &(_, log))| (node, log)).filter(matters);
         let logs: Vec<_> = others.clone().chain(Some((cx.node, own)).filter(matters)).collect();
-        if members.could_have_saved_on(count_lost(&cx.map, &logs)) && !members.accepts_loss {
+        if members.could_have_saved_on(count_lost(&cx.map, members, &logs)) && !members.accepts_loss {
             let may_be_new = own.bootstrap.is_some() && cx.map.bootstrap_folders.is_empty();
             if may_be_new {
                 return Progress::Idle;
@@ -154,9 +154,10 @@ impl Recovery {
 }
 
 /// How many of a partition's logs may lack what they once had. The logs that it was bootstrapped with lack nothing,
-/// until some log has an entry.
-fn count_lost(map: &ClusterMap, logs: &[(NodeId, Evidence)]) -> usize {
-    let has_begun = logs.iter().any(|(_, log)| log.last != Position::default());
+/// until some log has an entry. An excused voter's is not among these, but only a commit can have settled its excuse.
+fn count_lost(map: &ClusterMap, members: &Partition, logs: &[(NodeId, Evidence)]) -> usize {
+    let has_settled = members.last_settled != Default::default();
+    let has_begun = has_settled || logs.iter().any(|(_, log)| log.last != Position::default());
     let is_bootstrap = |node, log: &Evidence| {
         !has_begun && map.bootstrap_folders.get(node).is_some_and(|&folder| log.bootstrap == Some(folder))
     };

@@ -7,6 +7,7 @@ use crate::{A, B, C, D, E, HOME};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::{ClusterMap, ReplicaRole};
@@ -189,6 +190,43 @@ fn a_store_that_returns_counts_only_once_all_the_others_would_ask_it() {
         cluster.await_no_excuse();
         assert!(maps_missed > 0 || cluster.words() == ["on A and C only"]);
     }
+}
+
+/// A majority that sees its loss is beyond the promise on disks, but must not go on without a saved write.
+#[test]
+fn a_majority_of_empty_folders_loses_nothing_at_any_step_of_an_excuse() {
+    let mut served = BTreeSet::new();
+    let cases = (1..=6).flat_map(|step| [A, B, C].map(|spared| (step, spared)));
+    for ((step, spared), moment) in cases.flat_map(|case| [0, 2, 4, 8].map(|moment| (case, moment))) {
+        let mut cluster = Cluster::of(3);
+        cluster.isolate(C);
+        let mut posts = Vec::new();
+        let mut post = |cluster: &mut Cluster| {
+            let word = posts.len().to_string();
+            posts.extend(cluster.leader().map(|leader| (cluster.post(leader, &word), word)));
+            cluster.step();
+        };
+        while cluster.newest_map().partitions[&HOME].configuration < step {
+            assert!(cluster.now < seconds(30.0));
+            if cluster.newest_map().partitions[&HOME].is_excused(C, Excuse::Recoveries) {
+                cluster.heal();
+            }
+            post(&mut cluster);
+        }
+        (0..moment).for_each(|_| post(&mut cluster));
+        cluster.heal();
+        for node in [A, B, C].into_iter().filter(|&node| node != spared) {
+            cluster.restart_on(node, Folder::default());
+        }
+        cluster.run(seconds(8.0));
+        if cluster.leader().is_some() {
+            let kept = cluster.words();
+            let lost = posts.iter().find(|(call, word)| cluster.is_granted(*call) && !kept.contains(word));
+            assert_eq!(lost, None, "at step {step}, with {spared} spared");
+            served.insert(spared);
+        }
+    }
+    assert_eq!(served, [A, B].into(), "they go on only from a store that has all");
 }
 
 /// The next configuration may have settled on A and C, so B alone cannot tell that they have not been replaced since.

@@ -141,6 +141,28 @@ fn two_stores_that_are_bootstrapped_again_or_rolled_back_to_their_bootstrap_have
     }
 }
 
+/// The only log that has an entry is then one that nobody asks for.
+#[test]
+fn copies_from_the_bootstrap_do_not_begin_anew_beside_an_excused_store() {
+    for is_empty in [false, true] {
+        let (mut cluster, mut copies) = Cluster::with_a_write_that_c_lacks();
+        cluster.kill(C);
+        cluster.await_excused(C);
+        let (kept, map) = (cluster.copy_disks(B), cluster.store(B).map.clone());
+        if is_empty {
+            copies[1].clear();
+        }
+        [A, B].into_iter().zip(copies).for_each(|(node, copy)| cluster.restart_from(node, copy));
+        cluster.store(C).map = map;
+        cluster.restart(C);
+        cluster.stays_without_leader();
+
+        cluster.restart_from(B, kept);
+        cluster.await_no_excuse();
+        assert_eq!(cluster.words(), ["saved"]);
+    }
+}
+
 #[test]
 fn a_partition_does_not_begin_anew_when_all_its_stores_are_bootstrapped_again() {
     let mut cluster = Cluster::unborn(5, Config::default());
