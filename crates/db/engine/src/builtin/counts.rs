@@ -16,7 +16,8 @@ use tablestack_wire::{PartitionId, Time};
 
 /// This is a work partition, and has had an unsafe recovery.
 pub(super) fn on_loss(txn: &mut Txn) {
-    if txn.streams.out_of_step || !txn.streams.notes_last_batches {
+    // Another's own recovery may have lost its answer to an earlier question, which this one would not ask again.
+    if txn.streams.out_of_step || !txn.streams.notes_last_batches || is_in_own_doubt(txn) {
         return distrust(txn);
     }
     for to in txn.other_work_partitions().collect::<Vec<_>>() {
@@ -25,6 +26,10 @@ pub(super) fn on_loss(txn: &mut Txn) {
     }
     on_doubt(txn, txn.here(), txn.header().unsafe_recoveries);
     end_doubt_if_answered(txn);
+}
+
+fn is_in_own_doubt(txn: &Txn) -> bool {
+    txn.content.doubts.get(&txn.here()).is_some_and(|doubt| doubt.is_open())
 }
 
 fn distrust(txn: &mut Txn) {
@@ -48,7 +53,7 @@ pub(super) fn on_doubt(txn: &mut Txn, of: PartitionId, recovery: u32) {
 pub(super) fn end_doubt_if_answered(txn: &mut Txn) {
     let (here, recovery) = (txn.here(), txn.header().unsafe_recoveries);
     let is_answered = txn.streams.unaware.iter().all(|&(other, _)| !txn.is_kind(other, PartitionKind::Work));
-    if is_answered && txn.content.doubts.get(&here).is_some_and(|doubt| doubt.is_open()) {
+    if is_answered && is_in_own_doubt(txn) {
         txn.system.content.end_doubt(here, recovery);
         tell_all(txn, &SystemMessage::CountsChecked(here, recovery));
     }

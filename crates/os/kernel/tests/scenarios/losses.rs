@@ -387,6 +387,30 @@ fn old_files_give_their_disk_back_if_no_other_partition_has_acted_on_the_lost_ti
     }
 }
 
+/// THIRD finds that it has acted on HOME's lost time, and loses that finding before anybody has heard of it.
+#[test]
+fn a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/kept", SMALL), write("/twice", SMALL)], &ALL);
+    scenario.transact(THIRD, [make("/third/file")], &ALL);
+    let _parked = scenario.call(HOME, Transact { ops: vec![delete("/third/file")] });
+    scenario.drain(&ALL);
+    let earlier = scenario.databases[HOME].clone();
+    let (from, to) = ("/twice".parse().unwrap(), "/third/file".parse().unwrap());
+    scenario.call(HOME, Transact { ops: vec![FileOp::Rename { from, to, replace: false }] }).unwrap();
+    scenario.transact(HOME, [], &[HOME]);
+    while scenario.deliver_one(HOME, THIRD) {}
+    let unaware = scenario.databases[THIRD].clone();
+    scenario.recover(HOME, earlier, 1);
+    while scenario.deliver_one(HOME, THIRD) {}
+    scenario.recover(THIRD, unaware, 1);
+    scenario.drain(&ALL);
+
+    scenario.recover(HOME, scenario.databases[HOME].clone(), 2);
+    scenario.transact(HOME, [delete("/twice"), delete("/third/file")], &ALL);
+    assert_eq!(scenario.tick_all(), 1);
+}
+
 #[test]
 fn a_free_waits_until_all_have_said_whether_they_have_acted_on_the_lost_time() {
     for (has_acted, left) in [(false, 0), (true, 2)] {

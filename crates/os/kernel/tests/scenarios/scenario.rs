@@ -131,7 +131,7 @@ impl Scenario {
     }
 
     /// Returns whether there was a batch.
-    fn deliver_one(&mut self, from: usize, to: usize) -> bool {
+    pub fn deliver_one(&mut self, from: usize, to: usize) -> bool {
         let mut delivery = self.delivery(from, to);
         delivery.batches.truncate(1);
         if delivery.batches.is_empty() {
