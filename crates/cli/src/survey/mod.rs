@@ -300,7 +300,7 @@ impl PartitionView {
             role: match (store(node), replica(node)) {
                 (None, _) => "unreachable",
                 _ if partition.learner() == Some(node) => "learner",
-                _ if partition.excused.contains_key(&node) => "excused",
+                (_, Some(_)) if partition.excused.contains_key(&node) => "excused",
                 (_, replica) => replica.map_or("starting", role_name),
             },
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
@@ -426,6 +426,19 @@ mod tests {
         let (set_aside, alerts) = sort_alerts(all.iter());
         let survey = Survey { set_aside, alerts, ..Survey::of_silence(Answers::new()).unwrap() };
         assert_eq!(survey.warnings(), ["worker w is set aside: why", "partition 1 (invariant_broken): why"]);
+    }
+
+    /// `node abandon` waits for those, since it would count on this replica again.
+    #[test]
+    fn an_excused_replica_that_has_not_reported_is_starting() {
+        let stores = [1, 2, 3].map(|number| Store::new(NodeId(number), &number.to_string(), ""));
+        let (mut map, node) = (ClusterMap::bootstrap(stores.into(), 3, 1, 1), NodeId(3));
+        map.partitions.values_mut().for_each(|it| it.excused.extend([(node, Excuse::Recoveries)]));
+        let (map_version, history, replicas, short_of, ailment) = Default::default();
+        let status =
+            StoreStatus { node, map: map.clone(), map_version, history, replicas, short_of, ailment };
+        let view = PartitionView::new(PartitionId::MAP, &map, &[("3".into(), Ok(status))].into());
+        assert_eq!(view.replicas.iter().find(|it| it.node == "store-3").unwrap().role, "starting");
     }
 
     #[test]

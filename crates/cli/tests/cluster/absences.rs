@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::process::Stdio;
 use tablestack_net::Access;
 
-fn start_store(cluster: &Cluster, folder: &str, who: &[&str]) -> Background {
+pub fn start_store(cluster: &Cluster, folder: &str, who: &[&str]) -> Background {
     let (config, data) = (cluster.path("store.toml"), cluster.path(folder));
     let arguments =
         ["store", "--config", &config, "--data", &data, "--disk-reserve=16M", "--replica-threads=1"];

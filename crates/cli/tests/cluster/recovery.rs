@@ -1,5 +1,7 @@
 //! What was saved is still there after crashes, and after lost or damaged disks.
 
+use crate::absences::start_store;
+use crate::driving::Background;
 use crate::harness::*;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -288,4 +290,33 @@ fn when_every_log_is_damaged_the_cluster_says_so_and_awaits_an_unsafe_recovery()
     cluster.kill_all();
     cluster.heal();
     assert!(cluster.get("/after") == noise(1, 5_000_000));
+}
+
+#[test]
+fn an_unsafe_recovery_waits_for_a_store_that_has_not_opened_all_its_logs() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=2", "--bulk-partitions=1"]);
+    cluster.kill(&STORES);
+    STORES[1..].iter().for_each(|store| fs::remove_dir_all(cluster.node(store).data.join("logs")).unwrap());
+    // The thread that opens this log stays in the pipe until that is written to.
+    let pipe = cluster.node("store-3").data.join("logs/1/copied");
+    fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let _stores = [1, 2, 3].map(|n| start_store(&cluster, &format!("store-{n}"), &[&format!("--node={n}")]));
+    eventually("one partition has found its loss, and only store-3 is starting", || {
+        let status = cluster.status();
+        let partitions = status["partitions"].as_array().unwrap();
+        let replicas = partitions.iter().flat_map(|it| it["replicas"].as_array().unwrap());
+        let mut unheard = replicas.filter(|it| it["committed"].is_null());
+        status["partitions"][0]["stuck"]["why"] == "logs_lost"
+            && unheard.all(|it| it["node"] == "store-3" && it["role"] == "starting")
+    });
+
+    let log = fs::File::create(cluster.path("logs/abandon.log")).unwrap();
+    let mut abandon =
+        Background::start(cluster.command(&["node", "abandon", "--accept-data-loss"]).stderr(log));
+    eventually("it waits, or has gone ahead", || cluster.log("abandon").contains('\n'));
+    assert_eq!(cluster.log("abandon"), "waiting, since store-3 is still starting\n");
+    fs::write(&pipe, []).unwrap();
+    assert!(abandon.0.wait().unwrap().success());
+    cluster.await_health();
 }

@@ -66,7 +66,7 @@ pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 
 /// A store answers before it has opened all its replicas. A plan made then would leave out partitions that are stuck.
 async fn await_starts(global: &Global) -> anyhow::Result<Survey> {
-    let started = Instant::now();
+    let (started, mut told) = (Instant::now(), false);
     loop {
         let survey = Survey::take(&global.access()?, global.timeout).await?;
         let mut replicas = survey.partitions.iter().flat_map(|partition| &partition.replicas);
@@ -76,6 +76,9 @@ async fn await_starts(global: &Global) -> anyhow::Result<Survey> {
                 "{} is still starting, so nothing was changed; try again, or stop it and name it too",
                 starting.node
             )));
+        }
+        if !std::mem::replace(&mut told, true) {
+            eprintln!("waiting, since {} is still starting", starting.node);
         }
         tokio::time::sleep(super::POLL).await;
     }
