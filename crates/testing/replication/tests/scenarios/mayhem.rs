@@ -1,5 +1,6 @@
 //! Scenarios that a seed makes up. A minority of the disks may go back in time, and all else may fail.
 
+use crate::HOME;
 use crate::catching_up::cramped;
 use crate::client::words;
 use crate::cluster::{Cluster, Disks, seconds};
@@ -64,7 +65,7 @@ pub fn endure(
     mend(&mut cluster);
     cluster.run(seconds(15.0));
     cluster.converge();
-    let kept = cluster.words();
+    let kept = last_words(&mut cluster);
     for (word, call) in posts {
         let copies = kept.iter().filter(|kept| **kept == word).count();
         match cluster.answers.get(&call) {
@@ -78,6 +79,20 @@ pub fn endure(
             let seen = words(inbox);
             assert!(seen.contains(&saved_before) && kept.starts_with(&seen));
         }
+    }
+}
+
+/// A store that was slow gets its leadership back long after the faults, which may be just now. That happens once.
+fn last_words(cluster: &mut Cluster) -> Vec<String> {
+    let leader = cluster.await_leader();
+    let look = cluster.look(leader, 0);
+    match cluster.answer(look) {
+        Err(Refusal::NotLeader { .. }) => {
+            let heir = cluster.await_leader();
+            assert_eq!(heir, cluster.newest_map().partitions[&HOME].replicas[0]);
+            cluster.words()
+        }
+        answer => words(&answer.unwrap()),
     }
 }
 
