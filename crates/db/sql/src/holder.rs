@@ -209,7 +209,7 @@ impl Holder {
             }
             Request::Hold { epoch, partition } => {
                 let snapshot = self.hold(epoch, partition, snapshots).await?;
-                let answer = codec::encode(&snapshot.unsure_saves);
+                let answer = codec::encode(&(snapshot.header().unsafe_recoveries, snapshot.unsure_saves));
                 *holding = Some(snapshot);
                 return Ok(Begun::Answer(answer));
             }

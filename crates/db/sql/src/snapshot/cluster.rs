@@ -25,6 +25,9 @@ pub(super) const HOLD_WITHIN: Duration = Duration::from_secs(1);
 /// The pause after a round in which no replica of a partition was its leader.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 
+/// A partition's count of unsafe recoveries, and of unsure saves. A recovery can set the second back.
+type UnsureSaves = (u32, u64);
+
 /// What all the queries of one process share.
 pub struct Cluster {
     /// The store that it belongs to.
@@ -36,7 +39,7 @@ pub struct Cluster {
     driver: OnceCell<Driver>,
     leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
     /// How many unsure saves each partition is known to have had.
-    unsure_saves: Mutex<BTreeMap<PartitionId, u64>>,
+    unsure_saves: Mutex<BTreeMap<PartitionId, UnsureSaves>>,
 }
 
 /// An epoch, and the lines that keep it open and hold its snapshots until this is dropped.
@@ -45,7 +48,7 @@ pub(super) struct Cut {
     /// It was read as the epoch was opened.
     pub map: Arc<ClusterMap>,
     /// The unsure saves that were known before it was opened. A snapshot that has more may lack their causes.
-    unsure_saves: BTreeMap<PartitionId, u64>,
+    unsure_saves: BTreeMap<PartitionId, UnsureSaves>,
     cluster: Arc<Cluster>,
     holding: Mutex<Vec<Line>>,
 }
@@ -153,13 +156,13 @@ impl Cut {
     /// Refuses a snapshot that has a new [unsure save](tablestack_wire::cluster::AnnounceUnsureSave), and sees to it that
     /// the next will have none.
     async fn require_order(&self, partition: PartitionId, answer: &[u8]) -> Result<()> {
-        let seen: u64 = codec::decode(answer).map_err(Error::execution)?;
-        if seen == self.unsure_saves.get(&partition).copied().unwrap_or(0) {
+        let (recoveries, seen): UnsureSaves = codec::decode(answer).map_err(Error::execution)?;
+        if seen == 0 || self.unsure_saves.get(&partition) == Some(&(recoveries, seen)) {
             return Ok(());
         }
         let hold = async { self.cluster.driver().await.ok()?.call(partition, HoldUnsureSaves).await.ok() };
         let latest = timeout(HOLD_WITHIN, hold).await.ok().flatten().unwrap_or(seen);
-        lock(&self.cluster.unsure_saves).insert(partition, latest);
+        lock(&self.cluster.unsure_saves).insert(partition, (recoveries, latest));
         Err(Error::SnapshotLost {
             partition,
             cause: "a client saved there without hearing partition 0".into(),
@@ -188,5 +191,29 @@ impl Drop for Cut {
         for mut line in std::mem::take(&mut *lock(&self.holding)) {
             tokio::spawn(async move { line.send(&Request::LetGo).await.map(|()| line.park()) });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tablestack_net::Authority;
+
+    #[tokio::test]
+    async fn an_unsure_save_does_not_pass_for_one_that_an_unsafe_recovery_has_undone() {
+        let access = Authority::generate().unwrap().issue(Role::Store, Vec::new()).unwrap();
+        let map = Arc::new(ClusterMap::default());
+        let limits = Limits { timeout: PATIENCE, memory_bytes: 0, threads: 1 };
+        let cluster = Arc::new(Cluster::new(&access, NodeId(1), &map, limits).unwrap());
+        let mut used = Vec::new();
+        for counts in [(0, 1), (0, 1), (1, 1), (1, 1), (2, 0)] {
+            let (unsure_saves, cluster) = (lock(&cluster.unsure_saves).clone(), cluster.clone());
+            let (epoch, holding) = Default::default();
+            let cut = Cut { epoch, map: map.clone(), unsure_saves, cluster, holding };
+            used.push(
+                cut.require_order(PartitionId(1), &codec::encode::<UnsureSaves>(&counts)).await.is_ok(),
+            );
+        }
+        assert_eq!(used, [false, true, false, true, true]);
     }
 }

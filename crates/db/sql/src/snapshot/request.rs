@@ -14,7 +14,7 @@ pub enum Request {
     For(Role),
     /// Is answered with a new epoch and the map, and keeps that epoch open until this line's next request.
     Open,
-    /// Keeps the snapshot until this line's next request, and is answered with its count of unsure saves.
+    /// Keeps the snapshot until this line's next request, and is answered with its counts of unsafe recoveries and unsure saves.
     Hold {
         epoch: Epoch,
         partition: PartitionId,
