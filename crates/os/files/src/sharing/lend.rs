@@ -63,6 +63,11 @@ impl Files {
         let Some(lent) = self.lent.get_mut(&key).filter(|lent| lent.holders.contains(&borrower)) else {
             return self.salvage(borrower, key, node);
         };
+        // Only an unsafe recovery has a node come back for a shared loan. It is the later one if that recovery was here, and
+        // even then must not replace what has been lent since.
+        let may_replace =
+            lent.exclusive || lent.holders.iter().all(|holder| self.recounting.contains(holder));
+        let node = node.filter(|_| may_replace || !txn.format().has::<9>());
         lent.holders.retain(|holder| *holder != borrower);
         lent.exclusive = false;
         lent.is_intent = false;

@@ -387,6 +387,24 @@ fn old_files_give_their_disk_back_if_no_other_partition_has_acted_on_the_lost_ti
     }
 }
 
+#[test]
+fn a_loan_that_comes_back_from_the_past_replaces_no_later_file() {
+    let mut scenario = Scenario::with_bulk();
+    let _parked = scenario.call(OTHER, Transact { ops: vec![make("/file")] });
+    scenario.drain(&ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(HOME, [delete("/file"), make("/file")], &ALL);
+    let later = scenario.inodes("file");
+    for reader in [OTHER, THIRD] {
+        let _parked =
+            scenario.call(reader, Transact { ops: vec![FileOp::Stat { path: "/file".parse().unwrap() }] });
+        scenario.drain(&ALL);
+    }
+    scenario.recover(OTHER, earlier, 1);
+    scenario.drain(&ALL);
+    assert_eq!(scenario.inodes("file"), later, "THIRD still reads the later one");
+}
+
 /// THIRD finds that it has acted on HOME's lost time, and loses that finding before anybody has heard of it.
 #[test]
 fn a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost() {
