@@ -140,6 +140,11 @@ impl Storage {
         };
     }
 
+    /// Whether some partition has lost entries on which others had acted, so that a row may be in two places.
+    pub fn is_miscounted(&self) -> bool {
+        self.miscounted_at > Time::default()
+    }
+
     /// Gives up counting the references to the blobs that there are now.
     pub(crate) fn keep_for_good(&mut self) {
         if !Bug::FreeAfterLoss.is_planted() {

@@ -61,7 +61,7 @@ pub(super) fn end_doubt_if_answered(txn: &mut Txn) {
 
 /// The peer may have lost the news of earlier unsafe recoveries.
 pub(super) fn on_peer_loss(txn: &mut Txn, peer: PartitionId) {
-    if txn.content.miscounted_at > Time::default() {
+    if txn.content.is_miscounted() {
         txn.send(peer, &SystemMessage::Miscounted(txn.content.miscounted_at));
     }
     for (of, doubt) in Vec::from_iter(txn.content.doubts.iter().copied()) {

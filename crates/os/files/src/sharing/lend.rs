@@ -8,7 +8,7 @@
 //! There is one exception. While a recall of the row or of a read lock waits for a holder that seems down, no writer can
 //! have the row anyway. Readers then *overtake*, and are recalled in their turn once that holder is heard again.
 
-use super::purge::destroy;
+use super::purge::{destroy, may_have_two_names};
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, Key, Lent, Need, TxnTimestamp};
 use tablestack_engine::{OrBroken, System, Txn};
@@ -185,6 +185,9 @@ impl Files {
         lent.holders.push(borrower);
         lent.exclusive = exclusive;
         lent.recalled = None;
+        if exclusive && may_have_two_names(txn) {
+            lent.purged = false;
+        }
         let (directory, is_new_name) = (key.directory, exclusive && node.is_none());
         if exclusive && node.is_some() {
             self.names.write(&key, None);
@@ -195,7 +198,7 @@ impl Files {
         }
     }
 
-    fn recall(&mut self, txn: &mut Txn, key: &Key, timestamp: TxnTimestamp) {
+    pub(super) fn recall(&mut self, txn: &mut Txn, key: &Key, timestamp: TxnTimestamp) {
         if self.is_read_lock_held_up(txn, key) {
             return;
         }

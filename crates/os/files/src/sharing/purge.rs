@@ -4,7 +4,7 @@
 //! time, on whichever partitions have them.
 
 use crate::messages::FileMessage;
-use crate::tables::{Files, Key, in_directory};
+use crate::tables::{Files, Key, TxnTimestamp, in_directory};
 use tablestack_engine::Txn;
 use tablestack_protocol::Inode;
 use tablestack_protocol::files::Node;
@@ -17,6 +17,11 @@ pub(crate) fn destroy(txn: &mut Txn, node: Node) {
         Some(content) => txn.free([content]),
         None => txn.send(node.inode.maker(), &FileMessage::Purge(node.inode)),
     }
+}
+
+/// After an unsafe recovery, a path may still reach a deleted directory. Its loans then cannot be left to fall idle.
+pub(super) fn may_have_two_names(txn: &Txn) -> bool {
+    txn.content.is_miscounted() && txn.format().has::<9>()
 }
 
 impl Files {
@@ -45,11 +50,15 @@ impl Files {
         if in_directory(self.names.entries(), &first).next().is_some() {
             return txn.send(txn.here(), &FileMessage::ContinuePurge(directory));
         }
-        for key in in_directory(&self.lent, &first).map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            if let Some(lent) = self.lent.get_mut(&key) {
+        let lent_names: Vec<_> = in_directory(&self.lent, &first).map(|(key, _)| key.clone()).collect();
+        for key in &lent_names {
+            if let Some(lent) = self.lent.get_mut(key) {
                 lent.purged = true;
             }
         }
         self.forget_read_lock(directory);
+        if may_have_two_names(txn) {
+            lent_names.iter().for_each(|key| self.recall(txn, key, TxnTimestamp::default()));
+        }
     }
 }

@@ -405,6 +405,47 @@ fn a_loan_that_comes_back_from_the_past_replaces_no_later_file() {
     assert_eq!(scenario.inodes("file"), later, "THIRD still reads the later one");
 }
 
+impl Scenario {
+    /// `/twice` has come back after it was moved to `/third/moved`, which is then deleted. OTHER had just read `/twice/file`.
+    fn with_purged_directory() -> Scenario {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(THIRD, [make("/twice/file"), make("/third/other")], &ALL);
+        let earlier = scenario.databases[HOME].clone();
+        let (from, to) = ("/twice".parse().unwrap(), "/third/moved".parse().unwrap());
+        scenario.transact(THIRD, [FileOp::Rename { from, to, replace: false }], &ALL);
+        scenario.recover(HOME, earlier, 1);
+        scenario.drain(&ALL);
+        assert!(scenario.sees(OTHER, "/twice/file"));
+        let path = "/third/moved".parse().unwrap();
+        scenario.call(THIRD, Transact { ops: vec![FileOp::Delete { path, recursive: true }] }).unwrap();
+        scenario
+    }
+
+    fn sees(&mut self, at: usize, path: &str) -> bool {
+        let stat = || Transact { ops: vec![FileOp::Stat { path: path.parse().unwrap() }] };
+        let _parked = self.call(at, stat());
+        self.drain(&ALL);
+        let answer = self.call(at, stat());
+        assert_ne!(answer, Err(Refusal::Parked));
+        answer.is_ok()
+    }
+}
+
+#[test]
+fn a_directory_that_is_deleted_by_one_of_two_names_is_empty_for_all() {
+    let mut scenario = Scenario::with_purged_directory();
+    assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/twice/file")), [false; 3]);
+}
+
+#[test]
+fn a_directory_that_is_deleted_by_one_of_two_names_keeps_what_is_saved_by_the_other() {
+    let mut scenario = Scenario::with_purged_directory();
+    let _parked = scenario.call(HOME, Transact { ops: vec![make("/twice/file")] });
+    scenario.drain(&[HOME, THIRD]);
+    scenario.transact(HOME, [], &ALL);
+    assert!(scenario.sees(THIRD, "/twice/file"));
+}
+
 /// THIRD finds that it has acted on HOME's lost time, and loses that finding before anybody has heard of it.
 #[test]
 fn a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost() {
