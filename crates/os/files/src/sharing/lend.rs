@@ -64,10 +64,12 @@ impl Files {
             return self.salvage(borrower, key, node);
         };
         // Only an unsafe recovery has a node come back for a shared loan. It is the later one if that recovery was here, and
-        // even then must not replace what has been lent since.
+        // even then must not replace what has been lent since. Nor does it end such a loan, which is not the one it went with.
         let may_replace =
             lent.exclusive || lent.holders.iter().all(|holder| self.recounting.contains(holder));
-        let node = node.filter(|_| may_replace || !txn.format().has::<9>());
+        if node.is_some() && !may_replace && txn.format().has::<9>() {
+            return;
+        }
         lent.holders.retain(|holder| *holder != borrower);
         lent.exclusive = false;
         lent.is_intent = false;

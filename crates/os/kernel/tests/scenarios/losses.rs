@@ -405,6 +405,24 @@ fn a_loan_that_comes_back_from_the_past_replaces_no_later_file() {
     assert_eq!(scenario.inodes("file"), later, "THIRD still reads the later one");
 }
 
+/// OTHER gives back one loan that it remembers, and one that it has not asked for, while HOME offers it a standing one.
+#[test]
+fn a_loan_that_comes_back_from_the_past_ends_no_later_one() {
+    let mut scenario = Scenario::with_bulk();
+    let _parked = scenario.call(OTHER, Transact { ops: vec![make("/top/file")] });
+    scenario.drain(&ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(HOME, [FileOp::Stat { path: "/top".parse().unwrap() }], &ALL);
+    let _parked = scenario.call(OTHER, Transact { ops: vec![delete("/top")] });
+    while scenario.databases[HOME].os().files.lent.iter().all(|(_, lent)| !lent.exclusive) {
+        assert!(scenario.deliver_one(HOME, OTHER) || scenario.deliver_one(OTHER, HOME));
+    }
+    scenario.recover(OTHER, earlier, 1);
+    while scenario.deliver_one(OTHER, HOME) {}
+    let mut talk = || scenario.deliver_one(HOME, OTHER) | scenario.deliver_one(OTHER, HOME);
+    assert!((0..100).any(|_| !talk()), "they talk for ever");
+}
+
 impl Scenario {
     /// `/twice` has come back after it was moved to `/third/moved`, which is then deleted. OTHER had just read `/twice/file`.
     fn with_purged_directory() -> Scenario {
