@@ -10,3 +10,6 @@ After a later recovery of partition 1, deleting both names destroyed another fil
 **Test.** `a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost` among the kernel's scenarios.
 
 **Cost.** In that case old files give no disk back, even if nothing was lost.
+
+**On the way.** The kernel's scenarios numbered a delivery's batches straight across the gap that a recovery leaves, which no leader does. So in [an older test](second-forcing-leaves-an-unknown-loan.md) a move was still parked
+when it was looked for, and won that race by chance. Their deliveries now keep the gap. That test is unchanged, and still fails without its own fix.

@@ -116,8 +116,13 @@ impl Scenario {
     pub fn delivery(&self, from: usize, to: usize) -> Deliver {
         let outbox =
             self.databases[from].streams.outboxes.get(&PartitionId(to as u16)).cloned().unwrap_or_default();
-        let batches = outbox.iter_from(0).cloned().collect();
-        Deliver { from: PartitionId(from as u16), after: 0, first: outbox.first(), batches }
+        let from = PartitionId(from as u16);
+        // An unsafe recovery leaves a gap in the numbers. No delivery spans one, or repeats what lies before it.
+        let wanted = self.databases[to].streams.received.get(&from).copied().unwrap_or(0);
+        let (next, _) = outbox.run_from(wanted);
+        let (oldest, run) = outbox.run_from(0);
+        let (first, run) = outbox.run_from(if next > oldest + run.count() as u64 { wanted } else { 0 });
+        Deliver { from, after: 0, first, batches: run.cloned().collect() }
     }
 
     pub fn deliver(&mut self, from: usize, to: usize) {
