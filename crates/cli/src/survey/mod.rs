@@ -20,7 +20,7 @@ use tablestack_protocol::cluster::{
 use tablestack_protocol::exchange::SetAside;
 use tablestack_protocol::excuses::Excuse;
 use tablestack_protocol::frames::{Ask, Request, Response, Tell};
-use tablestack_protocol::{PartitionId, Stamp, codec};
+use tablestack_protocol::{NodeId, PartitionId, Stamp, codec};
 
 /// A store that has not answered by now counts as unreachable.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -297,12 +297,7 @@ impl PartitionView {
         let committed = heard().map(|(_, it)| it.committed).max().unwrap_or(0);
         let view = |node| ReplicaView {
             node: name(node),
-            role: match (store(node), replica(node)) {
-                (None, _) => "unreachable",
-                _ if partition.learner() == Some(node) => "learner",
-                (_, Some(_)) if partition.excused.contains_key(&node) => "excused",
-                (_, replica) => replica.map_or("starting", role_name),
-            },
+            role: store(node).map_or("unreachable", |_| role_of(partition, node, replica(node))),
             leaderless: replica(node).is_some_and(|it| it.leader.is_none()),
             committed: replica(node).map(|it| it.committed),
             revived: replica(node).is_some_and(|it| it.revived),
@@ -377,6 +372,16 @@ impl Stuck {
     }
 }
 
+/// The role of a replica whose store answers.
+fn role_of(partition: &Partition, node: NodeId, replica: Option<&ReplicaStatus>) -> &'static str {
+    match replica {
+        _ if partition.learner() == Some(node) => "learner",
+        None => "starting",
+        Some(_) if partition.excused.contains_key(&node) => "excused",
+        Some(replica) => role_name(replica),
+    }
+}
+
 fn role_name(replica: &ReplicaStatus) -> &'static str {
     match replica.role {
         ReplicaRole::Leader => "leader",
@@ -412,7 +417,6 @@ async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tablestack_protocol::NodeId;
     use tablestack_protocol::cluster::Store;
 
     #[test]
@@ -431,14 +435,9 @@ mod tests {
     /// `node abandon` waits for those, since it would count on this replica again.
     #[test]
     fn an_excused_replica_that_has_not_reported_is_starting() {
-        let stores = [1, 2, 3].map(|number| Store::new(NodeId(number), &number.to_string(), ""));
-        let (mut map, node) = (ClusterMap::bootstrap(stores.into(), 3, 1, 1), NodeId(3));
-        map.partitions.values_mut().for_each(|it| it.excused.extend([(node, Excuse::Recoveries)]));
-        let (map_version, history, replicas, short_of, ailment) = Default::default();
-        let status =
-            StoreStatus { node, map: map.clone(), map_version, history, replicas, short_of, ailment };
-        let view = PartitionView::new(PartitionId::MAP, &map, &[("3".into(), Ok(status))].into());
-        assert_eq!(view.replicas.iter().find(|it| it.node == "store-3").unwrap().role, "starting");
+        let mut partition = Partition::new(PartitionKind::Work, [1, 2, 3].map(NodeId).into());
+        partition.excused.insert(NodeId(3), Excuse::Recoveries);
+        assert_eq!(role_of(&partition, NodeId(3), None), "starting");
     }
 
     #[test]
