@@ -22,7 +22,7 @@ from .cluster import Cluster, Unavailable
 SECONDS_BETWEEN_QUERIES = 1
 # A query may be refused for a while, as when all sessions are taken, or for good, as when the credential is revoked.
 SECONDS_OF_REFUSALS = 600
-UNFINISHED = ("waiting", "ready", "running")
+ENDED = ("done", "failed", "skipped", "cancelled", "removed")
 
 
 # Snakemake makes flags of these, and understands `Optional[str]` but not `str | None`.
@@ -120,7 +120,7 @@ class Executor(RemoteExecutor):
         for info in active_jobs:
             batch, task = info.aux["batch"], info.aux["id"]
             row = None if rows is None else rows.get((batch, task), {"state": "removed", "error": None})
-            if row is None or row["state"] in UNFINISHED:
+            if row is None or row["state"] not in ENDED:
                 yield info
                 continue
             self.unfinished[batch].discard(task)

@@ -198,3 +198,20 @@ def test_a_workflow_that_gives_up_leaves_no_rule_running(lab):
     (lab.work / "trouble").touch()
     assert snakemake.wait(DEADLINE) == 1
     assert lab.query("select state from tasks") == [("cancelled",), ("cancelled",)]
+
+
+def test_a_job_that_waits_in_a_workers_reserve_has_not_failed(lab):
+    snakefile = """
+        rule slow:
+            output: "out"
+            shell: "until [ -e go ]; do sleep 0.1; done; touch {output}"
+    """
+    answers = lab.work / "answers"
+    answers.touch()
+    (lab.work / "trouble").touch()
+    # A real reservation lasts for 400 ms at most, so a query meets one only by luck.
+    reserve = 'tablestack "$@" > answer || exit; sed s/running/reserved/ answer | tee -a answers; exit'
+    snakemake = lab.start(snakefile, with_queries_that(lab, reserve))
+    eventually(lambda: answers.read_text().count("reserved") >= 2 or snakemake.poll() is not None)
+    (lab.work / "go").touch()
+    assert snakemake.wait(DEADLINE) == 0
