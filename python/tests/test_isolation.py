@@ -120,6 +120,37 @@ def test_a_thread_that_a_task_leaves_ends_with_it(lone, executor, name, tmp_path
     assert not lone.files.exists(name) and not is_alive(interpreter)
 
 
+def test_a_thread_that_is_no_daemon_is_waited_for_and_fails_its_task_if_it_must_be_killed(
+    lone, executor, name
+):
+    def write_parts(task):
+        for number in range(4):
+            time.sleep(0.1)
+            task.write(f"/{name}/{number}", "part")
+
+    def leave_a_pool():
+        sys.pool = concurrent.futures.ThreadPoolExecutor(1)
+        sys.pool.submit(write_parts, current_task())
+
+    def leave_a_thread(is_daemon):
+        threading.Thread(target=threading.Event().wait, daemon=is_daemon).start()
+
+    executor.submit(leave_a_pool).result()
+    assert len(lone.files.find(name)) == 4
+    executor.submit(leave_a_thread, True).result()
+    with pytest.raises(tablestack.Error, match="a thread that it left"):
+        executor.submit(leave_a_thread, False).result()
+
+
+def test_a_thread_that_is_cut_short_after_its_function_has_returned_fails_the_task(executor):
+    def use_a_pool_late():
+        threading.main_thread().join()
+        concurrent.futures.ThreadPoolExecutor().submit(int)
+
+    with pytest.raises(tablestack.Error, match="a thread that it left then raised"):
+        executor.submit(lambda: threading.Thread(target=use_a_pool_late).start()).result()
+
+
 def test_an_alarm_that_a_task_leaves_reaches_no_other(executor):
     executor.submit(signal.alarm, 1000).result()
     assert executor.submit(signal.alarm, 0).result() == 0

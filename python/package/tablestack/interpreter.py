@@ -21,6 +21,7 @@ import traceback
 from typing import Any
 
 from . import _native, pickling, task
+from .errors import Error
 
 # How many functions' pickles are kept. Each may hold much data.
 _FUNCTIONS = 32
@@ -30,6 +31,8 @@ _TRACEBACK_CHARACTERS = 6000
 _WORK_PER_SWEEP = 20
 # A finalizer may leave new garbage.
 _COLLECTIONS = 8
+# How long the threads that a function leaves may go on.
+_THREADS_SECONDS = 10
 
 
 class _Stream(io.RawIOBase):
@@ -105,6 +108,36 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
     return f"{summary}\n{text[-_TRACEBACK_CHARACTERS:]}", pickle.dumps((summary, text, pickled))
 
 
+def _has_threads_to_await() -> bool:
+    main = threading.main_thread()
+    return threading.active_count() > 1 and any(
+        not it.daemon and it is not main for it in threading.enumerate()
+    )
+
+
+def _await_threads() -> None:
+    """Does as Python does at its exit: pools finish their work, and all threads but daemons are joined.
+
+    Such a thread may be halfway through the task's effects. The interpreter is of no use afterwards.
+    """
+
+    def give_up(*_: object) -> None:
+        raise Error(
+            f"the function returned, but a thread that it left still ran {_THREADS_SECONDS} s later; "
+            "join that, or make it a daemon"
+        )
+
+    # One that gives work to a pool from now on is refused.
+    deaths: list[threading.ExceptHookArgs] = []
+    threading.excepthook = deaths.append
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(_THREADS_SECONDS)
+    threading._shutdown()  # type: ignore[attr-defined]
+    signal.alarm(0)
+    if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
+        raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
+
+
 def _is_still_active() -> bool:
     """Whether the task has left a thread or an alarm, which would act in the next task, and in its name."""
     has_threads = threading.active_count() > 1 or _thread._count() > 0
@@ -121,9 +154,10 @@ def _take_back_streams(stdout: _Stream, stderr: _Stream) -> tuple[Any, Any]:
 
 
 def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
-    pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
+    pickled_function, is_spent = functools.lru_cache(_FUNCTIONS)(worker.constant), False
 
     def run(id: str, attempt: int, slots: int, call: bytes, sizes: list[int]) -> bytes:
+        nonlocal is_spent
         function_id, is_large, arguments, used, reads = pickle.loads(call)
         pickling.forget_classes()
         function = pickling.load_function(pickled_function(function_id))
@@ -131,6 +165,8 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
         task.begin((worker, id, attempt, slots, reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
+        if is_spent := _has_threads_to_await():
+            _await_threads()
         task.require_no_forked_use()
         return value
 
@@ -155,7 +191,7 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         if stdout.size or stderr.size:
             # Nobody can tell whose objects have printed this.
             stdout.take(), stderr.take()
-        worker.end(error, value, _is_still_active())
+        worker.end(error, value, is_spent or _is_still_active())
 
 
 def main() -> None:
