@@ -151,6 +151,20 @@ def test_a_thread_that_is_cut_short_after_its_function_has_returned_fails_the_ta
         executor.submit(lambda: threading.Thread(target=use_a_pool_late).start()).result()
 
 
+@pytest.mark.parametrize("is_orphan", [False, True])
+def test_a_child_of_a_failed_attempt_ends_before_the_next(executor, tmp_path, is_orphan):
+    def launch():
+        if current_task().attempt > 1:
+            return os.path.exists(f"/proc/{int((tmp_path / 'child').read_text())}")
+        if is_orphan:
+            subprocess.run("sleep 1000 & echo $! > child", shell=True, cwd=tmp_path)
+        else:
+            (tmp_path / "child").write_text(str(subprocess.Popen(["sleep", "1000"]).pid))
+        raise TimeoutError
+
+    assert executor.options(retries=1).submit(launch).result() is False
+
+
 def test_an_alarm_that_a_task_leaves_reaches_no_other(executor):
     executor.submit(signal.alarm, 1000).result()
     assert executor.submit(signal.alarm, 0).result() == 0

@@ -144,6 +144,18 @@ def _is_still_active() -> bool:
     return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
 
 
+def _may_have_processes() -> bool:
+    """Whether anything runs that was started here. Orphans go to the keeper, which leads the session."""
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    try:
+        with open("/proc/{0}/task/{0}/children".format(os.getsid(0))) as children:
+            return len(children.read().split()) > 1
+    except OSError:
+        return True
+
+
 def _take_back_streams(stdout: _Stream, stderr: _Stream) -> tuple[Any, Any]:
     """A task has put its own in their place. What those have buffered belongs in its log, and nothing later does."""
     for stream in (sys.stdout, sys.stderr):
@@ -191,6 +203,8 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         if stdout.size or stderr.size:
             # Nobody can tell whose objects have printed this.
             stdout.take(), stderr.take()
+        # What a failed attempt has started must not run beside the next.
+        is_spent = is_spent or (error is not None and _may_have_processes())
         worker.end(error, value, is_spent or _is_still_active())
 
 
