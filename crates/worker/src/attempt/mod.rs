@@ -21,7 +21,10 @@ use crate::piece::Piece;
 use crate::sandbox::{Sandbox, SandboxError, Watchdog};
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
+use futures::FutureExt;
 use futures::future::Either;
+use std::any::Any;
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,6 +93,14 @@ pub enum AttemptError {
     Blamed(Blame, String),
     /// The cluster is to blame, and the task should run again at no cost.
     Hindered(String),
+}
+
+impl AttemptError {
+    fn of_panic(panic: &dyn Any) -> AttemptError {
+        let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        let why = format!("it has met a bug in its worker: {}", words.unwrap_or("see that worker's log"));
+        AttemptError::Blamed(Blame::Unclear, why)
+    }
 }
 
 impl From<Error> for AttemptError {
@@ -208,10 +219,14 @@ impl Attempt {
 
     pub async fn run(mut self) -> Ending {
         let workshop = self.workshop.clone();
+        // A panic would leave no report, and the lease would be renewed for ever.
         let outcome = match self.assignment.probation {
-            Some(probation) => Box::pin(self.run_on_probation(probation)).await,
-            None => kinds::run(&mut self).await,
+            Some(probation) => {
+                AssertUnwindSafe(Box::pin(self.run_on_probation(probation))).catch_unwind().await
+            }
+            None => AssertUnwindSafe(kinds::run(&mut self)).catch_unwind().await,
         };
+        let outcome = outcome.unwrap_or_else(|panic| Err(AttemptError::of_panic(&*panic)));
         let outcome = self.draft.await_earlier_part().await.and(outcome);
         if outcome.is_err() {
             self.draft.discard();

@@ -4,6 +4,7 @@ mod broken;
 mod credentials;
 mod leases;
 mod litter;
+mod panics;
 pub mod pipeline;
 mod trees;
 mod writers;

@@ -1,0 +1,46 @@
+//! A bug in the worker that strikes in one attempt.
+
+use super::{error, script};
+use crate::harness::{Cluster, DEADLINE};
+use async_trait::async_trait;
+use serde_json::json;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::task::Owned;
+use tablestack_protocol::programs::Command;
+use tablestack_worker::sandbox::{Resident, Sandbox, SandboxError, Sandboxes};
+use tablestack_worker::{Host, Settings};
+
+struct Buggy;
+
+#[async_trait]
+impl Sandboxes for Buggy {
+    async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError> {
+        panic!("on purpose")
+    }
+
+    async fn start_resident(&self, _: Command) -> Result<Resident, SandboxError> {
+        panic!("on purpose")
+    }
+
+    fn uptime(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+#[test]
+fn an_attempt_that_panics_fails_its_task_and_frees_its_slot() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let mut first = script("first", "true", json!({}));
+    first["priority"] = 1.into();
+    cluster.with_job("submit", "job", [first, json!({"id": "next", "sim": {}})]).ok();
+    cluster.with_client(async |client| {
+        let settings = Settings { sandboxes: Some(Arc::new(Buggy)), ..Settings::new("buggy", 1) };
+        let _worker = Owned::spawn(Host::new(client.clone(), settings).worker(0).run(pending()));
+        let (jobs, job) = (client.jobs(), client.jobs().get("job").await?);
+        Ok(tokio::time::timeout(DEADLINE, jobs.wait(&job, |_| {})).await??)
+    });
+    assert!(error(&cluster, "job", "first").contains("a bug in its worker: on purpose"));
+    assert_eq!(cluster.explain("job", "next")["state"], "done");
+}
