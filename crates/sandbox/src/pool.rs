@@ -178,7 +178,7 @@ impl Pool {
     }
 
     async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, SandboxError> {
-        self.sweeper.call_once(|| drop(tokio::spawn(dismiss_idle(Arc::downgrade(self)))));
+        self.sweeper.call_once(|| drop(tokio::spawn(sweep(Arc::downgrade(self)))));
         let mut settings = self.settings.clone();
         loop {
             let failed = "start a keeper for its program";
@@ -207,7 +207,7 @@ impl Pool {
         let (ours, theirs) = socket_pair()?;
         let (answers, requests) = ours.into_split();
         let (timer, life) = Timer::new()?;
-        self.warden.rouse(|| self.command("task-warden", &["--warden"]))?;
+        self.rouse_warden()?;
         let child =
             self.command("task-keeper", &[]).stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
         let mut process = Process::new(child, life, self.settings.scratch.join(name), self.user);
@@ -215,6 +215,10 @@ impl Pool {
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
         Ok(Keeper { requests, answers, timer, owes_answer: false, thread, process })
+    }
+
+    fn rouse_warden(&self) -> io::Result<()> {
+        self.warden.rouse(|| self.command("task-warden", &["--warden"]))
     }
 
     fn command(&self, name: &str, more_arguments: &[&str]) -> process::Command {
@@ -237,9 +241,13 @@ fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
     Ok((UnixStream::from_std(ours)?, theirs.into()))
 }
 
-async fn dismiss_idle(pool: Weak<Pool>) {
+/// Dismisses idle keepers. It also sees to the warden, since a busy worker may never need a new keeper.
+async fn sweep(pool: Weak<Pool>) {
     while let Some(pool) = pool.upgrade() {
         sleep(IDLE).await;
+        if let Err(error) = pool.rouse_warden() {
+            tracing::warn!(%error, "cannot start the warden again");
+        }
         let mut idle = pool.idle();
         let stale = idle.partition_point(|(_, since)| since.elapsed() > IDLE);
         let dismissed: Vec<_> = idle.drain(..stale).collect();

@@ -46,15 +46,17 @@ impl Warden {
         })
     }
 
-    /// Starts the warden's process with `command`, unless it runs.
+    /// Starts the warden's process with `command`, or wakes it if somebody has stopped it.
     pub fn rouse(&self, command: impl FnOnce() -> Command) -> io::Result<()> {
         let mut process = self.process.lock().unwrap_or_else(PoisonError::into_inner);
-        if !process.as_mut().is_some_and(|(child, _)| matches!(child.try_wait(), Ok(None))) {
-            let ((ours, theirs), timers) = (UnixStream::pair()?, self.timers.0.try_clone()?);
-            let child =
-                command().stdin(timers).stdout(OwnedFd::from(theirs)).stderr(Stdio::null()).spawn()?;
-            *process = Some((child, ours));
+        if let Some((child, _)) = process.as_mut()
+            && matches!(child.try_wait(), Ok(None))
+        {
+            return Ok(kill(Pid::from_raw(child.id() as i32), Signal::SIGCONT)?);
         }
+        let ((ours, theirs), timers) = (UnixStream::pair()?, self.timers.0.try_clone()?);
+        let child = command().stdin(timers).stdout(OwnedFd::from(theirs)).stderr(Stdio::null()).spawn()?;
+        *process = Some((child, ours));
         Ok(())
     }
 

@@ -196,6 +196,28 @@ fn the_tree_of_a_keeper_that_is_killed_ends_though_its_worker_is_paused() {
 }
 
 #[test]
+fn a_warden_that_was_stopped_or_killed_comes_back() {
+    for signal in [Signal::STOP, Signal::KILL] {
+        let tree = Tree::plant("wait", json!({"env": {"NO_DAEMON": "yes"}}));
+        let worker = Process::with_id(tree.worker.0.id() as i32).unwrap();
+        eventually("the warden has begun", || worker.child("task-warden").is_some());
+        let first = worker.child("task-warden").unwrap();
+        tree.worker.pause();
+        first.signal(signal);
+        eventually("the warden is out of action", || first.has_stopped());
+        tree.worker.signal(Signal::CONT);
+        eventually("a warden is at work", || {
+            worker.child("task-warden").is_some_and(|warden| !warden.has_stopped())
+        });
+        tree.worker.pause();
+        tree.keeper.try_signal(Signal::KILL);
+        tree.await_end();
+        tree.worker.signal(Signal::CONT);
+        tree.await_removal();
+    }
+}
+
+#[test]
 fn no_task_waits_for_a_keeper_that_is_busy_with_the_last_ones_folder() {
     let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
     cluster.with_job("run", "first", [script("t", "cat /proc/$PPID/stat", json!({}))]).ok();
