@@ -10,6 +10,8 @@ pub struct Process {
     pub parent: Pid,
     pub group: Pid,
     pub session: Pid,
+    /// The processor time that it and the children that it has reaped have used, in hundredths of a second.
+    pub ticks: u64,
     is_stopped: bool,
 }
 
@@ -52,6 +54,7 @@ fn describe(id: i32) -> Option<Process> {
         parent: pid(parent)?,
         group: pid(group)?,
         session: pid(session)?,
+        ticks: fields[11..15].iter().filter_map(|field| field.parse::<u64>().ok()).sum(),
         is_stopped: matches!(state, "T" | "t"),
     })
 }

@@ -155,10 +155,12 @@ impl Keeper {
             .custom_flags(OFlag::O_NONBLOCK.bits())
             .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
-            Ok((found, _)) if self.watch.unfinished.contains(&found) => Err(SandboxError::Failed(format!(
-                "the program exited with code 0, but a process that it left was still writing the output {name:?}; have it wait for that"
-            ))),
-            Ok((found, file)) if found.is_file() => Ok((file, found.len())),
+            Ok((found, file)) if found.is_file() => match self.watch.unfinished.doubt_about(&found) {
+                None => Ok((file, found.len())),
+                Some(doubt) => Err(SandboxError::Failed(format!(
+                    "the program exited with code 0, but a process that it left {doubt} the output {name:?}; have it wait for that"
+                ))),
+            },
             Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.folder.path().exists() => Err(
                 SandboxError::Failed(format!("the program exited with code 0, but left no output {name:?}")),

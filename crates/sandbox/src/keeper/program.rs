@@ -6,7 +6,7 @@
 use super::alarms::{Alarms, SNOOZE};
 use super::capture::Capture;
 use super::folder::is_full;
-use super::writers::{Outputs, Unfinished};
+use super::writers::{Effort, Outputs, Unfinished};
 use super::{Line, cannot};
 use crate::remains::kill_all;
 use nix::errno::Errno;
@@ -86,8 +86,10 @@ impl Watch {
         self.unfinished = Unfinished::default();
         if matches!(exit, Ok(Exit::Code(0))) && !outputs.is_empty() && has_children() {
             let mut outputs = Outputs::new(outputs.iter().map(|name| folder.join(name)));
-            exit = self.await_writers(program, &mut outputs, deadline, &mut streams, line).and(exit);
-            self.unfinished = outputs.unfinished(program, QUIET);
+            match self.await_writers(program, &mut outputs, deadline, &mut streams, line) {
+                Ok(effort) => self.unfinished = outputs.unfinished(program, QUIET, effort),
+                Err(sandbox_error) => exit = Err(sandbox_error),
+            }
         }
         end_tree(program);
         self.alarms.switch_off();
@@ -107,7 +109,7 @@ impl Watch {
     }
 
     /// A shell does not wait for the `tee` or `gzip` in a `>(…)`, which mostly needs only a moment more.
-    /// It returns when nothing is left, or the outputs have been quiet, or they are written for too long.
+    /// It returns when nothing is left, or that has come to rest, or it writes or works for too long.
     fn await_writers(
         &mut self,
         program: Pid,
@@ -115,17 +117,18 @@ impl Watch {
         deadline: Option<Instant>,
         streams: &mut [Stream; 2],
         line: &Line,
-    ) -> Result<(), SandboxError> {
-        let began = Instant::now();
+    ) -> Result<Effort, SandboxError> {
+        let (began, mut effort) = (Instant::now(), Effort::new());
         while has_children() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
             let changed_at = outputs.last_change().unwrap_or(began);
-            if changed_at.elapsed() >= QUIET || changed_at > began + LAST_WRITES {
+            let may_work_on = effort.is_at_work() && began.elapsed() < LAST_WRITES + QUIET;
+            if (changed_at.elapsed() >= QUIET && !may_work_on) || changed_at > began + LAST_WRITES {
                 break;
             }
             let pause = began.elapsed().min(LAST_WRITES / 20);
             self.follow(program, Some(Instant::now() + pause), streams, line)?;
         }
-        Ok(())
+        Ok(effort)
     }
 
     /// Reads what it prints until it exits, or must be killed.

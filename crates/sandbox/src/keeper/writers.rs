@@ -2,12 +2,15 @@
 //! so such a file may lack its end.
 //!
 //! A process that opens a file anew for each line mostly does not have it open. It shows only in that the file changes.
+//! One that first computes what it will write shows only in that it uses a processor.
 
 use crate::remains::{self, living};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, Metadata};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -16,14 +19,50 @@ use std::time::{Duration, Instant};
 const ROUNDS: usize = 8;
 /// The link to an open file has this bit if the file is open for writing.
 const WRITABLE: u32 = 0o200;
+/// Processes are at work if they use so many hundredths of a second of processor time in one `SPAN`.
+const WORK_TICKS: u64 = 10;
+const SPAN: Duration = Duration::from_secs(2);
 
-/// Files, by device and inode.
 #[derive(Default)]
-pub struct Unfinished(BTreeSet<(u64, u64)>);
+pub struct Unfinished {
+    /// By device and inode.
+    files: BTreeSet<(u64, u64)>,
+    /// Whether what was left was at work, and so might yet have written to any file.
+    is_at_work: bool,
+}
 
 impl Unfinished {
-    pub fn contains(&self, file: &Metadata) -> bool {
-        self.0.contains(&(file.dev(), file.ino()))
+    /// What a process that was left was doing to this output, if that may lack its end.
+    pub fn doubt_about(&self, output: &Metadata) -> Option<&'static str> {
+        if self.files.contains(&(output.dev(), output.ino())) {
+            return Some("was still writing");
+        }
+        self.is_at_work.then_some("was still at work, and might yet have written")
+    }
+}
+
+/// The processor time of what a program has left.
+pub struct Effort {
+    ticks: u64,
+    read_at: Instant,
+    is_at_work: bool,
+}
+
+impl Effort {
+    pub fn new() -> Effort {
+        let processes: Vec<_> = living().collect();
+        let tree = remains::descendants(Pid::this(), &processes);
+        let ticks = processes.iter().filter(|it| tree.contains(&it.id)).map(|it| it.ticks).sum();
+        Effort { ticks, read_at: Instant::now(), is_at_work: false }
+    }
+
+    /// As of the last whole span. The sum falls when an orphan that has worked ends, and that counts too.
+    pub fn is_at_work(&mut self) -> bool {
+        if self.read_at.elapsed() >= SPAN {
+            let now = Effort::new();
+            *self = Effort { is_at_work: now.ticks.abs_diff(self.ticks) >= WORK_TICKS, ..now };
+        }
+        self.is_at_work
     }
 }
 
@@ -62,11 +101,11 @@ impl Outputs {
     }
 
     /// Those that have changed in the last `quiet` are unfinished, if a process is left that may have changed them.
-    pub fn unfinished(mut self, program: Pid, quiet: Duration) -> Unfinished {
+    pub fn unfinished(mut self, program: Pid, quiet: Duration, effort: Effort) -> Unfinished {
         let left = stop_all(program);
         let mut files: BTreeSet<_> = left
             .iter()
-            .flat_map(|&process| written_by(process))
+            .flat_map(|&process| written_by(process).chain(mapped_by(process)))
             .map(|file| (file.dev(), file.ino()))
             .collect();
         if !left.is_empty() {
@@ -75,7 +114,7 @@ impl Outputs {
                 self.0.iter().filter(|output| output.changed_at.is_some_and(|at| at.elapsed() < quiet));
             files.extend(lively.filter_map(|output| Some(output.version?.0)));
         }
-        Unfinished(files)
+        Unfinished { files, is_at_work: effort.is_at_work && !left.is_empty() }
     }
 }
 
@@ -101,4 +140,14 @@ fn written_by(process: Pid) -> impl Iterator<Item = Metadata> {
     let links = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
     let writable = links.filter(|link| link.metadata().is_ok_and(|found| found.mode() & WRITABLE != 0));
     writable.filter_map(|link| fs::metadata(link.path()).ok())
+}
+
+/// The files that it can write through its memory. It need not have kept them open.
+fn mapped_by(process: Pid) -> Vec<Metadata> {
+    let maps = fs::read(format!("/proc/{process}/maps")).unwrap_or_default();
+    let writable = |line: &[u8]| {
+        let [_, b'w', _, b's'] = line.split(|&byte| byte == b' ').nth(1)? else { return None };
+        fs::metadata(OsStr::from_bytes(&line[line.iter().position(|&byte| byte == b'/')?..])).ok()
+    };
+    maps.split(|&byte| byte == b'\n').filter_map(writable).collect()
 }

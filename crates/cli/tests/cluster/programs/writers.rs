@@ -53,3 +53,28 @@ fn a_child_that_opens_an_output_for_each_line_is_waited_for_and_fails_its_task_i
     assert_eq!(cluster.get("/ends"), b"0\n1\n2\n3\n");
     assert_eq!(cluster.get("/rests"), b"0\n1\n");
 }
+
+#[test]
+fn a_child_that_still_computes_or_has_an_output_mapped_is_not_taken_for_an_idle_daemon() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=4"]);
+    let leave = |id: &str, child: &str| {
+        let text = format!("echo 0 > out; mkfifo ready; ({child}) & read _ < ready");
+        script(id, &text, json!({"outputs": {"out": format!("/{id}")}}))
+    };
+    // Python's own `mmap` would keep the file open.
+    let map = r#"exec python3 -c 'import ctypes, os, time
+out, long = os.open("out", os.O_RDWR), ctypes.c_long
+ctypes.CDLL(None).mmap(None, long(2), 3, 1, out, long(0))
+os.close(out), open("ready", "w").write("\n"), time.sleep(1000)'"#;
+    let tasks = [
+        leave("computes", "echo > ready; sha256sum /dev/zero; echo 1 >> out"),
+        leave("forks", "echo > ready; while seq 100000 > draft; do :; done; echo 1 >> out"),
+        leave("maps", map),
+        leave("rests", "echo > ready; timeout 3 sha256sum /dev/zero; sleep 1000"),
+    ];
+    cluster.with_job("run", "left", tasks).fails(1, "failed");
+    for (task, words) in [("computes", "at work"), ("forks", "at work"), ("maps", "still writing")] {
+        assert!(error(&cluster, "left", task).contains(words), "{task}");
+    }
+    assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text(), "rests\n");
+}
