@@ -138,7 +138,7 @@ def test_a_thread_that_is_no_daemon_is_waited_for_and_fails_its_task_if_it_must_
     executor.submit(leave_a_pool).result()
     assert len(lone.files.find(name)) == 4
     executor.submit(leave_a_thread, True).result()
-    with pytest.raises(tablestack.Error, match="a thread that it left"):
+    with pytest.raises(tablestack.Error, match="that it left still ran"):
         executor.submit(leave_a_thread, False).result()
 
 
@@ -194,6 +194,18 @@ def test_a_forked_child_that_uses_the_task_fails_it(lone, executor, name):
     assert executor.submit(send_and_fork, lambda: current_task().id).result() == 0
     executor.wait()
     assert [letter.body for letter in lone.mailbox(name).receive().letters] == [b"once"]
+
+
+def test_a_forked_child_that_uses_the_task_after_the_function_has_returned_fails_it(executor, name):
+    def write_late():
+        time.sleep(1)
+        current_task().write(f"/{name}", "late")
+
+    with pytest.raises(tablestack.Error, match="a forked process cannot"):
+        executor.submit(
+            lambda: multiprocessing.get_context("fork").Process(target=write_late).start()
+        ).result()
+    executor.submit(lambda: setattr(sys, "manager", multiprocessing.Manager())).result()
 
 
 def test_a_made_up_id_is_no_users(executor):

@@ -31,8 +31,8 @@ _TRACEBACK_CHARACTERS = 6000
 _WORK_PER_SWEEP = 20
 # A finalizer may leave new garbage.
 _COLLECTIONS = 8
-# How long the threads that a function leaves may go on.
-_THREADS_SECONDS = 10
+# How long the threads and processes that a function leaves may go on.
+_LEFTOVER_SECONDS = 10
 
 
 class _Stream(io.RawIOBase):
@@ -115,24 +115,31 @@ def _has_threads_to_await() -> bool:
     )
 
 
-def _await_threads() -> None:
-    """Does as Python does at its exit: pools finish their work, and all threads but daemons are joined.
+def _has_processes_to_await() -> bool:
+    module = sys.modules.get("multiprocessing.process")
+    return module is not None and any(not it.daemon for it in module.active_children())
 
-    Such a thread may be halfway through the task's effects. The interpreter is of no use afterwards.
+
+def _await_leftovers() -> None:
+    """Does as Python does at its exit: pools finish their work, and all but daemons are joined.
+
+    A thread may be halfway through the task's effects. The interpreter is of no use afterwards.
     """
 
     def give_up(*_: object) -> None:
         raise Error(
-            f"the function returned, but a thread that it left still ran {_THREADS_SECONDS} s later; "
-            "join that, or make it a daemon"
+            f"the function returned, but a thread or process that it left still ran {_LEFTOVER_SECONDS} s "
+            "later; join that, or make it a daemon"
         )
 
     # One that gives work to a pool from now on is refused.
     deaths: list[threading.ExceptHookArgs] = []
     threading.excepthook = deaths.append
     signal.signal(signal.SIGALRM, give_up)
-    signal.alarm(_THREADS_SECONDS)
+    signal.alarm(_LEFTOVER_SECONDS)
     threading._shutdown()  # type: ignore[attr-defined]
+    if _has_processes_to_await():
+        sys.modules["multiprocessing.util"]._exit_function()
     signal.alarm(0)
     if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
         raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
@@ -177,8 +184,8 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
         task.begin((worker, id, attempt, slots, reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
-        if is_spent := _has_threads_to_await():
-            _await_threads()
+        if is_spent := (_has_threads_to_await() or _has_processes_to_await()) and os.getpid() == process:
+            _await_leftovers()
         task.require_no_forked_use()
         return value
 
