@@ -246,6 +246,17 @@ def test_what_a_task_has_buffered_is_in_its_own_log(executor):
     assert executor.log(second).stdout == b"second\n" and executor.log(first).stdout == b"first\n"
 
 
+def test_what_a_task_has_had_its_stream_hold_back_is_in_its_own_log(executor):
+    def hold_back():
+        sys.stdout.reconfigure(write_through=False)
+        print("first")
+
+    first = executor.submit(hold_back)
+    second = executor.options(after=[first]).submit(print, "second")
+    second.result()
+    assert executor.log(second).stdout == b"second\n" and executor.log(first).stdout == b"first\n"
+
+
 def test_a_file_is_written_from_what_unpacks_an_input(lone, name):
     def unpack():
         task = current_task()

@@ -163,13 +163,11 @@ def _may_have_processes() -> bool:
         return True
 
 
-def _take_back_streams(stdout: _Stream, stderr: _Stream) -> tuple[Any, Any]:
-    """A task has put its own in their place. What those have buffered belongs in its log, and nothing later does."""
+def _flush_streams() -> None:
+    """A task may have replaced them, or had them buffer. What they hold belongs in its log."""
     for stream in (sys.stdout, sys.stderr):
         with contextlib.suppress(Exception):
             stream.flush()
-    sys.stdout, sys.stderr = stdout.text(), stderr.text()
-    return sys.stdout, sys.stderr
 
 
 def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
@@ -200,8 +198,9 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
             # The function has forked, and only its parent may speak for it.
             os._exit(1 if error else 0)
         garbage.collect()
+        _flush_streams()
         if (sys.stdout, sys.stderr) != texts:
-            texts = _take_back_streams(stdout, stderr)
+            texts = sys.stdout, sys.stderr = stdout.text(), stderr.text()
         with task.lock:
             task.end()
             if stdout.size or stderr.size:
