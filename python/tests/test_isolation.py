@@ -271,6 +271,19 @@ def test_a_file_is_written_from_what_unpacks_an_input(lone, name):
     assert lone.files.cat(name) == data
 
 
+def test_a_write_saves_all_of_its_source_or_raises(lone, executor, name):
+    def from_a_pipe():
+        source, sink = os.pipe2(os.O_NONBLOCK)
+        with open(source, "rb") as file, open(sink, "wb", 0) as unfinished:
+            unfinished.write(b"half")
+            current_task().write(f"/{name}/pipe", file)
+
+    executor.submit(lambda: current_task().write(f"/{name}/proc", open("/proc/self/cmdline", "rb"))).result()
+    assert b"tablestack.interpreter" in lone.files.cat(f"/{name}/proc")
+    assert type(executor.submit(from_a_pipe).exception()) is BlockingIOError
+    assert type(executor.submit(lambda: current_task().write(f"/{name}/none", None)).exception()) is TypeError
+
+
 def test_a_function_that_becomes_a_program_fails_once(lone, tmp_path):
     def launch():
         (tmp_path / str(time.time())).touch()

@@ -11,7 +11,6 @@ import io
 import itertools
 import mmap
 import os
-import shutil
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -152,16 +151,21 @@ class Task(Spawner):
 
     def write(self, path: str, data: bytes | str | IO[bytes], *, replace: bool = False) -> None:
         """Makes a file, of bytes, of text, or of the rest of an open file."""
+        if data is None:
+            raise TypeError("a file cannot be made of None")
         if not hasattr(data, "read"):
             data = io.BytesIO(data.encode() if isinstance(data, str) else data)
         file: IO[bytes] = data  # type: ignore[assignment]
         if not isinstance(file.read(0), bytes):
             raise TypeError("the file must be open in binary mode")
-        if type(getattr(file, "raw", file)) in (io.BytesIO, io.FileIO) and file.seekable():
+        if _knows_its_size(file):
             return self._pour(path, file, replace)
         # It may draw on one of the task's reads, and the line to the worker cannot carry two files at once.
         with tempfile.SpooledTemporaryFile(_SPOOLED_BYTES) as spool:
-            shutil.copyfileobj(file, spool, _BLOCK_BYTES)
+            while block := file.read(_BLOCK_BYTES):
+                spool.write(block)
+            if block is None:
+                raise BlockingIOError(f"the source of {path} has not ended, and does not wait for more")
             spool.seek(0)
             self._pour(path, spool, replace)
 
@@ -205,6 +209,14 @@ class Task(Spawner):
             if running is not self._running:
                 raise Error(f"task {self.id} has ended")
             yield self._running[0]
+
+
+def _knows_its_size(file: IO[bytes]) -> bool:
+    """Those in `/proc` claim to be empty, and a wrapper may give other bytes than the file under it has."""
+    raw = file.raw if isinstance(file, (io.BufferedReader, io.BufferedRandom)) else file
+    if type(raw) is io.FileIO:
+        return file.seekable() and os.fstat(raw.fileno()).st_size > 0
+    return type(raw) is io.BytesIO
 
 
 class _Input(io.RawIOBase):

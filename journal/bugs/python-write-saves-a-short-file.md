@@ -1,0 +1,11 @@
+# A function's `write` saved a short file
+
+**How it showed.** Found by reading. A task was `done` with an empty file after `write(path, None)`, and after `write(path, open("/proc/self/cmdline", "rb"))`. From a pipe that does not block, it saved only what had come so far.
+
+**Cause.** `BytesIO(None)` is empty, the files in `/proc` claim a size of 0, and `copyfileobj` takes the `None` of a source that would block for its end.
+
+**Fix.** `None` and a source that would block raise. A file that claims to be empty is read to its end.
+
+**Test.** `python/tests/test_isolation.py`: `a_write_saves_all_of_its_source_or_raises`.
+
+**Cost.** None.
