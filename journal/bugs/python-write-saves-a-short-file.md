@@ -8,4 +8,4 @@
 
 **Test.** `python/tests/test_isolation.py`: `a_write_saves_all_of_its_source_or_raises`.
 
-**Cost.** None.
+**Cost.** A source that wraps a file, as `NamedTemporaryFile` does, is copied once more.
