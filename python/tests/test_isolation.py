@@ -235,6 +235,15 @@ def test_the_log_is_of_the_last_attempt(executor, ending, code):
     assert executor.log(future) == (code, b"", b"")
 
 
+def test_a_crash_is_not_explained_by_what_an_earlier_task_printed(executor):
+    def crash():
+        os.write(2, b"its own words\n")
+        os._exit(3)
+
+    executor.submit(os.system, "echo out of memory >&2").result()
+    assert str(executor.submit(crash).exception()).endswith("exited with code 3: its own words")
+
+
 def test_what_a_task_has_buffered_is_in_its_own_log(executor):
     def rewrap():
         sys.stdout = io.TextIOWrapper(sys.stdout.buffer)

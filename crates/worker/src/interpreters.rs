@@ -175,7 +175,8 @@ impl Interpreter {
                 return AttemptError::Failed(why.into());
             }
         };
-        let words = stderr.kept.trim_ascii_end();
+        // It prints a NUL as it begins a task. What came before is another task's.
+        let words = stderr.kept.rsplit(|&byte| byte == 0).next().unwrap_or_default().trim_ascii_end();
         let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);
         AttemptError::Failed(format!(
             "the interpreter {exit}{}{words}",

@@ -188,8 +188,12 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         return value
 
     process, texts, garbage = os.getpid(), (sys.stdout, sys.stderr), _Garbage()
+    to_keeper = os.dup(2)
     while (next_task := worker.next()) is not None:
         began = time.monotonic()
+        # If this process dies, the worker quotes its standard error from the last NUL on.
+        with contextlib.suppress(OSError):
+            os.write(to_keeper, b"\0")
         try:
             error, value = None, run(*next_task)
         except BaseException as raised:
