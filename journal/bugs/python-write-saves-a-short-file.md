@@ -8,4 +8,4 @@
 
 **Test.** `python/tests/test_isolation.py`: `a_write_saves_all_of_its_source_or_raises`, `a_file_is_not_written_empty_from_a_source_that_tells_no_size`.
 
-**Cost.** A source that wraps a file, as `NamedTemporaryFile` does, is copied once more.
+**Cost.** A source that wraps a file, as `NamedTemporaryFile` does, is copied once more. So is a file that is all holes.

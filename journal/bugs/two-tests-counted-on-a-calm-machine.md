@@ -7,4 +7,4 @@ The test waited for that to happen by luck, and in 120 s it did not. Now a torn 
 It also demands the right answer of a true snapshot round the same move, which is new.
 
 **`logs_can_be_json_and_say_nothing_of_work_that_goes_well`** allowed the lines of an election. A starved store handed over a partition, which took 2.3 s. A worker got no answer from it for longer, took its free slots elsewhere, and said so, as it should.
-The test now allows those two lines too, but only of a partition whose leader has changed.
+The test now allows those two lines too, but only of a partition whose leader changed within 10 s of them.

@@ -187,12 +187,15 @@ fn logs_can_be_json_and_say_nothing_of_work_that_goes_well() {
     assert_eq!(lines(), before);
 }
 
-/// Leaves out the two lines of a worker that has left a partition whose leader has changed.
+/// Leaves out the two lines of a worker that has left a partition whose leader changed about then.
 fn without_moves_due_to(elections: &[Value], lines: Vec<Value>) -> Vec<Value> {
+    let time = |line: &Value| line["time"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap();
     let is_explained = |line: &Value| {
+        let is_near = |it: &&Value| time(it).duration_until(time(line)).abs().as_secs() < 10;
         line["message"] == "gets no answer; takes its free slots elsewhere"
             && elections
                 .iter()
+                .filter(is_near)
                 .any(|it| it["message"] == "no longer leading" && it["partition"] == line["partition"])
     };
     let (mut lines, mut kept) = (lines.into_iter().peekable(), Vec::new());
