@@ -15,3 +15,4 @@ Assignments and the histories of tasks have a new field in format 9.
 
 **What is left.** `fifth-death-delays-tasks`: after five deaths, the tasks still do not all start within 10 s. With one process, no rule can do that and also spare the sound ones. If all run together again,
 the sixth death says no more than the first about which of them is the cause, so either all fail or the culprit never does.
+Nor would it help to start them a moment apart: a task that kills its worker after a minute still has all the others beside it.

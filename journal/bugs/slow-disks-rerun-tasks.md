@@ -1,0 +1,17 @@
+# While every disk is very slow, a leader's death reruns programs
+
+**Still open**, as the known issue `slow-disks-rerun-tasks`.
+
+**How it showed.** In [a trial](../checks.md#reruns-on-slow-disks), and then in its script, where each sync of every store takes a second.
+
+**Cause.** A worker ends its programs 4.7 s after it sent the last renewal that was answered. That one took a sync or two itself. Then come, one after another, the candidate's ballot, the other's vote, and the new leader's first entries,
+each of which may have to wait for a sync that is under way. The partition counts no ticks meanwhile, so the leases are still live, but the worker cannot tell this from being cut off.
+
+**What was tried.** Elections wait longer for a slow disk, so that they take one term. [Late renewals count](late-renewals-thrown-away.md). The other ways were weighed, and not built:
+
+| way | why not |
+| --- | --- |
+| A longer lease | A dead worker's tasks must run elsewhere within 10 s. The slowest have taken 7.7 s, which leaves room for about two slow syncs more, and so only moves the limit |
+| Freezing the programs, as [other tasks are held](../holding-tasks.md) | A frozen program keeps its locks and half-written files. If its worker is in fact cut off, the next attempt would begin beside it |
+| Renewing by a read | It needs no sync, but it needs a leader, and most of the time goes by without one |
+| Renewing on the word of a majority that its logs have no later tick | This might do. But a replica outside that majority can have later ticks, and win the election. So it needs a new promise in the protocol of elections, and a flaw there would let two attempts run at once |

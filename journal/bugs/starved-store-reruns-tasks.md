@@ -1,0 +1,16 @@
+# A starved store fails queries, and tasks run again
+
+**Still open**, as the known issue `starved-store-reruns-tasks`.
+
+**How it showed.** On separate machines at full load, where a host withheld 40% of one store's time. The first script paused a store nine tenths of the time, and never showed it.
+
+**What does not show it.** Fourteen more runs, with 50 workers, a night of 60,000 tasks, 24 programs and a `tablestack sql` each second. One store shared a core with up to 64 spinners, as a whole or with only its sockets',
+its replicas' or its SQL threads, or was paused for 90 to 1,500 ms with next to no time between. No task ran again, and no query failed, though one took 9 s.
+
+**What does.** Sessions that are already open at that store, and 256 spinners. In five runs of seven a query failed, and in one other all twelve programs ran again. With 128 spinners, one run in four failed a query.
+
+**Cause.** A session's own store gives each partition 5 s for its snapshot, and here does not reach even itself in that time. A new `tablestack sql` goes to the store that answers first.
+The reruns were not traced. A worker ends its programs after 4.7 s without a renewal, and a leader that gets just enough time for its heartbeats is not voted out. It has to hand over by itself, which takes time that it lacks.
+
+**What was tried.** [Renewals are awaited for longer](late-renewals-thrown-away.md). An open session cannot move, and a longer wait would only move the point at which it fails.
+Against the reruns, [followers could depose a leader](../slow-stores.md) whose entries stay uncommitted. That changes elections, and was not built.
