@@ -2,6 +2,7 @@
 
 use crate::cluster::{ClusterMap, Health, Partition, StoreState};
 use crate::limits::MAX_UNSAFE_RECOVERIES;
+use crate::roles::Role;
 use crate::{Misuse, Name, NodeId, PartitionId, Refusal, Since, ensure, refusals};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -83,8 +84,11 @@ impl ClusterMap {
         let is_whole = self.partitions.keys().all(|id| next.partitions.contains_key(id));
         let has_room =
             next.version < u64::MAX / 2 && next.impositions.len() <= MAX_UNSAFE_RECOVERIES as usize;
+        // A store that shut out its peers could never hear from them that this map is disowned.
+        let admits_peers = next.revoked.difference(&self.revoked).all(|it| it.role != Role::Store);
         ensure(
             is_numbered
+                && admits_peers
                 && is_whole
                 && has_room
                 && self.may_lead_to(next)

@@ -13,7 +13,9 @@ use tablestack::bootstrap::StoreFile;
 use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
 use tablestack_net::{ConnectError, Gate, Role, Service};
-use tablestack_protocol::Refusal;
+use tablestack_protocol::cluster::StoreStatus;
+use tablestack_protocol::frames::Ask;
+use tablestack_protocol::{Refusal, codec};
 use tablestack_sql::client::Client;
 
 #[test]
@@ -108,6 +110,24 @@ fn the_stores_credential_is_replaced_one_store_at_a_time() {
     assert!(matches!(opened, Err(ConnectError::Refused(Refusal::Revoked(_)))));
     cluster.with_job("run", "after", [json!({"id": "task", "sim": {}})]).ok();
     assert_eq!(cluster.session().query("select state from tasks"), "done");
+}
+
+/// A store that shut out its peers would never hear that the admin is revoked, even with a new folder.
+#[test]
+fn no_imposed_map_revokes_a_store() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let (admin, peer) = (cluster.issue(Role::Admin, "mallory"), cluster.issue(Role::Store, "peer"));
+    block_on(async {
+        let mut line = Line::open(&admin, Service::Requests).await.unwrap();
+        let status = line.ask(Ask::Status { known_map: 0 }).await.unwrap();
+        let mut map = codec::decode::<StoreStatus>(&status).unwrap().map;
+        map.version += 1 << 30;
+        let mut forged = map.clone();
+        forged.revoked.insert(peer.credential().unwrap());
+        assert!(line.ask(Ask::Impose(forged.into())).await.is_err());
+        line.ask(Ask::Impose(map.into())).await.unwrap();
+        Line::open(&peer, Service::Replication).await.unwrap();
+    });
 }
 
 #[test]
