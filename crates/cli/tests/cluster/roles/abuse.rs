@@ -1,7 +1,8 @@
 //! Noise, oversized frames and connections that never finish cost bounded memory, and stop nothing.
 
-use super::{Line, block_on};
+use super::{Line, block_on, call};
 use crate::harness::{Cluster, DEADLINE, noise, peak_memory};
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -12,7 +13,8 @@ use tablestack_net::{Access, Allowance, ConnectError, Role, Service};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::frames::{Ask, Request};
 use tablestack_protocol::limits::MAX_FRAME_BYTES;
-use tablestack_protocol::{Refusal, codec};
+use tablestack_protocol::procedure::Invocation;
+use tablestack_protocol::{PartitionId, Refusal, codec};
 
 /// More than any port has seats for strangers.
 const STRANGERS: usize = 4500;
@@ -129,6 +131,37 @@ fn one_credential_has_only_so_many_connections_and_unfinished_frames() {
         assert!(join_all(lines.iter_mut().take(2).map(Line::ends)).await.into_iter().all(|ends| ends));
     });
     assert!(stores_peak(&cluster) < before + BOUND_BYTES);
+}
+
+#[test]
+fn frames_that_stand_still_make_way_for_others_of_their_credential() {
+    let cluster = lone_store();
+    let (shared, allowance) = (cluster.issue(Role::Submitter, "shared"), Allowance::of(Role::Submitter));
+    // No socket's buffers hold this much, so the store has made room for the frame by the time that it is sent.
+    let begun = [header(allowance.frame_bytes, 0), vec![0; allowance.frame_bytes / 2]].concat();
+    block_on(async {
+        let mut lines = Vec::new();
+        for _ in 0..allowance.arriving_bytes / allowance.frame_bytes {
+            let mut line = Line::open(&shared, Service::Requests).await.unwrap();
+            line.connection.writer.send_framed(&begun).await.unwrap();
+            lines.push(line);
+        }
+        // That is enough for a frame which is in nobody's way.
+        let creeping = async {
+            loop {
+                for line in &mut lines {
+                    let _ = line.connection.writer.send_framed(&[0; 256 << 10]).await;
+                }
+                tokio::time::sleep(Duration::from_secs(15)).await;
+            }
+        };
+        let mut honest = Line::open(&shared, Service::Requests).await.unwrap();
+        let large = call(PartitionId::MAP, Invocation(vec![0; 1 << 20].into()), Bytes::new());
+        tokio::select! {
+            answered = tokio::time::timeout(DEADLINE, honest.ask(large)) => assert!(answered.is_ok()),
+            _ = creeping => {}
+        }
+    });
 }
 
 #[test]

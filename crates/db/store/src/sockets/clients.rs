@@ -25,8 +25,10 @@ const SMALL_BYTES: usize = 64 << 10;
 /// A large frame is given this long for each [`SLOWEST_BYTES`].
 const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES: usize = 128 << 10;
+/// While others wait for that allowance, it may stand still for only this long, which is well within a lease.
+const STANDSTILL: Duration = Duration::from_secs(2);
 /// How often it is looked at meanwhile.
-const RECHECK: Duration = Duration::from_secs(5);
+const RECHECK: Duration = Duration::from_millis(500);
 
 struct Client {
     node: Arc<Node>,
@@ -155,14 +157,20 @@ impl Client {
     ) -> Result<(Request, Option<SemaphorePermit<'a>>), FrameError> {
         let room = arriving.acquire_many(bytes as u32).await.ok();
         let (mut had, mut moved_at) = (0, Instant::now());
+        let mut still_for = Duration::ZERO;
         let request = loop {
-            match timeout(RECHECK, self.receive(reader)).await {
-                Ok(request) => break request?,
-                Err(_) if reader.unread_bytes() >= had + SLOWEST_BYTES => {
-                    (had, moved_at) = (reader.unread_bytes(), Instant::now());
-                }
-                Err(_) if moved_at.elapsed() >= PATIENCE => return Err(FrameError::TooSlow),
-                Err(_) => {}
+            let before = reader.unread_bytes();
+            if let Ok(request) = timeout(RECHECK, self.receive(reader)).await {
+                break request?;
+            }
+            still_for = if reader.unread_bytes() == before { still_for + RECHECK } else { Duration::ZERO };
+            if reader.unread_bytes() >= had + SLOWEST_BYTES {
+                (had, moved_at) = (reader.unread_bytes(), Instant::now());
+            }
+            // The first who waits takes all the permits that are left.
+            let is_in_the_way = arriving.available_permits() == 0;
+            if moved_at.elapsed() >= PATIENCE || is_in_the_way && still_for >= STANDSTILL {
+                return Err(FrameError::TooSlow);
             }
         };
         reader.shrink();
