@@ -120,6 +120,51 @@ def test_a_thread_that_a_task_leaves_ends_with_it(lone, executor, name, tmp_path
     assert not lone.files.exists(name) and not is_alive(interpreter)
 
 
+def test_a_thread_that_is_no_daemon_is_waited_for_and_fails_its_task_if_it_must_be_killed(
+    lone, executor, name
+):
+    def write_parts(task):
+        for number in range(4):
+            time.sleep(0.1)
+            task.write(f"/{name}/{number}", "part")
+
+    def leave_a_pool():
+        sys.pool = concurrent.futures.ThreadPoolExecutor(1)
+        sys.pool.submit(write_parts, current_task())
+
+    def leave_a_thread(is_daemon):
+        threading.Thread(target=threading.Event().wait, daemon=is_daemon).start()
+
+    executor.submit(leave_a_pool).result()
+    assert len(lone.files.find(name)) == 4
+    executor.submit(leave_a_thread, True).result()
+    with pytest.raises(tablestack.Error, match="that it left still ran"):
+        executor.submit(leave_a_thread, False).result()
+
+
+def test_a_thread_that_is_cut_short_after_its_function_has_returned_fails_the_task(executor):
+    def use_a_pool_late():
+        threading.main_thread().join()
+        concurrent.futures.ThreadPoolExecutor().submit(int)
+
+    with pytest.raises(tablestack.Error, match="a thread that it left then raised"):
+        executor.submit(lambda: threading.Thread(target=use_a_pool_late).start()).result()
+
+
+@pytest.mark.parametrize("is_orphan", [False, True])
+def test_a_child_of_a_failed_attempt_ends_before_the_next(executor, tmp_path, is_orphan):
+    def launch():
+        if current_task().attempt > 1:
+            return os.path.exists(f"/proc/{int((tmp_path / 'child').read_text())}")
+        if is_orphan:
+            subprocess.run("sleep 1000 & echo $! > child", shell=True, cwd=tmp_path)
+        else:
+            (tmp_path / "child").write_text(str(subprocess.Popen(["sleep", "1000"]).pid))
+        raise TimeoutError
+
+    assert executor.options(retries=1).submit(launch).result() is False
+
+
 def test_an_alarm_that_a_task_leaves_reaches_no_other(executor):
     executor.submit(signal.alarm, 1000).result()
     assert executor.submit(signal.alarm, 0).result() == 0
@@ -151,6 +196,18 @@ def test_a_forked_child_that_uses_the_task_fails_it(lone, executor, name):
     assert [letter.body for letter in lone.mailbox(name).receive().letters] == [b"once"]
 
 
+def test_a_forked_child_that_uses_the_task_after_the_function_has_returned_fails_it(executor, name):
+    def write_late():
+        time.sleep(1)
+        current_task().write(f"/{name}", "late")
+
+    with pytest.raises(tablestack.Error, match="a forked process cannot"):
+        executor.submit(
+            lambda: multiprocessing.get_context("fork").Process(target=write_late).start()
+        ).result()
+    executor.submit(lambda: setattr(sys, "manager", multiprocessing.Manager())).result()
+
+
 def test_a_made_up_id_is_no_users(executor):
     def plan():
         task = current_task()
@@ -178,6 +235,15 @@ def test_the_log_is_of_the_last_attempt(executor, ending, code):
     assert executor.log(future) == (code, b"", b"")
 
 
+def test_a_crash_is_not_explained_by_what_an_earlier_task_printed(executor):
+    def crash():
+        os.write(2, b"its own words\n")
+        os._exit(3)
+
+    executor.submit(os.system, "echo out of memory >&2").result()
+    assert str(executor.submit(crash).exception()).endswith("exited with code 3: its own words")
+
+
 def test_what_a_task_has_buffered_is_in_its_own_log(executor):
     def rewrap():
         sys.stdout = io.TextIOWrapper(sys.stdout.buffer)
@@ -185,6 +251,17 @@ def test_what_a_task_has_buffered_is_in_its_own_log(executor):
 
     first = executor.submit(rewrap)
     second = executor.options(after=[first]).submit(print, "second", flush=True)
+    second.result()
+    assert executor.log(second).stdout == b"second\n" and executor.log(first).stdout == b"first\n"
+
+
+def test_what_a_task_has_had_its_stream_hold_back_is_in_its_own_log(executor):
+    def hold_back():
+        sys.stdout.reconfigure(write_through=False)
+        print("first")
+
+    first = executor.submit(hold_back)
+    second = executor.options(after=[first]).submit(print, "second")
     second.result()
     assert executor.log(second).stdout == b"second\n" and executor.log(first).stdout == b"first\n"
 
@@ -201,6 +278,31 @@ def test_a_file_is_written_from_what_unpacks_an_input(lone, name):
     finally:
         executor.cancel()
     assert lone.files.cat(name) == data
+
+
+def test_a_file_is_not_written_empty_from_a_source_that_tells_no_size(lone, name):
+    def copy():
+        with open("/proc/sys/kernel/ostype", "rb") as source:
+            current_task().write(f"/{name}", source)
+
+    with lone.executor() as executor:
+        executor.submit(copy).result()
+        assert lone.files.cat(name) == b"Linux\n"
+        nothing = executor.submit(lambda: current_task().write(f"/{name}.none", None))
+        assert isinstance(nothing.exception(), TypeError)
+
+
+def test_a_write_saves_all_of_its_source_or_raises(lone, executor, name):
+    def from_a_pipe():
+        source, sink = os.pipe2(os.O_NONBLOCK)
+        with open(source, "rb") as file, open(sink, "wb", 0) as unfinished:
+            unfinished.write(b"half")
+            current_task().write(f"/{name}/pipe", file)
+
+    executor.submit(lambda: current_task().write(f"/{name}/proc", open("/proc/self/cmdline", "rb"))).result()
+    assert b"tablestack.interpreter" in lone.files.cat(f"/{name}/proc")
+    assert type(executor.submit(from_a_pipe).exception()) is BlockingIOError
+    assert type(executor.submit(lambda: current_task().write(f"/{name}/none", None)).exception()) is TypeError
 
 
 def test_a_function_that_becomes_a_program_fails_once(lone, tmp_path):

@@ -21,6 +21,7 @@ import traceback
 from typing import Any
 
 from . import _native, pickling, task
+from .errors import Error
 
 # How many functions' pickles are kept. Each may hold much data.
 _FUNCTIONS = 32
@@ -30,6 +31,8 @@ _TRACEBACK_CHARACTERS = 6000
 _WORK_PER_SWEEP = 20
 # A finalizer may leave new garbage.
 _COLLECTIONS = 8
+# How long the threads and processes that a function leaves may go on.
+_LEFTOVER_SECONDS = 10
 
 
 class _Stream(io.RawIOBase):
@@ -105,25 +108,73 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
     return f"{summary}\n{text[-_TRACEBACK_CHARACTERS:]}", pickle.dumps((summary, text, pickled))
 
 
+def _has_threads_to_await() -> bool:
+    main = threading.main_thread()
+    return threading.active_count() > 1 and any(
+        not it.daemon and it is not main for it in threading.enumerate()
+    )
+
+
+def _has_processes_to_await() -> bool:
+    module = sys.modules.get("multiprocessing.process")
+    return module is not None and any(not it.daemon for it in module.active_children())
+
+
+def _await_leftovers() -> None:
+    """Does as Python does at its exit: pools finish their work, and all but daemons are joined.
+
+    A thread may be halfway through the task's effects. The interpreter is of no use afterwards.
+    """
+
+    def give_up(*_: object) -> None:
+        raise Error(
+            f"the function returned, but a thread or process that it left still ran {_LEFTOVER_SECONDS} s "
+            "later; join that, or make it a daemon"
+        )
+
+    # One that gives work to a pool from now on is refused.
+    deaths: list[threading.ExceptHookArgs] = []
+    threading.excepthook = deaths.append
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(_LEFTOVER_SECONDS)
+    threading._shutdown()  # type: ignore[attr-defined]
+    if _has_processes_to_await():
+        sys.modules["multiprocessing.util"]._exit_function()
+    signal.alarm(0)
+    if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
+        raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
+
+
 def _is_still_active() -> bool:
     """Whether the task has left a thread or an alarm, which would act in the next task, and in its name."""
     has_threads = threading.active_count() > 1 or _thread._count() > 0
     return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
 
 
-def _take_back_streams(stdout: _Stream, stderr: _Stream) -> tuple[Any, Any]:
-    """A task has put its own in their place. What those have buffered belongs in its log, and nothing later does."""
+def _may_have_processes() -> bool:
+    """Whether anything runs that was started here. Orphans go to the keeper, which leads the session."""
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    try:
+        with open("/proc/{0}/task/{0}/children".format(os.getsid(0))) as children:
+            return len(children.read().split()) > 1
+    except OSError:
+        return True
+
+
+def _flush_streams() -> None:
+    """A task may have replaced them, or had them buffer. What they hold belongs in its log."""
     for stream in (sys.stdout, sys.stderr):
         with contextlib.suppress(Exception):
             stream.flush()
-    sys.stdout, sys.stderr = stdout.text(), stderr.text()
-    return sys.stdout, sys.stderr
 
 
 def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
-    pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
+    pickled_function, is_spent = functools.lru_cache(_FUNCTIONS)(worker.constant), False
 
     def run(id: str, attempt: int, slots: int, call: bytes, sizes: list[int]) -> bytes:
+        nonlocal is_spent
         function_id, is_large, arguments, used, reads = pickle.loads(call)
         pickling.forget_classes()
         function = pickling.load_function(pickled_function(function_id))
@@ -131,12 +182,18 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
         task.begin((worker, id, attempt, slots, reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
+        if is_spent := (_has_threads_to_await() or _has_processes_to_await()) and os.getpid() == process:
+            _await_leftovers()
         task.require_no_forked_use()
         return value
 
     process, texts, garbage = os.getpid(), (sys.stdout, sys.stderr), _Garbage()
+    to_keeper = os.dup(2)
     while (next_task := worker.next()) is not None:
         began = time.monotonic()
+        # If this process dies, the worker quotes its standard error from the last NUL on.
+        with contextlib.suppress(OSError):
+            os.write(to_keeper, b"\0")
         try:
             error, value = None, run(*next_task)
         except BaseException as raised:
@@ -145,8 +202,9 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
             # The function has forked, and only its parent may speak for it.
             os._exit(1 if error else 0)
         garbage.collect()
+        _flush_streams()
         if (sys.stdout, sys.stderr) != texts:
-            texts = _take_back_streams(stdout, stderr)
+            texts = sys.stdout, sys.stderr = stdout.text(), stderr.text()
         with task.lock:
             task.end()
             if stdout.size or stderr.size:
@@ -155,7 +213,9 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         if stdout.size or stderr.size:
             # Nobody can tell whose objects have printed this.
             stdout.take(), stderr.take()
-        worker.end(error, value, _is_still_active())
+        # What a failed attempt has started must not run beside the next.
+        is_spent = is_spent or (error is not None and _may_have_processes())
+        worker.end(error, value, is_spent or _is_still_active())
 
 
 def main() -> None:
