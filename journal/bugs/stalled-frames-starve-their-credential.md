@@ -1,14 +1,14 @@
 # Frames that stood still cost other workers their leases
 
 **How it showed.** It had no script. Four frames of 68 MiB were begun at each store with the workers' credential, and not finished. A job of one second then took 80, and live workers were lost 13 times.
-Some hundred workers that freeze in the middle of a block would do the same.
 
 **Cause.** A frame over 64 KiB waits for room in its credential's allowance, and all else on its connection waits behind it. A frame that stood still kept its room for 30 s.
 
-**Fix.** While the allowance is used up, a frame of which nothing has come for 2 s ends its connection.
+**Fix.** While the allowance is used up, a frame over 4 MiB of which nothing has come for 2 s ends its connection.
 
 **Test.** `frames_that_stand_still_make_way_for_others_of_their_credential` in `roles/abuse.rs`.
 
-**Cost.** With the allowance used up, a client that pauses for 2 s in the middle of a frame, or sends under 8 KiB a second, must connect and send it again.
+**Cost.** With the allowance used up, a client that pauses for 2 s in the middle of such a frame, or sends under 8 KiB a second, must connect and send it again.
 
-**Limits.** A holder of the file who trickles bytes on purpose still holds up the others who have that file. Nothing tells it from a slow link. The remedy is to revoke it.
+**Open.** `frozen-uploads-hold-up-others`: 272 frames of a block's size still hold up the others' writes. The rule was tried for those too. But of 272 plain sockets that shared a link of 200 Mbit/s, over half the frames stood still for longer, and would have been sent again.
+A holder of the file who trickles bytes on purpose still holds up the others who have that file. Nothing tells it from a slow link. The remedy is to revoke it.

@@ -25,8 +25,10 @@ const SMALL_BYTES: usize = 64 << 10;
 /// A large frame is given this long for each [`SLOWEST_BYTES`].
 const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES: usize = 128 << 10;
-/// While others wait for that allowance, it may stand still for only this long, which is well within a lease.
+/// While others wait for that allowance, a frame over [`HUGE_BYTES`] may stand still for only this long, which is well
+/// within a lease. Smaller ones use it up only by the hundred, and so many stand still on any congested link.
 const STANDSTILL: Duration = Duration::from_secs(2);
+const HUGE_BYTES: usize = 4 << 20;
 /// How often it is looked at meanwhile.
 const RECHECK: Duration = Duration::from_millis(500);
 
@@ -168,7 +170,7 @@ impl Client {
                 (had, moved_at) = (reader.unread_bytes(), Instant::now());
             }
             // The first who waits takes all the permits that are left.
-            let is_in_the_way = arriving.available_permits() == 0;
+            let is_in_the_way = bytes > HUGE_BYTES && arriving.available_permits() == 0;
             if moved_at.elapsed() >= PATIENCE || is_in_the_way && still_for >= STANDSTILL {
                 return Err(FrameError::TooSlow);
             }
