@@ -32,7 +32,9 @@ const PIPE_BYTES: usize = 64 << 10;
 const LAST_READS: usize = 16;
 /// How long the outputs may still be written after their program has exited.
 const LAST_WRITES: Duration = Duration::from_secs(10);
-/// How long they must then stay as they are, before what the program has left counts as idle.
+/// How long what it has left may still compute.
+const LAST_WORK: Duration = Duration::from_secs(20);
+/// How long that must then neither write nor compute, before it counts as idle.
 const QUIET: Duration = Duration::from_secs(10);
 
 pub struct Watch {
@@ -121,8 +123,9 @@ impl Watch {
         let (began, mut effort) = (Instant::now(), Effort::new());
         while has_children() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
             let changed_at = outputs.last_change().unwrap_or(began);
-            let may_work_on = effort.is_at_work() && began.elapsed() < LAST_WRITES + QUIET;
-            if (changed_at.elapsed() >= QUIET && !may_work_on) || changed_at > began + LAST_WRITES {
+            let worked_at = effort.last_work().unwrap_or(began);
+            let goes_on_too_long = changed_at > began + LAST_WRITES || worked_at > began + LAST_WORK;
+            if goes_on_too_long || changed_at.max(worked_at).elapsed() >= QUIET {
                 break;
             }
             let pause = began.elapsed().min(LAST_WRITES / 20);

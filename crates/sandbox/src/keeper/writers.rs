@@ -45,7 +45,8 @@ impl Unfinished {
 pub struct Effort {
     ticks: u64,
     read_at: Instant,
-    is_at_work: bool,
+    /// The end of the last span in which it was at work.
+    worked_at: Option<Instant>,
 }
 
 impl Effort {
@@ -53,16 +54,21 @@ impl Effort {
         let processes: Vec<_> = living().collect();
         let tree = remains::descendants(Pid::this(), &processes);
         let ticks = processes.iter().filter(|it| tree.contains(&it.id)).map(|it| it.ticks).sum();
-        Effort { ticks, read_at: Instant::now(), is_at_work: false }
+        Effort { ticks, read_at: Instant::now(), worked_at: None }
     }
 
-    /// As of the last whole span. The sum falls when an orphan that has worked ends, and that counts too.
-    pub fn is_at_work(&mut self) -> bool {
+    /// When it was last seen at work. The sum falls when an orphan that has worked ends, and that counts too.
+    pub fn last_work(&mut self) -> Option<Instant> {
         if self.read_at.elapsed() >= SPAN {
             let now = Effort::new();
-            *self = Effort { is_at_work: now.ticks.abs_diff(self.ticks) >= WORK_TICKS, ..now };
+            let has_worked = now.ticks.abs_diff(self.ticks) >= WORK_TICKS;
+            *self = Effort { worked_at: has_worked.then_some(now.read_at).or(self.worked_at), ..now };
         }
-        self.is_at_work
+        self.worked_at
+    }
+
+    fn is_at_work(&self) -> bool {
+        self.worked_at == Some(self.read_at)
     }
 }
 
@@ -114,7 +120,7 @@ impl Outputs {
                 self.0.iter().filter(|output| output.changed_at.is_some_and(|at| at.elapsed() < quiet));
             files.extend(lively.filter_map(|output| Some(output.version?.0)));
         }
-        Unfinished { files, is_at_work: effort.is_at_work && !left.is_empty() }
+        Unfinished { files, is_at_work: effort.is_at_work() && !left.is_empty() }
     }
 }
 

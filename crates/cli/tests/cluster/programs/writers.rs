@@ -56,7 +56,7 @@ fn a_child_that_opens_an_output_for_each_line_is_waited_for_and_fails_its_task_i
 
 #[test]
 fn a_child_that_still_computes_or_has_an_output_mapped_is_not_taken_for_an_idle_daemon() {
-    let cluster = Cluster::start(&["--workers=1", "--slots=4"]);
+    let cluster = Cluster::start(&["--workers=1", "--slots=5"]);
     let leave = |id: &str, child: &str| {
         let text = format!("echo 0 > out; mkfifo ready; ({child}) & read _ < ready");
         script(id, &text, json!({"outputs": {"out": format!("/{id}")}}))
@@ -71,10 +71,15 @@ os.close(out), open("ready", "w").write("\n"), time.sleep(1000)'"#;
         leave("forks", "echo > ready; while seq 100000 > draft; do :; done; echo 1 >> out"),
         leave("maps", map),
         leave("rests", "echo > ready; timeout 3 sha256sum /dev/zero; sleep 1000"),
+        leave("pauses", "echo > ready; timeout 9 sha256sum /dev/zero; sleep 6; echo 1 >> out"),
     ];
     cluster.with_job("run", "left", tasks).fails(1, "failed");
     for (task, words) in [("computes", "at work"), ("forks", "at work"), ("maps", "still writing")] {
         assert!(error(&cluster, "left", task).contains(words), "{task}");
     }
-    assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text(), "rests\n");
+    assert_eq!(cluster.get("/rests"), b"0\n");
+    // Its late line may be seen just before it exits, which fails the task.
+    assert!(
+        error(&cluster, "left", "pauses").contains("still writing") || cluster.get("/pauses") == b"0\n1\n"
+    );
 }
