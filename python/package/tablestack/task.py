@@ -152,7 +152,7 @@ class Task(Spawner):
     def write(self, path: str, data: bytes | str | IO[bytes], *, replace: bool = False) -> None:
         """Makes a file, of bytes, of text, or of the rest of an open file."""
         if data is None:
-            raise TypeError("a file cannot be made of None")
+            raise TypeError("a file is made of bytes, text or an open file, and not of None")
         if not hasattr(data, "read"):
             data = io.BytesIO(data.encode() if isinstance(data, str) else data)
         file: IO[bytes] = data  # type: ignore[assignment]
@@ -212,10 +212,10 @@ class Task(Spawner):
 
 
 def _knows_its_size(file: IO[bytes]) -> bool:
-    """Those in `/proc` claim to be empty, and a wrapper may give other bytes than the file under it has."""
+    """One that takes no room, as in `/proc`, may only pretend to. A wrapper may give other bytes than its file."""
     raw = file.raw if isinstance(file, (io.BufferedReader, io.BufferedRandom)) else file
     if type(raw) is io.FileIO:
-        return file.seekable() and os.fstat(raw.fileno()).st_size > 0
+        return file.seekable() and os.fstat(raw.fileno()).st_blocks > 0
     return type(raw) is io.BytesIO
 
 
