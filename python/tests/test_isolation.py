@@ -280,6 +280,18 @@ def test_a_file_is_written_from_what_unpacks_an_input(lone, name):
     assert lone.files.cat(name) == data
 
 
+def test_a_file_is_not_written_empty_from_a_source_that_tells_no_size(lone, name):
+    def copy():
+        with open("/proc/sys/kernel/ostype", "rb") as source:
+            current_task().write(f"/{name}", source)
+
+    with lone.executor() as executor:
+        executor.submit(copy).result()
+        assert lone.files.cat(name) == b"Linux\n"
+        nothing = executor.submit(lambda: current_task().write(f"/{name}.none", None))
+        assert isinstance(nothing.exception(), TypeError)
+
+
 def test_a_write_saves_all_of_its_source_or_raises(lone, executor, name):
     def from_a_pipe():
         source, sink = os.pipe2(os.O_NONBLOCK)
@@ -291,18 +303,6 @@ def test_a_write_saves_all_of_its_source_or_raises(lone, executor, name):
     assert b"tablestack.interpreter" in lone.files.cat(f"/{name}/proc")
     assert type(executor.submit(from_a_pipe).exception()) is BlockingIOError
     assert type(executor.submit(lambda: current_task().write(f"/{name}/none", None)).exception()) is TypeError
-
-
-def test_a_file_is_not_written_empty_from_a_source_that_tells_no_size(lone, name):
-    def copy():
-        with open("/proc/sys/kernel/ostype", "rb") as source:
-            current_task().write(f"/{name}", source)
-
-    with lone.executor() as executor:
-        executor.submit(copy).result()
-        assert lone.files.cat(name) == b"Linux\n"
-        nothing = executor.submit(lambda: current_task().write(f"/{name}.none", None))
-        assert isinstance(nothing.exception(), TypeError)
 
 
 def test_a_function_that_becomes_a_program_fails_once(lone, tmp_path):

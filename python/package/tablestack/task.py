@@ -212,7 +212,7 @@ class Task(Spawner):
 
 
 def _knows_its_size(file: IO[bytes]) -> bool:
-    """One that takes no room, as in `/proc`, may only pretend to. A wrapper may give other bytes than its file."""
+    """A file that takes no room, as in `/proc`, may only pretend to. A wrapper may give other bytes."""
     raw = file.raw if isinstance(file, (io.BufferedReader, io.BufferedRandom)) else file
     if type(raw) is io.FileIO:
         return file.seekable() and os.fstat(raw.fileno()).st_blocks > 0

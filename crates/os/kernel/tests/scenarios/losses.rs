@@ -388,6 +388,107 @@ fn old_files_give_their_disk_back_if_no_other_partition_has_acted_on_the_lost_ti
 }
 
 #[test]
+fn a_loan_that_comes_back_from_the_past_replaces_no_later_file() {
+    let mut scenario = Scenario::with_bulk();
+    let _parked = scenario.call(OTHER, Transact { ops: vec![make("/file")] });
+    scenario.drain(&ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(HOME, [delete("/file"), make("/file")], &ALL);
+    let later = scenario.inodes("file");
+    for reader in [OTHER, THIRD] {
+        let _parked =
+            scenario.call(reader, Transact { ops: vec![FileOp::Stat { path: "/file".parse().unwrap() }] });
+        scenario.drain(&ALL);
+    }
+    scenario.recover(OTHER, earlier, 1);
+    scenario.drain(&ALL);
+    assert_eq!(scenario.inodes("file"), later, "THIRD still reads the later one");
+}
+
+/// OTHER gives back one loan that it remembers, and one that it has not asked for, while HOME offers it a standing one.
+#[test]
+fn a_loan_that_comes_back_from_the_past_ends_no_later_one() {
+    let mut scenario = Scenario::with_bulk();
+    let _parked = scenario.call(OTHER, Transact { ops: vec![make("/top/file")] });
+    scenario.drain(&ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(HOME, [FileOp::Stat { path: "/top".parse().unwrap() }], &ALL);
+    let _parked = scenario.call(OTHER, Transact { ops: vec![delete("/top")] });
+    while scenario.databases[HOME].os().files.lent.iter().all(|(_, lent)| !lent.exclusive) {
+        assert!(scenario.deliver_one(HOME, OTHER) || scenario.deliver_one(OTHER, HOME));
+    }
+    scenario.recover(OTHER, earlier, 1);
+    while scenario.deliver_one(OTHER, HOME) {}
+    let mut talk = || scenario.deliver_one(HOME, OTHER) | scenario.deliver_one(OTHER, HOME);
+    assert!((0..100).any(|_| !talk()), "they talk for ever");
+}
+
+impl Scenario {
+    /// `/twice` has come back after it was moved to `/third/moved`, which is then deleted. OTHER had just read `/twice/file`.
+    fn with_purged_directory() -> Scenario {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(THIRD, [make("/twice/file"), make("/third/other")], &ALL);
+        let earlier = scenario.databases[HOME].clone();
+        let (from, to) = ("/twice".parse().unwrap(), "/third/moved".parse().unwrap());
+        scenario.transact(THIRD, [FileOp::Rename { from, to, replace: false }], &ALL);
+        scenario.recover(HOME, earlier, 1);
+        scenario.drain(&ALL);
+        assert!(scenario.sees(OTHER, "/twice/file"));
+        let path = "/third/moved".parse().unwrap();
+        scenario.call(THIRD, Transact { ops: vec![FileOp::Delete { path, recursive: true }] }).unwrap();
+        scenario
+    }
+
+    fn sees(&mut self, at: usize, path: &str) -> bool {
+        let stat = || Transact { ops: vec![FileOp::Stat { path: path.parse().unwrap() }] };
+        let _parked = self.call(at, stat());
+        self.drain(&ALL);
+        let answer = self.call(at, stat());
+        assert_ne!(answer, Err(Refusal::Parked));
+        answer.is_ok()
+    }
+}
+
+#[test]
+fn a_directory_that_is_deleted_by_one_of_two_names_is_empty_for_all() {
+    let mut scenario = Scenario::with_purged_directory();
+    assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/twice/file")), [false; 3]);
+}
+
+#[test]
+fn a_directory_that_is_deleted_by_one_of_two_names_keeps_what_is_saved_by_the_other() {
+    let mut scenario = Scenario::with_purged_directory();
+    let _parked = scenario.call(HOME, Transact { ops: vec![make("/twice/file")] });
+    scenario.drain(&[HOME, THIRD]);
+    scenario.transact(HOME, [], &ALL);
+    assert!(scenario.sees(THIRD, "/twice/file"));
+}
+
+/// THIRD finds that it has acted on HOME's lost time, and loses that finding before anybody has heard of it.
+#[test]
+fn a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/kept", SMALL), write("/twice", SMALL)], &ALL);
+    scenario.transact(THIRD, [make("/third/file")], &ALL);
+    let _parked = scenario.call(HOME, Transact { ops: vec![delete("/third/file")] });
+    scenario.drain(&ALL);
+    let earlier = scenario.databases[HOME].clone();
+    let (from, to) = ("/twice".parse().unwrap(), "/third/file".parse().unwrap());
+    scenario.call(HOME, Transact { ops: vec![FileOp::Rename { from, to, replace: false }] }).unwrap();
+    scenario.transact(HOME, [], &[HOME]);
+    while scenario.deliver_one(HOME, THIRD) {}
+    let unaware = scenario.databases[THIRD].clone();
+    scenario.recover(HOME, earlier, 1);
+    while scenario.deliver_one(HOME, THIRD) {}
+    scenario.recover(THIRD, unaware, 1);
+    scenario.drain(&ALL);
+
+    scenario.recover(HOME, scenario.databases[HOME].clone(), 2);
+    scenario.transact(HOME, [delete("/twice"), delete("/third/file")], &ALL);
+    assert_eq!(scenario.tick_all(), 1);
+}
+
+#[test]
 fn a_free_waits_until_all_have_said_whether_they_have_acted_on_the_lost_time() {
     for (has_acted, left) in [(false, 0), (true, 2)] {
         let mut scenario = Scenario::with_old_files();
