@@ -1,5 +1,8 @@
 """A program that is done with a job hears of every task that was not saved, and keeps every result."""
 
+import subprocess
+import sys
+import textwrap
 import threading
 
 import pytest
@@ -87,3 +90,59 @@ def test_a_program_that_just_ends_fails_if_a_task_was_refused(cluster, name, is_
     with program(source) as process:
         assert ("closed" in process.communicate()[1], process.returncode) == (is_refused, 120 * is_refused)
     assert job.wait().done == 2 - is_refused
+
+
+CHILDREN = """
+    import multiprocessing, sys, threading, tablestack
+
+    def add(name, is_late):
+        if is_late:
+            threading.main_thread().join()
+        tablestack.Client().executor(name).map(len, [bytes(4000)] * 100)
+
+    def add_in_a_thread(name):
+        threading.Thread(target=add, args=(name, True)).start()
+
+    def add_too_late(name):
+        job = tablestack.Client().attach(name)
+        job.submit(abs, 1).result()
+        tablestack.Client().attach(name).shutdown()
+        job.submit(abs, 2)
+
+    if __name__ == "__main__":
+        start, name = multiprocessing.get_context(sys.argv[1]), sys.argv[2]
+        work = [(add, f"{name}-0", False), (add_in_a_thread, f"{name}-1"), (add_too_late, name)]
+        for target, *args in work:
+            child = start.Process(target=target, args=args)
+            child.start()
+            child.join()
+            print(child.exitcode)
+"""
+
+
+@pytest.mark.parametrize("start", ["fork", "forkserver", "spawn"])
+def test_a_child_of_multiprocessing_ends_as_a_program_does(cluster, name, tmp_path, start):
+    (script := tmp_path / "children.py").write_text(textwrap.dedent(CHILDREN))
+    with cluster.executor(name):
+        ended = subprocess.run([sys.executable, script, start, name], capture_output=True, text=True)
+    assert ended.stdout.split() == ["0", "0", "120"], ended.stderr
+    assert [cluster.attach(f"{name}-{child}").wait().done for child in range(2)] == [100, 100]
+
+
+@pytest.mark.parametrize("add", ["job.submit(len, bytes(4000))", "job.map(len, [bytes(4000)])"])
+def test_a_task_that_is_added_after_its_client_has_closed_is_saved(cluster, name, add):
+    source = f"""
+        import atexit, os, tablestack
+
+        @atexit.register
+        def last_words():
+            for _ in range(20):
+                {add}
+            os._exit(0)
+
+        job = tablestack.Client().attach({name!r})
+    """
+    job = cluster.executor(name)
+    with program(source) as process:
+        assert process.communicate() == ("", "")
+    assert job.wait().done == 20

@@ -3,22 +3,28 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import functools
+import multiprocessing.util
 import os
 import sys
+import threading
+import traceback
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _native
 from .errors import Error, Unavailable
-from .job import Job
+from .job import InUse, Job
 from .mail import Mailbox
 
 if TYPE_CHECKING:
     from .files import FileSystem
 
 Self = TypeVar("Self", bound="Client")
+# The clients that have not been closed, in the order in which they were made.
+_open_clients: list[Client] = []
 
 
 def find_access_file(given: str | os.PathLike[str] | None) -> Path:
@@ -56,9 +62,10 @@ class Client:
     def __init__(self, access_file: str | os.PathLike[str] | None = None, *, timeout: float = 30) -> None:
         self.access_file, self._timeout = find_access_file(access_file), timeout
         self._connection = _native.Connection(self.access_file, timeout)
-        self._jobs: set[Job] = set()
+        self._jobs = InUse()
         self._process = os.getpid()
         atexit.register(self._close_at_exit)
+        _open_clients.append(self)
 
     def executor(self, name: str | None = None) -> Job:
         """Begins a job. With a name, it outlives this program, and keeps its results until it is removed."""
@@ -109,7 +116,7 @@ class Client:
             return
         jobs = list(self._jobs)
         try:
-            self._close(isinstance(getattr(sys, "last_value", None), KeyboardInterrupt))
+            self._close(isinstance(sys.exc_info()[1] or getattr(sys, "last_value", None), KeyboardInterrupt))
         except Error:
             if any(job._may_lack_tasks for job in jobs):
                 sys.stderr = _FailsAtExit(sys.stderr)
@@ -117,6 +124,9 @@ class Client:
 
     def _close(self, is_interrupted: bool) -> None:
         atexit.unregister(self._close_at_exit)
+        with contextlib.suppress(ValueError):
+            _open_clients.remove(self)
+        self._jobs.is_attended = False
         jobs, errors = list(self._jobs), []
         try:
             for job in jobs:
@@ -131,3 +141,27 @@ class Client:
             raise
         if errors:
             raise errors[0]
+
+
+def _close_in_child() -> None:
+    """A child of `multiprocessing` ends without calling what `atexit` holds."""
+    if not multiprocessing.parent_process():
+        return
+    # It would wait for its threads next, and they may still use a client.
+    threading._shutdown()  # type: ignore[attr-defined]
+    for client in _open_clients[::-1]:
+        try:
+            client._close_at_exit()
+        except Error:
+            traceback.print_exc()
+    if isinstance(sys.stderr, _FailsAtExit):
+        sys.exit(120)
+
+
+def _watch_for_end_of_child(_: object = None) -> None:
+    # It comes last, since its exit would keep other finalizers from running.
+    multiprocessing.util.Finalize(None, _close_in_child, exitpriority=-sys.maxsize)
+
+
+_watch_for_end_of_child()
+multiprocessing.util.register_after_fork(Client, _watch_for_end_of_child)

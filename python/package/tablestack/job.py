@@ -44,6 +44,12 @@ class Log(NamedTuple):
     stderr: bytes
 
 
+class InUse(set["Job"]):
+    """The jobs that a client must see to when it closes. After that, nobody does."""
+
+    is_attended = True
+
+
 class Submitter:
     """Adds tasks to a job, all with the same options."""
 
@@ -71,6 +77,7 @@ class Submitter:
             batch.ids.append(id := made_up_id(stem, next(job._numbers)))
             job._resolver.expect(id, batch)
             caller.call(id, function, args, {}, self._options)
+        job._save_if_unattended()
         return batch.results(job._resolver, deadline)
 
     def run(
@@ -100,6 +107,7 @@ class Submitter:
         if not is_first:
             future = job._resolver.find(id)
         future._was_submitted = True
+        job._save_if_unattended()
         return future
 
 
@@ -107,7 +115,7 @@ class Job(Submitter, concurrent.futures.Executor):
     """Made by `Client.executor`, `Client.attach` or `Client.submit_file`."""
 
     def __init__(
-        self, job: _native.Job, in_use: set[Job], *, is_ours: bool = False, is_named: bool = True
+        self, job: _native.Job, in_use: InUse, *, is_ours: bool = False, is_named: bool = True
     ) -> None:
         """It is among `in_use` while its client must see to it at the end: if it is ours, or has been added to."""
         super().__init__(self, DEFAULTS)
@@ -299,6 +307,10 @@ class Job(Submitter, concurrent.futures.Executor):
             if self.report().state != "cancelled":
                 raise
         self._may_lack_tasks = False
+
+    def _save_if_unattended(self) -> None:
+        if not self._in_use.is_attended:
+            self.flush()
 
     def _open_caller(self) -> Caller:
         if self._is_closed or not self._takes_tasks:
