@@ -11,4 +11,4 @@ A recursive copy of a list passed over a name that does not exist, and a copy be
 
 **Test.** `python/tests/test_files_together.py`: `a_name_is_not_taken_for_a_pattern_that_means_other_files`, `a_mapping_gives_several_keys_as_it_gives_each` and `a_copy_of_a_list_leaves_out_nothing_in_silence`.
 
-**Cost.** One more lookup for each pattern, and for each source of a recursive copy. The local sources of `put` are still expanded by fsspec's local file system, in its way.
+**Cost.** One more lookup for each pattern, and for each source of a recursive copy. The local sources of `put` have [a fix of their own](fsspec-put-leaves-files-out.md).

@@ -8,6 +8,7 @@ import glob
 import gzip
 import os
 import pickle
+from pathlib import PurePath
 
 import fsspec
 import pytest
@@ -314,10 +315,63 @@ def test_a_copy_of_a_list_leaves_out_nothing_in_silence(files, name, tmp_path):
     ]:
         with pytest.raises(ValueError, match="2 sources"):
             copy(sources, [f"{folder}one"])
-        if sources is here:
-            with pytest.raises(FileNotFoundError):
-                copy([*sources, f"/{name}/none"], folder, recursive=True)
+        with pytest.raises(FileNotFoundError):
+            copy([*sources, f"/{name}/none"], folder, recursive=True)
     assert files.find(name) == here
+
+
+def make_local(folder, *paths):
+    for path in paths:
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / path).write_text(path)
+
+
+def test_put_takes_no_local_name_for_a_pattern(files, name, tmp_path):
+    make_local(tmp_path, "a1", "a[1]", "b[1]")
+    for source in [f"{tmp_path}/a[1]", [f"{tmp_path}/a1", f"{tmp_path}/b[1]"]]:
+        with pytest.raises(OSError, match="glob.escape"):
+            files.put(source, f"/{name}/")
+    files.put(glob.escape(f"{tmp_path}/a[1]"), f"/{name}/")
+    assert contents(files, f"/{name}") == {"/a[1]": b"a[1]"}
+
+
+def test_a_copy_from_a_path_object_keeps_its_tree(files, name, tmp_path):
+    make_local(tmp_path, "tree/a/x", "tree/b/x")
+    files.put(tmp_path / "tree", f"/{name}/put", recursive=True)
+    files.copy(PurePath(f"/{name}/put"), f"/{name}/copy", recursive=True)
+    files.get(PurePath(f"/{name}/copy"), tmp_path / "got", recursive=True)
+    assert [(tmp_path / "got" / it / "x").read_text() for it in "ab"] == ["tree/a/x", "tree/b/x"]
+
+
+def test_no_copy_of_a_list_overwrites_what_it_copies(files, name, tmp_path):
+    make_local(tmp_path, "a/x", "b/x")
+    files.put(str(tmp_path), f"/{name}", recursive=True)
+    for copy, top, target in [
+        (files.put, tmp_path, f"/{name}/to/"),
+        (files.copy, f"/{name}", f"/{name}/to/"),
+        (files.get, f"/{name}", f"{tmp_path}/to/"),
+    ]:
+        for sources, recursive in [([f"{top}/a/x", f"{top}/b/x"], False), ([f"{top}/a", f"{top}/b"], True)]:
+            with pytest.raises(OSError, match="would overwrite"):
+                copy(sources, target, recursive=recursive)
+
+
+def test_put_takes_no_folder_for_empty(files, name, tmp_path, monkeypatch):
+    def scandir(path, real=os.scandir):
+        if str(path).endswith("locked"):
+            raise PermissionError(path)
+        return real(path)
+
+    make_local(tmp_path, "real/x", "links/y", "other/locked/z")
+    (tmp_path / "links/link").symlink_to(tmp_path / "real")
+    with pytest.raises(OSError, match="link to a folder"):
+        files.put(f"{tmp_path}/links", f"/{name}", recursive=True)
+    with monkeypatch.context() as patch, pytest.raises(PermissionError):
+        patch.setattr(os, "scandir", scandir)
+        files.put(f"{tmp_path}/other", f"/{name}", recursive=True)
+    files.put(f"{tmp_path}/links/link", f"/{name}", recursive=True)
+    files.put(f"{tmp_path}/links", f"/{name}", recursive=True, maxdepth=1)
+    assert contents(files, f"/{name}") == {"/x": b"real/x", "/y": b"links/y"}
 
 
 def test_a_mapping_that_is_made_from_a_url_passes_an_outage_on(cluster, name, monkeypatch):

@@ -21,6 +21,7 @@ from typing import Any
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
 
@@ -44,10 +45,54 @@ def _outermost(paths: list[str]) -> list[str]:
     return [path for path in paths if lineage(path) & every == {path}]
 
 
-def _require_pairs(sources: Any, targets: Any) -> None:
-    """fsspec would stop at the end of the shorter list."""
+def _listed(system: AbstractFileSystem, path: Any) -> list[str]:
+    return [
+        system._strip_protocol(each) for each in ([path] if isinstance(path, (str, os.PathLike)) else path)
+    ]
+
+
+def _require_sources(system: AbstractFileSystem, paths: list[str], recursive: bool) -> None:
+    """fsspec's `expand_path` may put other files in the place of one that is named, or leave that out."""
+    for path in paths:
+        if has_magic(path):
+            # A pattern need not be a valid path.
+            with contextlib.suppress(ValueError):
+                if system.exists(path) and system.glob(path) != [path]:
+                    why = (
+                        "it is a name and also a pattern; use glob.escape, or rm_file, cat_file and the like"
+                    )
+                    raise OSError(errno.EINVAL, why, path)
+        elif recursive:
+            system.info(path)
+
+
+def _require_whole_tree(folder: str, depth: int | None) -> None:
+    """fsspec takes a local folder for empty if it cannot read it, or comes to it by a link."""
+    with os.scandir(folder) as entries:
+        inner = [entry for entry in entries if entry.is_dir() and depth != 1]
+    for entry in inner:
+        if entry.is_symlink():
+            raise OSError(errno.EINVAL, "it is a link to a folder, which must be put by itself", entry.path)
+        _require_whole_tree(entry.path, depth and depth - 1)
+
+
+def _ends_of_copy(
+    system: AbstractFileSystem, sources: Any, targets: Any, recursive: bool, maxdepth: int | None
+) -> tuple[Any, Any]:
+    """fsspec stops at the end of the shorter of two lists. It copies all that one list holds, at any depth, to
+    the top of the target. And it treats a `Path` as a list.
+    """
+    sources, targets = (os.fspath(it) if isinstance(it, os.PathLike) else it for it in (sources, targets))
     if isinstance(sources, list) and isinstance(targets, list) and len(sources) != len(targets):
         raise ValueError(f"there are {len(sources)} sources for {len(targets)} targets")
+    if not isinstance(sources, str) and isinstance(targets, str):
+        sources, namesakes = list(sources), collections.defaultdict(list)
+        for path in system.expand_path(sources, recursive=recursive, maxdepth=maxdepth):
+            namesakes[posixpath.basename(path)].append(path)
+        for paths in namesakes.values():
+            if len(paths) > 1 and len(files := [path for path in paths if not system.isdir(path)]) > 1:
+                raise OSError(errno.EINVAL, f"its copy would overwrite that of {files[0]}", files[1])
+    return sources, targets
 
 
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -116,21 +161,10 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> Any:
-        """fsspec's own may put other files in the place of one that is named, or leave that out."""
-        paths = self._strip_protocol([path] if isinstance(path, (str, os.PathLike)) else [*path])
-        for each in [] if options.get("assume_literal") else paths:
-            if has_magic(each):
-                self._require_one_meaning(each)
-            elif recursive:
-                self.info(each)
+        paths = _listed(self, path)
+        if not options.get("assume_literal"):
+            _require_sources(self, paths, recursive)
         return super().expand_path(paths, recursive, maxdepth, **options)
-
-    def _require_one_meaning(self, pattern: str) -> None:
-        # A pattern need not be a valid path.
-        with contextlib.suppress(ValueError):
-            if self.exists(pattern) and self.glob(pattern) != [pattern]:
-                why = "it is a name and also a pattern; use glob.escape, or rm_file, cat_file and the like"
-                raise OSError(errno.EINVAL, why, pattern)
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], timezone.utc)
@@ -250,16 +284,38 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Unless it is told otherwise, fsspec leaves out a file that has gone meanwhile, and says nothing."""
-        _require_pairs(path1, path2)
+        path1, path2 = _ends_of_copy(self, path1, path2, recursive, maxdepth)
         super().copy(path1, path2, recursive, maxdepth, on_error or "raise", **options)
 
-    def get(self, rpath: Any, lpath: Any, *more: Any, **options: Any) -> None:
-        _require_pairs(rpath, lpath)
-        super().get(rpath, lpath, *more, **options)
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        rpath, lpath = _ends_of_copy(self, rpath, lpath, recursive, maxdepth)
+        super().get(rpath, lpath, recursive, callback, maxdepth, **options)
 
-    def put(self, lpath: Any, rpath: Any, *more: Any, **options: Any) -> None:
-        _require_pairs(lpath, rpath)
-        super().put(lpath, rpath, *more, **options)
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        local = LocalFileSystem()
+        lpath, rpath = _ends_of_copy(local, lpath, rpath, recursive, maxdepth)
+        if not (isinstance(lpath, list) and isinstance(rpath, list)):
+            _require_sources(local, paths := _listed(local, lpath), recursive)
+            tops = _outermost(local.expand_path(paths, maxdepth=maxdepth)) if recursive else []
+            for folder in filter(os.path.isdir, tops):
+                _require_whole_tree(folder, maxdepth)
+        super().put(lpath, rpath, recursive, callback, maxdepth, **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         try:
