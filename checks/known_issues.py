@@ -197,8 +197,11 @@ def main():
         )
         return verdict
 
+    # One that crowds a core stalls whatever else is put on that core, so it runs alone.
+    crowding = [script for script in scripts if "taskset" in script.read_text()]
     with ThreadPoolExecutor(options.jobs) as pool:
-        counts = Counter(pool.map(report, scripts))
+        counts = Counter(pool.map(report, [script for script in scripts if script not in crowding]))
+    counts.update(map(report, crowding))
     print(
         f"Of {len(scripts)} known issues, {counts[SHOWS]} showed, {counts[DID_NOT_SHOW]} did not, "
         f"and {counts[COULD_NOT_RUN]} could not run. Their output is in {options.logs}."
