@@ -5,7 +5,8 @@
 
 use super::build::{quoted, refuse};
 use super::order::bare_name;
-use crate::dialect::headings::{UNKNOWN_NAME, heading, name_of, with_suffix};
+use super::scope::Scope;
+use crate::dialect::headings::{UNKNOWN_NAME, folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;
 
@@ -39,6 +40,28 @@ pub fn give_names(items: &mut [SelectItem], all: &[Output]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// DataFusion would give those of a `UNION`'s right side the names of its left side, which `ORDER BY` would then find.
+pub fn keep_from_naming(items: &mut [SelectItem], scope: &Scope) {
+    for (at, item) in items.iter_mut().enumerate() {
+        match item {
+            SelectItem::UnnamedExpr(Expr::Identifier(name)) if scope.has(&folded(name)) => {}
+            SelectItem::UnnamedExpr(Expr::CompoundIdentifier(words)) if scope.has_table_of(words) => {}
+            SelectItem::UnnamedExpr(_) => hide_name(item, at),
+            _ => {}
+        }
+    }
+}
+
+/// Leaves a column its heading, but no name by which DataFusion could find it.
+fn hide_name(item: &mut SelectItem, at: usize) {
+    let (expr, name) = match item {
+        SelectItem::UnnamedExpr(value) => (value.clone(), name_of(value)),
+        SelectItem::ExprWithAlias { expr, alias } => (expr.clone(), folded(alias)),
+        _ => return,
+    };
+    *item = SelectItem::ExprWithAlias { expr, alias: quoted(&with_suffix(&name, at)) };
 }
 
 pub fn has_implied(body: &SetExpr) -> bool {

@@ -84,6 +84,10 @@ impl Scope {
         self.tables.iter().find(|table| table.called.as_deref() == Some(name))
     }
 
+    pub fn has_table_of(&self, column: &[Ident]) -> bool {
+        matches!(column, [.., table, _] if self.table(&folded(table)).is_some())
+    }
+
     pub fn has_pairs(&self) -> bool {
         self.columns.iter().any(Column::is_pair)
     }

@@ -19,7 +19,7 @@ use std::ops::ControlFlow;
 pub type Tables = HashMap<ObjectName, Vec<String>>;
 
 pub fn write_out(statement: &mut Statement, tables: &Tables) -> Result<()> {
-    Walk { tables, named: Vec::new(), scopes: Vec::new(), depth: 0 }.visit(statement)
+    Walk { tables, named: Vec::new(), scopes: Vec::new(), depth: 0, right_sides: 0 }.visit(statement)
 }
 
 /// Whether a query around this one can name its columns.
@@ -36,6 +36,8 @@ struct Walk<'a> {
     scopes: Vec<Scope>,
     /// How far the visitor is inside subqueries, which have been walked by then.
     depth: usize,
+    /// How many set operations have this part in their right side.
+    right_sides: usize,
 }
 
 impl VisitorMut for Walk<'_> {
@@ -135,7 +137,10 @@ impl Walk<'_> {
             }
             SetExpr::Query(query) => self.query(query, used),
             SetExpr::SetOperation { left, right, .. } => {
-                self.body(right, None, Use::Values).and(self.body(left, None, used))
+                self.right_sides += 1;
+                self.body(right, None, Use::Values)?;
+                self.right_sides -= 1;
+                self.body(left, None, used)
             }
             SetExpr::Values(values) => {
                 self.visit(values)?;
@@ -157,6 +162,9 @@ impl Walk<'_> {
         let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
         if used == Use::Table {
             outputs::give_names(&mut select.projection, &outputs)?;
+        }
+        if self.right_sides > 0 {
+            outputs::keep_from_naming(&mut select.projection, scope);
         }
         let (mut items, mut distinct) = (take(&mut select.projection), take(&mut select.distinct));
         let mut group_by = std::mem::replace(&mut select.group_by, GroupByExpr::Expressions(vec![], vec![]));

@@ -170,3 +170,9 @@ select (select count(*) from (select lower(job) from tasks group by lower) x) fr
 select slots::int4 from tasks union all select 0 order by slots -- in order
 with c as (select *, count(*) over (), 1, 2 from (select job, tasks from jobs) j order by job limit 2) select * from c where count > 0
 with recursive r as (select count(*) from jobs union all select count - 1 from r where count > 2) select * from r
+-- The right side of a UNION does not know the names of its left side.
+select job, 0 as slots from jobs union all (select job, -slots from tasks order by slots desc, job limit 1)
+select 'all' as name, 0 as job union all select distinct on (job) job, 1 from tasks
+select 1 as b, 2 as a except (select a - 1, b - 1 from (values (2, 3), (9, 0)) t(a, b) order by a + 0 limit 1)
+select (select sum(y) from (select 0 as x, 0 as n union all (select n, o.k from (values (2), (1)) t(n) order by n limit 1)) u(x, y)) from (values (5)) o(k)
+select 1, 2, 3 union all select 0, 0, 0 union all select count(*), count(*), count(*) from jobs
