@@ -44,7 +44,7 @@ pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
     if name == "string_agg" {
         order_distinct(&mut function);
     }
-    check_order(&function)?;
+    mend_order(&mut function)?;
     let mut given = match &mut function.args {
         FunctionArguments::List(list) => arguments(&mut list.args)?,
         _ => Vec::new(),
@@ -109,8 +109,14 @@ fn order_distinct(function: &mut Function) {
 }
 
 /// DataFusion names the keys of an aggregate's order before and after it has run their subqueries, and then fails.
-fn check_order(function: &Function) -> Result<()> {
-    let FunctionArguments::List(list) = &function.args else { return Ok(()) };
+/// It would take a number there for a position among the table's columns, where PostgreSQL has a constant.
+fn mend_order(function: &mut Function) -> Result<()> {
+    let FunctionArguments::List(list) = &mut function.args else { return Ok(()) };
+    for clause in &mut list.clauses {
+        if let FunctionArgumentClause::OrderBy(keys) = clause {
+            keys.iter_mut().for_each(|key| give_type(&mut key.expr));
+        }
+    }
     if has_subquery(&list.clauses) {
         return Err(refuse("subquery in an aggregate's order", "make it a column of a subquery in FROM"));
     }

@@ -70,6 +70,13 @@ pub fn check_key(key: &Expr) -> Result<()> {
     match (key, signed_number(key)) {
         (_, Some(number)) if number.parse::<u16>().is_ok() => Ok(()),
         (Expr::Nested(inner), None) => check_key(inner),
+        (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets), _) => {
+            sets.iter().flatten().try_for_each(|key| match signed_number(key) {
+                // DataFusion would take it for a constant.
+                Some(_) => Err(refuse("position in ROLLUP, CUBE or GROUPING SETS", "write the expression")),
+                None => check_key(key),
+            })
+        }
         (Expr::Value(constant), _) if matches!(constant.value, Value::Placeholder(_)) => Ok(()),
         (Expr::Value(_), _) | (_, Some(_)) => Err(refuse(
             format_args!("column {key}"),

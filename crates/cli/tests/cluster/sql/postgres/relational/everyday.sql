@@ -176,3 +176,6 @@ select 'all' as name, 0 as job union all select distinct on (job) job, 1 from ta
 select 1 as b, 2 as a except (select a - 1, b - 1 from (values (2, 3), (9, 0)) t(a, b) order by a + 0 limit 1)
 select (select sum(y) from (select 0 as x, 0 as n union all (select n, o.k from (values (2), (1)) t(n) order by n limit 1)) u(x, y)) from (values (5)) o(k)
 select 1, 2, 3 union all select 0, 0, 0 union all select count(*), count(*), count(*) from jobs
+-- A number in an aggregate's order is a constant.
+select string_agg(id, ',' order by 1, id desc), string_agg(id, ',' order by (2), slots, id) from (select slots, id from tasks where job = 'good') t
+select string_agg(c, ',' order by 1, a desc) from (values (1, 'x'), (2, 'y')) t(a, c)
