@@ -177,6 +177,7 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1",
         "select slots, count(*) from tasks group by grouping sets ((slots), (1))",
         "select 7, count(*) from tasks group by rollup (1)",
+        "with recursive r(n) as (with s as (select 4) select * from s union all select n + 1 from r where n < 6) select * from r",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

@@ -69,6 +69,21 @@ pub fn select_all_from(table: TableFactor) -> Query {
     query
 }
 
+pub fn in_parentheses(query: Query) -> Query {
+    Query {
+        with: None,
+        body: SetExpr::Query(query.into()).into(),
+        order_by: None,
+        limit_clause: None,
+        fetch: None,
+        locks: Vec::new(),
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators: Vec::new(),
+    }
+}
+
 pub fn take(expression: &mut Expr) -> Expr {
     std::mem::replace(expression, Expr::value(Value::Null))
 }

@@ -1,6 +1,6 @@
 //! Clauses that DataFusion would accept, and give another meaning than PostgreSQL's.
 
-use super::build::{quoted, refuse, select_all_from, string};
+use super::build::{in_parentheses, quoted, refuse, select_all_from, string};
 use crate::dialect::headings::folded;
 use crate::error::Result;
 use datafusion::sql::sqlparser::ast::*;
@@ -82,6 +82,9 @@ pub fn mark_shared(query: &mut Query, marked: &mut usize) -> Result<()> {
             return Err(refuse("dot in the name of a WITH query", "leave it out"));
         }
         let (own_uses, draws) = (count_uses(query, &alias.name), calls_random(query));
+        if *recursive {
+            keep_clauses(query, own_uses)?;
+        }
         if *recursive && own_uses > 0 {
             if draws && uses > own_uses + 1 {
                 return Err(refuse(
@@ -101,6 +104,20 @@ pub fn mark_shared(query: &mut Query, marked: &mut usize) -> Result<()> {
             });
         }
     }
+    Ok(())
+}
+
+/// Of a `UNION` under `WITH RECURSIVE` DataFusion reads only the two sides, unless it is in parentheses.
+fn keep_clauses(query: &mut Query, own_uses: usize) -> Result<()> {
+    let Query { with, order_by, limit_clause, fetch, body, .. } = query;
+    let has_clauses = with.is_some() || order_by.is_some() || limit_clause.is_some() || fetch.is_some();
+    if !has_clauses || !matches!(**body, SetExpr::SetOperation { .. }) {
+        return Ok(());
+    }
+    if own_uses > 0 {
+        return Err(refuse("WITH, ORDER BY or LIMIT in a recursive query", "put it outside"));
+    }
+    *query = in_parentheses(query.clone());
     Ok(())
 }
 

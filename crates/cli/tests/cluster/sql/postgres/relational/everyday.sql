@@ -179,3 +179,6 @@ select 1, 2, 3 union all select 0, 0, 0 union all select count(*), count(*), cou
 -- A number in an aggregate's order is a constant.
 select string_agg(id, ',' order by 1, id desc), string_agg(id, ',' order by (2), slots, id) from (select slots, id from tasks where job = 'good') t
 select string_agg(c, ',' order by 1, a desc) from (values (1, 'x'), (2, 'y')) t(a, c)
+-- Under WITH RECURSIVE, a UNION that is not recursive keeps its clauses.
+with recursive first as (select job from jobs union select id from tasks order by 1 limit 2) select * from first
+with recursive a as (select 1 as n), b(k) as (with c as (select 7) select * from c union all select n from a) select k from b
