@@ -97,3 +97,4 @@ select sum(slots) / 8 from tasks
 select id from tasks where id in (select id from tasks t join tasks u on t.slots = u.slots + 1) -- fails
 select id from tasks t where exists (select 1 from (select 1 as n) t where t.slots = 1) -- fails
 with recursive r(n) as (select 1 union all select n + 1 from r where n < 9 limit 2) select * from r -- fails
+(select id from tasks order by id limit 3) limit 2 -- fails

@@ -9,6 +9,7 @@ mod named;
 mod operators;
 mod order;
 mod outputs;
+mod parentheses;
 mod precedence;
 mod scope;
 mod using;
@@ -30,6 +31,7 @@ pub fn translate(query: &mut Statement, tables: &Tables, now: DateTime<Utc>) -> 
         precedence::mend(expression);
         ControlFlow::<Infallible>::Continue(())
     });
+    parentheses::remove(query)?;
     windows::write_out(query);
     using::write_out(query, tables)?;
     VisitMut::visit(query, &mut Translator { now, shared: 0 }).break_value().map_or(Ok(()), Err)

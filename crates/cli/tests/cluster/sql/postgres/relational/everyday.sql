@@ -182,3 +182,9 @@ select string_agg(c, ',' order by 1, a desc) from (values (1, 'x'), (2, 'y')) t(
 -- Under WITH RECURSIVE, a UNION that is not recursive keeps its clauses.
 with recursive first as (select job from jobs union select id from tasks order by 1 limit 2) select * from first
 with recursive a as (select 1 as n), b(k) as (with c as (select 7) select * from c union all select n from a) select k from b
+-- Parentheses around a whole query make no subquery.
+(select job from jobs order by job limit 3) offset 1 -- in order
+(select -tasks as tasks from jobs) order by tasks + 0 -- in order
+select * from ((select job, id from tasks limit 2) order by job desc, id) t
+(select distinct on (job) job, id from tasks) order by job, id desc -- in order
+with recursive r(n) as ((select 1 union all select n + 1 from r where n < 3)) select * from r
