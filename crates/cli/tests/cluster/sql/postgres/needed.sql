@@ -98,3 +98,10 @@ select id from tasks where id in (select id from tasks t join tasks u on t.slots
 select id from tasks t where exists (select 1 from (select 1 as n) t where t.slots = 1) -- fails
 with recursive r(n) as (select 1 union all select n + 1 from r where n < 9 limit 2) select * from r -- fails
 (select id from tasks order by id limit 3) limit 2 -- fails
+select id, slots as id from tasks order by id -- fails
+select max(id), max(slots) from tasks group by slots % 2 order by max -- fails
+select distinct on (id) id, slots as id from tasks -- fails
+select id, slots as id from tasks union all select 'x', 0 order by id -- fails
+select t.id from (select * from tasks a join tasks b on a.slots = b.slots + 1) t -- fails
+with t as (select * from tasks a, tasks b) select * from t order by id -- fails
+select t.a, t.b from (select 1 as a) t, (select 2 as b) t -- fails

@@ -16,16 +16,18 @@ pub struct Output {
     pub is_pair: bool,
     /// Whether DataFusion knows it by another name.
     pub is_implied: bool,
+    /// The same for two columns that are known to be the same.
+    pub identity: Option<Expr>,
 }
 
 impl Output {
-    pub fn named(name: &str) -> Output {
-        Output { name: heading(name).into(), is_pair: false, is_implied: heading(name) != name }
+    pub fn named(name: &str, identity: Option<Expr>) -> Output {
+        Output { name: heading(name).into(), is_pair: false, is_implied: heading(name) != name, identity }
     }
 
     pub fn unnamed(value: &Expr) -> Output {
         let is_column = matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        Output { name: name_of(value), is_pair: false, is_implied: !is_column }
+        Output { name: name_of(value), is_pair: false, is_implied: !is_column, identity: None }
     }
 }
 
@@ -82,19 +84,41 @@ pub fn list(names: &[String]) -> Result<Vec<TableAliasColumnDef>> {
     names.iter().enumerate().map(column).collect()
 }
 
-/// Puts a column's position in the place of each key that is its implied name.
+/// Puts a column's position in the place of each key that is its implied name, or a name that it shares.
 pub fn number_implied(keys: &mut [&mut Expr], all: &[Output]) -> Result<()> {
     if keys.iter().any(|key| bare_name(key).is_some()) {
         check_known(all)?;
     }
-    number_keys(keys, |name| all.iter().position(|it| it.name == name).filter(|&at| all[at].is_implied));
+    for key in keys {
+        let Some(name) = bare_name(key) else { continue };
+        let Some(at) = all.iter().position(|it| it.name == name) else { continue };
+        let first = &all[at];
+        let mut namesakes = all[at + 1..].iter().filter(|it| it.name == name).peekable();
+        if first.is_implied || namesakes.peek().is_some() {
+            **key = Expr::value(Value::Number((at + 1).to_string(), false));
+        }
+        if namesakes.any(|it| it.identity.is_none() || it.identity != first.identity) {
+            return Err(Error::Invalid(format!(
+                "the result has two columns named {name}; write a position, or name them apart with AS"
+            )));
+        }
+    }
     Ok(())
 }
 
-pub fn number_keys(keys: &mut [&mut Expr], find: impl Fn(&str) -> Option<usize>) {
-    for key in keys {
-        if let Some(at) = bare_name(key).and_then(|name| find(&name)) {
-            **key = Expr::value(Value::Number((at + 1).to_string(), false));
+/// DataFusion takes no column twice, and no name twice unless each has a table.
+pub fn hide_repeats(items: &mut [SelectItem], all: &[Output], scope: &Scope) {
+    for (at, item) in items.iter_mut().enumerate() {
+        let (name, column) = match item {
+            SelectItem::ExprWithAlias { alias, .. } => (folded(alias), None),
+            SelectItem::UnnamedExpr(value) => {
+                (name_of(value), scope.identity(value).filter(|_| !Output::unnamed(value).is_implied))
+            }
+            _ => continue,
+        };
+        if all.iter().filter(|it| it.name == name && (column.is_none() || it.identity == column)).count() > 1
+        {
+            hide_name(item, at);
         }
     }
 }

@@ -63,6 +63,14 @@ impl Column {
     }
 }
 
+impl Table {
+    /// Nothing, unless it has exactly one column of this name.
+    pub fn identity(&self, column: &str) -> Option<Expr> {
+        let is_unique = self.columns.iter().filter(|it| *it == column).count() == 1;
+        is_unique.then(|| Expr::CompoundIdentifier([&self.name[..], &[quoted(column)]].concat()))
+    }
+}
+
 impl Scope {
     pub fn of(table: Table) -> Scope {
         let column = |name: &String| Column { name: name.clone(), origin: Origin::Table(table.name.clone()) };
@@ -82,6 +90,35 @@ impl Scope {
 
     pub fn table(&self, name: &str) -> Option<&Table> {
         self.tables.iter().find(|table| table.called.as_deref() == Some(name))
+    }
+
+    /// The same for all the ways to write one column.
+    pub fn identity(&self, value: &Expr) -> Option<Expr> {
+        match value {
+            Expr::Nested(inner) => self.identity(inner),
+            Expr::Identifier(name) if self.has(&folded(name)) => {
+                self.identity(&self.only(&folded(name)).ok()?.value().ok()?)
+            }
+            Expr::CompoundIdentifier(words) if let [table @ .., called, column] = &words[..] => {
+                let renamed = self.tables.iter().find(|it| it.name.split_last() == Some((called, table)));
+                let table = renamed.or(self.table(&folded(called)));
+                table.map_or(Some(value.clone()), |table| table.identity(&folded(column)))
+            }
+            _ => Some(value.clone()),
+        }
+    }
+
+    /// DataFusion would take two tables of one name, if their columns differ.
+    pub fn check_tables(&self) -> Result<()> {
+        let names: Vec<Vec<_>> = self.tables.iter().map(|it| it.name.iter().map(folded).collect()).collect();
+        let mut called =
+            self.tables.iter().enumerate().filter_map(|(at, it)| Some((at, it.called.as_ref()?)));
+        match called.find(|&(at, _)| names[..at].contains(&names[at])) {
+            Some((_, name)) => {
+                Err(Error::Invalid(format!("two tables are named {name}; give one another alias")))
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn has_table_of(&self, column: &[Ident]) -> bool {
@@ -171,6 +208,14 @@ pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
         },
         Expr::CompoundIdentifier(words) => {
             let Some(column) = words.pop() else { return Ok(()) };
+            if let Some(table) =
+                words.last().and_then(|called| outwards.find_map(|it| it.table(&folded(called))))
+                && table.columns.iter().filter(|it| **it == folded(&column)).count() > 1
+            {
+                return Err(Error::Invalid(format!(
+                    "a subquery has two columns named {column}; name them apart with AS"
+                )));
+            }
             pin_table(words, scopes);
             words.push(column);
             Ok(())

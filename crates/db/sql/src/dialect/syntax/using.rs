@@ -100,9 +100,9 @@ impl Walk<'_> {
         }
         let columns = self.body(&mut query.body, query.order_by.as_mut(), used)?;
         if query.body.as_select().is_none() {
-            outputs::number_keys(&mut keys_of(query.order_by.as_mut()), |name| {
-                columns.iter().position(|it| it == name)
-            });
+            let all: Vec<_> =
+                columns.iter().map(|name| Output { is_implied: true, ..Output::named(name, None) }).collect();
+            outputs::number_implied(&mut keys_of(query.order_by.as_mut()), &all)?;
         }
         self.visit(&mut query.limit_clause)?;
         self.named.truncate(in_sight);
@@ -110,16 +110,17 @@ impl Walk<'_> {
     }
 
     /// DataFusion cannot order by `t.n` beside a column named `n`. So a query with an order gets its names from outside.
+    /// So does one with two columns of one name, of which DataFusion would rename only the second.
     fn subquery(&mut self, query: &mut Query, alias: Option<&mut TableAlias>) -> Result<Vec<String>> {
-        match alias {
-            Some(alias) if !alias.columns.is_empty() => self.query(query, Use::Values),
-            Some(alias) if query.order_by.is_some() && outputs::has_implied(&query.body) => {
-                let names = self.query(query, Use::Values)?;
-                alias.columns = outputs::list(&names)?;
-                Ok(names)
-            }
-            _ => self.query(query, Use::Table),
+        let Some(alias) = alias else { return self.query(query, Use::Table) };
+        let is_named_outside =
+            !alias.columns.is_empty() || (query.order_by.is_some() && outputs::has_implied(&query.body));
+        let names = self.query(query, if is_named_outside { Use::Values } else { Use::Table })?;
+        let has_repeats = names.iter().enumerate().any(|(at, name)| names[..at].contains(name));
+        if (is_named_outside || has_repeats) && alias.columns.len() <= names.len() {
+            alias.columns = outputs::list(&renamed(names.clone(), alias))?;
         }
+        Ok(names)
     }
 
     fn body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>, used: Use) -> Result<Vec<String>> {
@@ -131,6 +132,7 @@ impl Walk<'_> {
                     let next = self.joins(joins, &scope)?;
                     scope = scope.beside(&next);
                 }
+                scope.check_tables()?;
                 let columns = self.within(&scope, |walk| walk.select(select, order, &scope, used));
                 select.from = from;
                 columns
@@ -163,6 +165,7 @@ impl Walk<'_> {
         if used == Use::Table {
             outputs::give_names(&mut select.projection, &outputs)?;
         }
+        outputs::hide_repeats(&mut select.projection, &outputs, scope);
         if self.right_sides > 0 {
             outputs::keep_from_naming(&mut select.projection, scope);
         }
@@ -216,17 +219,25 @@ impl Walk<'_> {
     fn outputs(&self, item: &SelectItem, scope: &Scope) -> Vec<Output> {
         match item {
             SelectItem::UnnamedExpr(value) => {
-                vec![Output { is_pair: self.pair_named(value).is_some(), ..Output::unnamed(value) }]
+                let (is_pair, identity) = (self.pair_named(value).is_some(), scope.identity(value));
+                vec![Output { is_pair, identity, ..Output::unnamed(value) }]
             }
-            SelectItem::ExprWithAlias { alias, .. } => vec![Output::named(&folded(alias))],
+            SelectItem::ExprWithAlias { alias, expr } => {
+                vec![Output::named(&folded(alias), scope.identity(expr))]
+            }
             SelectItem::Wildcard(_) => {
-                let output = |it: &Column| Output { is_pair: it.is_pair(), ..Output::named(&it.name) };
+                let output = |it: &Column| {
+                    let identity = it.value().ok().and_then(|value| scope.identity(&value));
+                    Output { is_pair: it.is_pair(), ..Output::named(&it.name, identity) }
+                };
                 scope.columns.iter().map(output).collect()
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
                 let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
                 let tables = scope.tables.iter().filter(|table| table.called == wanted);
-                tables.flat_map(|table| &table.columns).map(|name| Output::named(name)).collect()
+                let all = tables
+                    .flat_map(|it| it.columns.iter().map(|name| Output::named(name, it.identity(name))));
+                all.collect()
             }
             _ => Vec::new(),
         }

@@ -188,3 +188,9 @@ with recursive a as (select 1 as n), b(k) as (with c as (select 7) select * from
 select * from ((select job, id from tasks limit 2) order by job desc, id) t
 (select distinct on (job) job, id from tasks) order by job, id desc -- in order
 with recursive r(n) as ((select 1 union all select n + 1 from r where n < 3)) select * from r
+-- One column may be there twice, and two may have one name as long as nothing names them.
+select *, job, j.job from (select job, tasks from jobs) j order by job -- in order
+select tasks + 1 as n, tasks + 1 as n from jobs group by n order by n -- in order
+select * from (select job, job, tasks as job, 1, 1 from jobs) j
+select * from (select j.job, t.job, t.id from jobs j join tasks t on t.slots = j.tasks) x where id > 'a'
+with j(name) as (select job, tasks from jobs) select name, tasks from j
