@@ -178,6 +178,8 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select slots, count(*) from tasks group by grouping sets ((slots), (1))",
         "select 7, count(*) from tasks group by rollup (1)",
         "with recursive r(n) as (with s as (select 4) select * from s union all select n + 1 from r where n < 6) select * from r",
+        "select (select max(z) as slots from (values (1), (2)) t(z) having slots > 2) from tasks",
+        "select (select count(*) from (select z * 0 as slots from (values (1), (2)) t(z) group by z * 0, z * slots) y) from tasks",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

@@ -105,3 +105,6 @@ select id, slots as id from tasks union all select 'x', 0 order by id -- fails
 select t.id from (select * from tasks a join tasks b on a.slots = b.slots + 1) t -- fails
 with t as (select * from tasks a, tasks b) select * from t order by id -- fails
 select t.a, t.b from (select 1 as a) t, (select 2 as b) t -- fails
+select count(*) as n from tasks having n > 1 -- fails
+select slots % 2 as k, count(*) as slots from tasks group by rollup (k) having min(slots) > 0
+select (select max(z) as slots from (values (1), (2)) t(z) having tasks.slots > 2) from tasks

@@ -86,6 +86,17 @@ pub fn check_key(key: &Expr) -> Result<()> {
     }
 }
 
+/// The keys of a `GROUP BY`, and of the sets in it.
+pub fn groups_of(group_by: &mut GroupByExpr) -> impl Iterator<Item = &mut Expr> {
+    let keys = if let GroupByExpr::Expressions(keys, _) = group_by { &mut keys[..] } else { &mut [] };
+    keys.iter_mut().flat_map(|key| match key {
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().collect()
+        }
+        plain => vec![plain],
+    })
+}
+
 /// Puts its table before each name in `key` that a column of the result would hide.
 fn qualify_hidden(key: &mut Expr, select: &Select) -> Result<()> {
     let hides = |name: &String| {

@@ -66,6 +66,14 @@ fn hide_name(item: &mut SelectItem, at: usize) {
     *item = SelectItem::ExprWithAlias { expr, alias: quoted(&with_suffix(&name, at)) };
 }
 
+pub fn aliases(items: &[SelectItem]) -> Vec<String> {
+    let alias = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(folded(alias)),
+        _ => None,
+    };
+    items.iter().filter_map(alias).collect()
+}
+
 pub fn has_implied(body: &SetExpr) -> bool {
     let mut items = body.as_select().into_iter().flat_map(|select| &select.projection);
     items.any(|item| matches!(item, SelectItem::UnnamedExpr(value) if Output::unnamed(value).is_implied))

@@ -13,6 +13,8 @@ pub struct Scope {
     /// Those that need no table before them, in the order of `*`.
     pub columns: Vec<Column>,
     pub tables: Vec<Table>,
+    /// Those of the result, in a clause where only DataFusion would see them.
+    pub aliases: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -74,13 +76,18 @@ impl Table {
 impl Scope {
     pub fn of(table: Table) -> Scope {
         let column = |name: &String| Column { name: name.clone(), origin: Origin::Table(table.name.clone()) };
-        Scope { columns: table.columns.iter().map(column).collect(), tables: vec![table] }
+        Scope {
+            columns: table.columns.iter().map(column).collect(),
+            tables: vec![table],
+            aliases: Vec::new(),
+        }
     }
 
     pub fn beside(&self, right: &Scope) -> Scope {
         Scope {
             columns: [&self.columns[..], &right.columns].concat(),
             tables: [&self.tables[..], &right.tables].concat(),
+            aliases: Vec::new(),
         }
     }
 
@@ -200,12 +207,18 @@ fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
 pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
     let mut outwards = scopes.iter().rev();
     match name {
-        Expr::Identifier(name) => match outwards.find(|scope| scope.has(&folded(name))) {
-            Some(nearest) if nearest.only(&folded(name)).is_err() => {
-                Err(Error::Invalid(format!("the column {name} is ambiguous; put its table before it")))
+        Expr::Identifier(name) => {
+            match outwards.find(|it| it.has(&folded(name)) || it.aliases.contains(&folded(name))) {
+                Some(nearest) if !nearest.has(&folded(name)) => Err(refuse(
+                    format_args!("use of the result's column {name} in HAVING, or inside a key of GROUP BY"),
+                    "repeat its expression, or put a table before the name",
+                )),
+                Some(nearest) if nearest.only(&folded(name)).is_err() => {
+                    Err(Error::Invalid(format!("the column {name} is ambiguous; put its table before it")))
+                }
+                _ => Ok(()),
             }
-            _ => Ok(()),
-        },
+        }
         Expr::CompoundIdentifier(words) => {
             let Some(column) = words.pop() else { return Ok(()) };
             if let Some(table) =

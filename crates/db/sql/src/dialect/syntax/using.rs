@@ -5,6 +5,7 @@
 //! So the names that each `FROM` offers are found here, and wherever one means such a column, its value is put in.
 
 use super::build::{quoted, select_all_from};
+use super::order;
 use super::outputs::{self, Output};
 use super::scope::{self, Column, Scope, Shown, Table};
 use crate::dialect::forms::MATCHES;
@@ -171,6 +172,7 @@ impl Walk<'_> {
         }
         let (mut items, mut distinct) = (take(&mut select.projection), take(&mut select.distinct));
         let mut group_by = std::mem::replace(&mut select.group_by, GroupByExpr::Expressions(vec![], vec![]));
+        let mut having = take(&mut select.having);
         self.visit(select)?;
 
         // A name that stands alone may mean a column of the result: in GROUP BY only if no table has it.
@@ -181,18 +183,15 @@ impl Walk<'_> {
         }
         outputs::number_implied(&mut keys, &outputs)?;
         keys.retain(|key| !bare_name(key).is_some_and(|name| is_output(&name)));
-        if let GroupByExpr::Expressions(groups, _) = &mut group_by {
-            let of_no_table =
-                groups.iter_mut().filter(|key| bare_name(key).is_some_and(|it| !scope.has(&it)));
-            outputs::number_implied(&mut of_no_table.collect::<Vec<_>>(), &outputs)?;
-            keys.extend(
-                groups
-                    .iter_mut()
-                    .filter(|key| bare_name(key).is_none_or(|it| scope.has(&it) || !is_output(&it))),
-            );
-        }
         keys.into_iter().try_for_each(|key| self.visit(key))?;
-        (select.distinct, select.group_by) = (distinct, group_by);
+        let (mut of_no_table, mut groups): (Vec<_>, Vec<_>) = order::groups_of(&mut group_by)
+            .partition(|key| order::bare_name(key).is_some_and(|it| !scope.has(&it)));
+        outputs::number_implied(&mut of_no_table, &outputs)?;
+        groups.extend(
+            of_no_table.into_iter().filter(|key| order::bare_name(key).is_none_or(|it| !is_output(&it))),
+        );
+        self.beside_aliases(&items, groups.into_iter().chain(&mut having))?;
+        (select.distinct, select.group_by, select.having) = (distinct, group_by, having);
 
         for item in &mut items {
             let show = |name: &str, value| show(name, value, &outputs);
@@ -214,6 +213,19 @@ impl Walk<'_> {
             }
         }
         Ok(outputs.into_iter().map(|output| output.name).collect())
+    }
+
+    /// Visits expressions in which DataFusion would look for a name among the aliases before it looks further out.
+    fn beside_aliases<'a>(
+        &mut self,
+        items: &[SelectItem],
+        parts: impl IntoIterator<Item = &'a mut Expr>,
+    ) -> Result<()> {
+        let own = self.scopes.len() - 1;
+        self.scopes[own].aliases = outputs::aliases(items);
+        parts.into_iter().try_for_each(|part| self.visit(part))?;
+        self.scopes[own].aliases.clear();
+        Ok(())
     }
 
     fn outputs(&self, item: &SelectItem, scope: &Scope) -> Vec<Output> {
