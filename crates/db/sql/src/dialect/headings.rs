@@ -153,5 +153,5 @@ fn name_of_type(kind: &DataType) -> &'static str {
 }
 
 pub fn folded(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }

@@ -8,6 +8,7 @@ mod psql;
 mod settings;
 mod size;
 mod statement;
+mod words;
 
 pub use settings::of_login;
 pub use statement::{Statement, parse, quote};

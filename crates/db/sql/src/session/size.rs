@@ -4,6 +4,7 @@
 //! often one `WITH` query uses the one before. They can be stopped only by ending the session, after its
 //! timeout. These limits refuse the known shapes at once, and say why.
 
+use super::words;
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -32,6 +33,7 @@ pub fn check_text(text: &str) -> Result<()> {
     {
         return Err(Error::Syntax(format!("{number}{word} is neither a number nor a name")));
     }
+    words::check(&tokens)?;
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
     // Each takes kilobytes once it is parsed.
     let is_select = |token: &&Token| matches!(token, Token::Word(word) if word.keyword == Keyword::SELECT);

@@ -180,6 +180,12 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "with recursive r(n) as (with s as (select 4) select * from s union all select n + 1 from r where n < 6) select * from r",
         "select (select max(z) as slots from (values (1), (2)) t(z) having slots > 2) from tasks",
         "select (select count(*) from (select z * 0 as slots from (values (1), (2)) t(z) group by z * 0, z * slots) y) from tasks",
+        "select slots isnull from tasks",
+        "select trim(leading 'xax', 'x')",
+        "select interval(0) '1.5 s'",
+        r#"select u&"a" from (select 6 as u, 3 as a) t"#,
+        r#"select current_schema from (select 1 as "current_schema") t"#,
+        "select (select nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnna from (select 1 as nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnb) i) from (select 2 as nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnna) o",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

@@ -108,3 +108,6 @@ select t.a, t.b from (select 1 as a) t, (select 2 as b) t -- fails
 select count(*) as n from tasks having n > 1 -- fails
 select slots % 2 as k, count(*) as slots from tasks group by rollup (k) having min(slots) > 0
 select (select max(z) as slots from (values (1), (2)) t(z) having tasks.slots > 2) from tasks
+select trim(leading substr('xy', 1, 1) from 'xax'), t.isnull from (select 1 as isnull) t
+select É, é from (select 1 as É, 2 as é) t
+select slots from tasks start with slots = 1 connect by slots = 1 -- fails

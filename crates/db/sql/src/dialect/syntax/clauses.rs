@@ -13,6 +13,12 @@ pub const EXTRA_KEY: &str = "\0extra key";
 pub const SHARED_MARK: &str = "\0shared";
 
 pub fn check_select(select: &Select) -> Result<()> {
+    if select.qualify.is_some()
+        || !select.connect_by.is_empty()
+        || matches!(select.group_by, GroupByExpr::All(_))
+    {
+        return Err(refuse("QUALIFY, CONNECT BY or GROUP BY ALL", "write the query as for PostgreSQL"));
+    }
     select.from.iter().try_for_each(check_joins)?;
     select.named_window.iter().try_for_each(|NamedWindowDefinition(_, window)| match window {
         NamedWindowExpr::WindowSpec(window) => check_window(window),

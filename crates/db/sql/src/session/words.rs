@@ -1,0 +1,70 @@
+//! Words that the parser would read otherwise than PostgreSQL does, and of which its tree keeps no trace.
+
+use crate::error::{Error, Result};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use std::collections::HashMap;
+
+/// PostgreSQL cuts a name off after so many bytes.
+const NAME_BYTES: usize = 63;
+
+pub fn check(tokens: &[Token]) -> Result<()> {
+    let is_unicode_name = |three: &[Token]| matches!(three, [first, Token::Ampersand, Token::Word(name)] if word(first) == "u" && name.quote_style.is_some());
+    if tokens.windows(3).any(is_unicode_name) {
+        return Err(Error::Refused("there is no name with U&; write its letters".into()));
+    }
+    let tokens: Vec<_> = tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_))).collect();
+    for at in 1..tokens.len() {
+        let is_name = *tokens[at - 1] == Token::Period || word(tokens[at - 1]) == "as";
+        if let Some(advice) = misread(&word(tokens[at]), &tokens[at + 1..]).filter(|_| !is_name) {
+            return Err(Error::Refused(format!("there is no such use of {}; {advice}", tokens[at])));
+        }
+    }
+    check_long_names(&tokens)
+}
+
+fn misread(first: &str, rest: &[&Token]) -> Option<&'static str> {
+    match (first, rest) {
+        ("isnull", _) => Some("write IS NULL"),
+        ("current_role" | "current_schema", _) => Some("if it is a column, put it in double quotes"),
+        ("interval", [Token::LParen, ..]) => Some("write interval '1.5 seconds', without a precision"),
+        ("trim", [Token::LParen, side, rest @ ..])
+            if matches!(&*word(side), "leading" | "trailing") && has_comma(rest) =>
+        {
+            Some("write ltrim(text, letters) or rtrim(text, letters)")
+        }
+        _ => None,
+    }
+}
+
+/// Before the parenthesis that is open ends, and in no other.
+fn has_comma(tokens: &[&Token]) -> bool {
+    let mut depth = 0;
+    let end = tokens.iter().find(|token| {
+        depth += i32::from(***token == Token::LParen) - i32::from(***token == Token::RParen);
+        depth < 0 || (depth == 0 && ***token == Token::Comma)
+    });
+    end == Some(&&Token::Comma)
+}
+
+fn check_long_names(tokens: &[&Token]) -> Result<()> {
+    let mut seen = HashMap::new();
+    for token in tokens {
+        let Token::Word(name) = token else { continue };
+        let whole = if name.quote_style.is_some() { name.value.clone() } else { word(token) };
+        let kept = whole[..whole.floor_char_boundary(NAME_BYTES)].to_owned();
+        if *seen.entry(kept).or_insert_with(|| whole.clone()) != whole {
+            return Err(Error::Refused(format!(
+                "another name has the first {NAME_BYTES} bytes of {name}; shorten it"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Empty for all but a word without quotes.
+fn word(token: &Token) -> String {
+    match token {
+        Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
+        _ => String::new(),
+    }
+}
