@@ -82,6 +82,13 @@ fn psycopg_passes_parameters_keeps_a_snapshot_and_cancels() {
 }
 
 #[test]
+fn a_parameter_has_one_type_in_all_its_uses() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let mut python = Command::new("/usr/bin/python3");
+    Outcome::of(python.arg("-").env("URL", url(&cluster)), include_bytes!("parameters_client.py")).ok();
+}
+
+#[test]
 fn malformed_messages_get_a_protocol_error_and_nothing_panics() {
     let cluster = Cluster::start(&["--workers=0"]);
     let mut python = Command::new("/usr/bin/python3");

@@ -7,6 +7,7 @@ mod binary;
 mod conversation;
 pub mod framing;
 mod messages;
+mod parameters;
 mod portals;
 mod values;
 

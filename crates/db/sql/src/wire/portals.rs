@@ -2,6 +2,7 @@
 //! A cursor is a portal too.
 
 use super::messages::Outgoing;
+use super::parameters;
 use super::values::{self, Encoder, Row};
 use crate::error::{Error, Result};
 use crate::session::{Outcome, Planned, Session, Statement, parse};
@@ -79,18 +80,16 @@ impl Portals {
         let count = statement.as_ref().map_or(0, Statement::parameter_count).max(type_oids.len());
         let declared =
             |position: usize| Type::from_oid(*type_oids.get(position)?).filter(|kind| *kind != Type::UNKNOWN);
-        let mut inferred = HashMap::new();
-        if let Some(statement) =
-            statement.clone().filter(|_| (0..count).any(|position| declared(position).is_none()))
+        let mut types: Vec<_> = (0..count).map(declared).collect();
+        if let Some(statement) = statement.clone().filter(|_| types.contains(&None))
             && let Ok(Planned::Query(plan)) = session.plan(statement).await
         {
-            inferred = plan.get_parameter_types().unwrap_or_default();
+            for (position, kind) in types.iter_mut().enumerate().filter(|(_, kind)| kind.is_none()) {
+                *kind =
+                    parameters::infer(&plan, position + 1)?.and_then(|it| values::postgres_type(&it).ok());
+            }
         }
-        let infer = |position: usize| {
-            values::postgres_type(inferred.get(&format!("${}", position + 1))?.as_ref()?).ok()
-        };
-        let types =
-            (0..count).map(|position| declared(position).or_else(|| infer(position)).unwrap_or(Type::TEXT));
+        let types = types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT));
         insert(&mut self.prepared, name, Prepared { statement, types: types.collect() }, MAX_PREPARED)
     }
 

@@ -101,6 +101,8 @@ pub fn literal(value: Option<&[u8]>, kind: &Type, is_binary: bool) -> Result<Str
     let text = match value {
         None => return Ok(format!("CAST(NULL AS {sql_type})")),
         Some(_) if is_binary && *kind == Type::NUMERIC => return Err(unsupported()),
+        // PostgreSQL would ignore the spaces in some places, and not in others.
+        Some([.., b' ']) if *kind == Type::BPCHAR => return Err(unsupported()),
         Some(bytes) if is_binary && sql_type != "TEXT" => binary::read(bytes, kind).ok_or_else(malformed)?,
         Some(bytes) => str::from_utf8(bytes).map_err(|_| malformed())?.into(),
     };

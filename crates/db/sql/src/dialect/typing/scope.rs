@@ -104,6 +104,13 @@ impl Scope<'_> {
             let value = array_of(function.gives, [function.run(&[Value::Text(text)])].into_iter())?;
             return Ok(lit(ScalarValue::try_from_array(&value, 0)?));
         }
+        // A cast is what gives a parameter its type.
+        if let [parameter @ Expr::Placeholder(_)] = &arguments[..]
+            && name == function.gives.name()
+            && given == [Type::Unknown]
+        {
+            return self.coerce(parameter.clone(), function.gives);
+        }
         let coerced =
             arguments.into_iter().enumerate().map(|(at, it)| self.coerce(it, function.parameter(at)));
         let call = ScalarFunction::new_udf(calls::resolved(function), coerced.collect::<Result<_>>()?);
