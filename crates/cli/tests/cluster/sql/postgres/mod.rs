@@ -186,6 +186,9 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         r#"select u&"a" from (select 6 as u, 3 as a) t"#,
         r#"select current_schema from (select 1 as "current_schema") t"#,
         "select (select nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnna from (select 1 as nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnb) i) from (select 2 as nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnna) o",
+        "select floor(random() * 20), count(*) from generate_series(1, 2000) g group by 1",
+        "select distinct on (k) floor(random() * 20)::int as k from generate_series(1, 2000) g",
+        "select sum(random()) = sum(random()) from tasks",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

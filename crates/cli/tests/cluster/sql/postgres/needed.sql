@@ -111,3 +111,5 @@ select (select max(z) as slots from (values (1), (2)) t(z) having tasks.slots > 
 select trim(leading substr('xy', 1, 1) from 'xax'), t.isnull from (select 1 as isnull) t
 select É, é from (select 1 as É, 2 as é) t
 select slots from tasks start with slots = 1 connect by slots = 1 -- fails
+select count(distinct k), sum(n) from (select k, count(*) as n from (select floor(random() * 3) as k from generate_series(1, 2000) g) t group by k) s
+select count(*) from (select distinct on (slots % 2) id from tasks order by slots % 2, random()) t

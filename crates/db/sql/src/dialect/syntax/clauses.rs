@@ -127,8 +127,8 @@ fn keep_clauses(query: &mut Query, own_uses: usize) -> Result<()> {
     Ok(())
 }
 
-fn calls_random(query: &Query) -> bool {
-    let found = visit_expressions(query, |expression| match expression {
+pub fn calls_random(syntax: &impl Visit) -> bool {
+    let found = visit_expressions(syntax, |expression| match expression {
         Expr::Function(call) if is_named(&call.name, "random") => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });

@@ -34,13 +34,17 @@ pub fn translate(query: &mut Statement, tables: &Tables, now: DateTime<Utc>) -> 
     parentheses::remove(query)?;
     windows::write_out(query);
     using::write_out(query, tables)?;
-    VisitMut::visit(query, &mut Translator { now, shared: 0 }).break_value().map_or(Ok(()), Err)
+    VisitMut::visit(query, &mut Translator { now, shared: 0, drawing: Vec::new() })
+        .break_value()
+        .map_or(Ok(()), Err)
 }
 
 struct Translator {
     now: DateTime<Utc>,
     /// How many `WITH` queries have been marked as shared.
     shared: usize,
+    /// The aggregates and window functions so far that call `random()`.
+    drawing: Vec<Function>,
 }
 
 impl VisitorMut for Translator {
@@ -59,7 +63,7 @@ impl VisitorMut for Translator {
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
         let translated = match take(expression) {
-            Expr::Function(function) => named::translate(function, self.now),
+            Expr::Function(function) => named::translate(function, self.now, &mut self.drawing),
             other => operators::translate(other),
         };
         flow(translated.map(|translated| *expression = translated))

@@ -25,7 +25,7 @@ const INSTEAD: [(&str, &str); 6] = [
 ];
 
 /// For a call whose arguments have been translated.
-pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
+pub fn translate(mut function: Function, now: DateTime<Utc>, drawing: &mut Vec<Function>) -> Result<Expr> {
     let name = name_of(&function.name)?;
     function.name = Ident::with_quote('"', &name).into();
     if name.starts_with("percentile_") {
@@ -34,6 +34,16 @@ pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
     let is_aggregate = Aggregate::named(&name).is_some() || is_among(&name, AGGREGATES);
     let is_window = is_among(&name, WINDOWS) && function.over.is_some();
     check_clauses(&function, is_aggregate, is_window)?;
+    if (is_aggregate || is_window) && clauses::calls_random(&function) {
+        // DataFusion would compute only one of the two.
+        if drawing.contains(&function) {
+            return Err(refuse(
+                format_args!("second {name} of the same random()"),
+                "draw in a subquery in FROM",
+            ));
+        }
+        drawing.push(function.clone());
+    }
     match &function.over {
         Some(WindowType::WindowSpec(window)) => clauses::check_window(window)?,
         Some(WindowType::NamedWindow(name)) => {

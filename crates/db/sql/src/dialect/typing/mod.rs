@@ -4,6 +4,7 @@
 //! sorted, grouped or joined, they are first made *comparable*: each is replaced by the one form of all its equals.
 
 mod aggregates;
+mod draws;
 mod relations;
 mod scope;
 

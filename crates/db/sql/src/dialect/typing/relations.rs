@@ -1,5 +1,6 @@
 //! The operators of a plan: which of their expressions must have one type, and which are compared.
 
+use super::draws;
 use super::scope::Scope;
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
@@ -25,6 +26,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
+    draws::check(&operator)?;
     let columns = merge_schema(&operator.inputs());
     let scope = Scope(&columns);
     let mut operator = resolve_expressions(operator, scope)?;
