@@ -189,6 +189,8 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select floor(random() * 20), count(*) from generate_series(1, 2000) g group by 1",
         "select distinct on (k) floor(random() * 20)::int as k from generate_series(1, 2000) g",
         "select sum(random()) = sum(random()) from tasks",
+        "select (select string_agg('x', ',' order by t.slots)) from tasks t",
+        "select (select max((select t.slots))) from tasks t",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

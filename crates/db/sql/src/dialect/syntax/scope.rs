@@ -21,6 +21,8 @@ pub struct Scope {
 pub struct Table {
     /// What the query calls it. It has another name if this hides a table further out.
     pub called: Option<String>,
+    /// Of a table that has no alias in the query, and so can be named with its schema.
+    pub schema: Option<String>,
     /// Empty for a subquery that has none.
     pub name: Vec<Ident>,
     pub columns: Vec<String>,
@@ -238,6 +240,15 @@ pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
 }
 
 pub fn pin_table(words: &mut Vec<Ident>, scopes: &[Scope]) {
+    if let [.., schema, called] = &words[..] {
+        let is_meant = |it: &&Table| it.schema == Some(folded(schema)) && it.called == Some(folded(called));
+        if let Some(table) = scopes.iter().rev().flat_map(|scope| &scope.tables).find(is_meant)
+            && table.name.last().map(folded) != table.called
+        {
+            *words = table.name.clone();
+        }
+        return;
+    }
     let [called] = &words[..] else { return };
     let (called, mut is_column) = (folded(called), false);
     for scope in scopes.iter().rev() {

@@ -11,6 +11,7 @@ use super::scope::{self, Column, Scope, Shown, Table};
 use crate::dialect::forms::MATCHES;
 use crate::dialect::headings::{folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
+use crate::view::PUBLIC;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
 use std::mem::take;
@@ -317,6 +318,7 @@ impl Walk<'_> {
             _ => return Ok(Scope::default()),
         };
         let called = alias.as_ref().map(|it| &it.name).or(name.last()).map(folded);
+        let schema = alias.is_none().then(|| name.iter().rev().nth(1).map_or(PUBLIC.into(), folded));
         // DataFusion knows an outer row's column only by its table's name, which must then mean one table.
         if let Some(called) =
             called.as_ref().filter(|it| self.scopes.iter().any(|scope| scope.table(it).is_some()))
@@ -326,8 +328,10 @@ impl Walk<'_> {
             *alias = Some(TableAlias { explicit: true, name, columns, at: None });
         }
         Ok(Scope::of(match alias {
-            Some(alias) => Table { called, name: vec![alias.name.clone()], columns: renamed(columns, alias) },
-            None => Table { called, name, columns },
+            Some(alias) => {
+                Table { called, schema, name: vec![alias.name.clone()], columns: renamed(columns, alias) }
+            }
+            None => Table { called, schema, name, columns },
         }))
     }
 }

@@ -3,8 +3,9 @@
 use super::scope::Scope;
 use crate::dialect::aggregates::Aggregate;
 use crate::dialect::types::Type;
-use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
-use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::expr::{AggregateFunction, Exists, InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::{Expr, WindowFrameBound, WindowFrameUnits};
 
 impl Scope<'_> {
@@ -12,8 +13,16 @@ impl Scope<'_> {
         self,
         AggregateFunction { func, params }: &mut AggregateFunction,
     ) -> Result<()> {
-        let all = || params.args.iter().chain(params.filter.as_deref());
-        if all().any(Expr::contains_outer) && !all().any(Expr::any_column_refs) {
+        let keys = params.order_by.iter().map(|sort| &sort.expr);
+        let (mut has_own, mut has_outer) = (false, false);
+        for part in params.args.iter().chain(params.filter.as_deref()).chain(keys) {
+            has_own |= part.any_column_refs();
+            has_outer |= part.contains_outer();
+            for column in named_by_subqueries(part)? {
+                *if self.0.has_column(&column) { &mut has_own } else { &mut has_outer } = true;
+            }
+        }
+        if has_outer && !has_own {
             // To PostgreSQL it is an aggregate of that query.
             return not_impl_err!("an aggregate of only the outer query's columns must stand in that query");
         }
@@ -77,6 +86,25 @@ impl Scope<'_> {
             (_, _, all) => plan_err!("{name} does not take {} arguments", all.len()),
         }
     }
+}
+
+/// The columns that an expression's subqueries take from the queries around them.
+fn named_by_subqueries(expression: &Expr) -> Result<Vec<Column>> {
+    let mut columns = Vec::new();
+    expression.apply(|part| {
+        if let Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) = part
+        {
+            columns.extend(subquery.outer_ref_columns.iter().filter_map(|outer| match outer {
+                Expr::OuterReferenceColumn(_, column) => Some(column.clone()),
+                _ => None,
+            }));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(columns)
 }
 
 fn require_constant(function: &str, rows: &Expr) -> Result<()> {

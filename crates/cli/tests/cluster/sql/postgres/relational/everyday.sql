@@ -194,3 +194,6 @@ select tasks + 1 as n, tasks + 1 as n from jobs group by n order by n -- in orde
 select * from (select job, job, tasks as job, 1, 1 from jobs) j
 select * from (select j.job, t.job, t.id from jobs j join tasks t on t.slots = j.tasks) x where id > 'a'
 with j(name) as (select job, tasks from jobs) select name, tasks from j
+-- A table that is named with its schema is the nearest of that name, too.
+select (select public.jobs.tasks from jobs order by job limit 1) from jobs
+select job, (select max((select j.tasks + t.slots)) from tasks t) from jobs j
