@@ -191,6 +191,10 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select sum(random()) = sum(random()) from tasks",
         "select (select string_agg('x', ',' order by t.slots)) from tasks t",
         "select (select max((select t.slots))) from tasks t",
+        "select '01' in ('1', slots) from tasks",
+        "select case 9007199254740993 when 9007199254740992 then 'a' when 1::float8 then 'b' end",
+        "select slots not in (1, 2) from tasks group by grouping sets ((slots in (1, 2)), (slots))",
+        "select 5 as k, 5 as l, count(*) from tasks group by rollup (k)",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

@@ -27,6 +27,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
     draws::check(&operator)?;
+    check_sets(&operator)?;
     let columns = merge_schema(&operator.inputs());
     let scope = Scope(&columns);
     let mut operator = resolve_expressions(operator, scope)?;
@@ -64,6 +65,22 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => Ok(other),
     }
+}
+
+/// An expression that can be made from either of two keys is null in other rows for each, and PostgreSQL may take the other.
+/// It takes no other constant for a key that is one.
+fn check_sets(operator: &LogicalPlan) -> Result<()> {
+    let LogicalPlan::Aggregate(Aggregate { group_expr, .. }) = operator else { return Ok(()) };
+    let [Expr::GroupingSet(sets)] = &group_expr[..] else { return Ok(()) };
+    let keys = sets.distinct_expr();
+    for key in &keys {
+        if !key.any_column_refs() || key.exists(|part| Ok(part != *key && keys.contains(&part)))? {
+            return not_impl_err!(
+                "a key of ROLLUP, CUBE or GROUPING SETS cannot be constant or hold another; make it a column of a subquery in FROM"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// `EXCEPT ALL` and `INTERSECT ALL`, which DataFusion takes for plain joins. Here the repeats of a row are numbered

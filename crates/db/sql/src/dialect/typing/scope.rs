@@ -74,6 +74,11 @@ impl Scope<'_> {
                 return not_impl_err!("USING cannot match {} with {}; cast the first", types[0], types[1]);
             }
         }
+        if let ("in", [value, list @ ..]) = (name, &arguments[..])
+            && list.iter().any(Expr::any_column_refs)
+        {
+            self.check_pairs(value, list.iter())?;
+        }
         self.match_up(&mut arguments)?;
         let first = arguments.remove(0);
         match COMPARISONS.iter().find(|(known, _)| *known == name) {
@@ -118,6 +123,9 @@ impl Scope<'_> {
     }
 
     pub(super) fn resolve_case(self, case: &mut Case) -> Result<()> {
+        if let Some(operand) = &case.expr {
+            self.check_pairs(operand, case.when_then_expr.iter().map(|(when, _)| &**when))?;
+        }
         let conditions = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
         match &mut case.expr {
             Some(operand) => self.match_up(conditions.chain([&mut **operand]))?,
@@ -125,6 +133,28 @@ impl Scope<'_> {
         }
         let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
         self.unify(results.map(|result| &mut **result)).map(drop)
+    }
+
+    /// PostgreSQL compares the value with each of these in the type of those two, and we in the type of all.
+    /// That matters where a string is read as another type, or a float has too few digits.
+    fn check_pairs<'a>(self, value: &Expr, others: impl Iterator<Item = &'a Expr>) -> Result<()> {
+        let is_null = |it: &Expr| it.as_literal().is_some_and(ScalarValue::is_null);
+        let types =
+            others.filter(|it| !is_null(it)).map(|it| self.type_of(it)).collect::<Result<Vec<_>>>()?;
+        let own = self.type_of(value)?;
+        let all = Type::common(types.iter().copied().chain([own]))?;
+        for other in types {
+            let pair = Type::common([own, other])?;
+            let is_read = [own, other].contains(&Type::Unknown) && !Type::INTEGERS.contains(&all);
+            let is_rounded = all == Type::Float && matches!(pair, Type::Int8 | Type::Numeric);
+            let is_text = pair == Type::Text;
+            if pair != all && (is_read || is_rounded || is_text) && !is_null(value) {
+                return not_impl_err!(
+                    "one value would be compared as {pair} and as {all}; cast all to one type"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Makes a value and the one column of a subquery comparable with each other.
