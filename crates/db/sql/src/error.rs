@@ -137,6 +137,7 @@ impl From<DataFusionError> for Error {
                 let advice = "use HAVING, or make an outer query's aggregate a column of a subquery in FROM";
                 Error::Refused(format!("there is no aggregate in WHERE; {advice}"))
             }
+            root if let Some(advice) = advice_for(&root.message()) => Error::Refused(advice.into()),
             root @ (DataFusionError::Plan(_)
             | DataFusionError::SchemaError(..)
             | DataFusionError::SQL(..)) => Error::Invalid(root.message().into()),
@@ -145,6 +146,24 @@ impl From<DataFusionError> for Error {
             root => Error::execution(root.message()),
         }
     }
+}
+
+/// For queries that PostgreSQL may well answer, and that DataFusion calls malformed.
+fn advice_for(message: &str) -> Option<&'static str> {
+    let known = [
+        ("WITH query name", "there is no WITH query with the name of another in sight; rename one"),
+        ("HAVING clause references", "there is no HAVING without an aggregate or GROUP BY; write WHERE"),
+        ("Source table contains", "the aliases do not match the table's columns; give one for each"),
+        (
+            "Schema contains duplicate unqualified",
+            "two subqueries or keys cannot be told apart; give their columns different names with AS",
+        ),
+        (
+            "Schema contains qualified field name",
+            "an alias has the name of a table's column that is needed too; choose another alias",
+        ),
+    ];
+    known.into_iter().find(|(start, _)| message.starts_with(start)).map(|(_, advice)| advice)
 }
 
 impl From<Error> for DataFusionError {

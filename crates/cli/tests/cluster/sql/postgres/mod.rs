@@ -195,6 +195,9 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select case 9007199254740993 when 9007199254740992 then 'a' when 1::float8 then 'b' end",
         "select slots not in (1, 2) from tasks group by grouping sets ((slots in (1, 2)), (slots))",
         "select 5 as k, 5 as l, count(*) from tasks group by rollup (k)",
+        "with x as (select 1) select * from (with x as (select 2) select * from x) y",
+        "select 1 from tasks having true",
+        "select sum((select 1 as n)), sum((select 2 as n)) from tasks",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

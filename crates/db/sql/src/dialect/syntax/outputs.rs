@@ -3,12 +3,13 @@
 //! PostgreSQL [names](name_of) each, as `count` or `n` for `count(*)` or `n::text`. DataFusion does not, and so would
 //! take such a name for a column of some table, if there is one.
 
-use super::build::{quoted, refuse};
+use super::build::{quoted, refuse, signed_number};
 use super::order::bare_name;
 use super::scope::Scope;
 use crate::dialect::headings::{UNKNOWN_NAME, folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;
+use std::ops::ControlFlow;
 
 pub struct Output {
     pub name: String,
@@ -74,11 +75,6 @@ pub fn aliases(items: &[SelectItem]) -> Vec<String> {
     items.iter().filter_map(alias).collect()
 }
 
-pub fn has_implied(body: &SetExpr) -> bool {
-    let mut items = body.as_select().into_iter().flat_map(|select| &select.projection);
-    items.any(|item| matches!(item, SelectItem::UnnamedExpr(value) if Output::unnamed(value).is_implied))
-}
-
 /// The names, as they follow a table's alias. Those that are there twice get suffixes.
 pub fn list(names: &[String]) -> Result<Vec<TableAliasColumnDef>> {
     let column = |(at, name): (usize, &String)| {
@@ -112,6 +108,38 @@ pub fn number_implied(keys: &mut [&mut Expr], all: &[Output]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// After `DISTINCT`, DataFusion does not know a column's expression again.
+pub fn number_repeated(keys: &mut [&mut Expr], all: &[Output]) {
+    for key in keys.iter_mut().filter(|key| bare_name(key).is_none() && !is_constant(key)) {
+        if let Some(at) = all.iter().position(|it| it.identity.as_ref() == Some(key)) {
+            **key = Expr::value(Value::Number((at + 1).to_string(), false));
+        }
+    }
+}
+
+fn is_constant(key: &Expr) -> bool {
+    matches!(key, Expr::Value(_)) || signed_number(key).is_some()
+}
+
+/// DataFusion cannot order by a table's column beside an alias of that name.
+pub fn uncover_columns(items: &mut [SelectItem], keys: &[&mut Expr], scope: &Scope) {
+    let mut named = Vec::new();
+    for key in keys.iter().filter(|key| bare_name(key).is_none()) {
+        let _ = visit_expressions(&**key, |part| {
+            if matches!(part, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
+                named.push(name_of(part));
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    for (at, item) in items.iter_mut().enumerate() {
+        if matches!(item, SelectItem::ExprWithAlias { alias, .. } if named.contains(&folded(alias)) && scope.has(&folded(alias)))
+        {
+            hide_name(item, at);
+        }
+    }
 }
 
 /// DataFusion takes no column twice, and no name twice unless each has a table.

@@ -93,7 +93,7 @@ impl Walk<'_> {
         for With { recursive, cte_tables, .. } in query.with.iter_mut() {
             for Cte { alias, query, .. } in cte_tables {
                 if let (true, SetExpr::SetOperation { left, .. }) = (*recursive, &mut *query.body) {
-                    let first_term = self.body(left, None, Use::Values)?;
+                    let first_term = self.body(left, None, Use::Table)?;
                     self.named.push((folded(&alias.name), renamed(first_term, alias)));
                 }
                 let columns = self.subquery(query, Some(alias))?;
@@ -115,8 +115,7 @@ impl Walk<'_> {
     /// So does one with two columns of one name, of which DataFusion would rename only the second.
     fn subquery(&mut self, query: &mut Query, alias: Option<&mut TableAlias>) -> Result<Vec<String>> {
         let Some(alias) = alias else { return self.query(query, Use::Table) };
-        let is_named_outside =
-            !alias.columns.is_empty() || (query.order_by.is_some() && outputs::has_implied(&query.body));
+        let is_named_outside = !alias.columns.is_empty() || query.order_by.is_some();
         let names = self.query(query, if is_named_outside { Use::Values } else { Use::Table })?;
         let has_repeats = names.iter().enumerate().any(|(at, name)| names[..at].contains(name));
         if (is_named_outside || has_repeats) && alias.columns.len() <= names.len() {
@@ -163,6 +162,10 @@ impl Walk<'_> {
         scope: &Scope,
         used: Use,
     ) -> Result<Vec<String>> {
+        let mut keys = keys_of(order);
+        if used == Use::Values {
+            outputs::uncover_columns(&mut select.projection, &keys, scope);
+        }
         let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
         if used == Use::Table {
             outputs::give_names(&mut select.projection, &outputs)?;
@@ -178,7 +181,9 @@ impl Walk<'_> {
 
         // A name that stands alone may mean a column of the result: in GROUP BY only if no table has it.
         let is_output = |name: &String| outputs.iter().any(|it| it.name == *name && !it.is_pair);
-        let mut keys = keys_of(order);
+        if distinct == Some(Distinct::Distinct) {
+            outputs::number_repeated(&mut keys, &outputs);
+        }
         if let Some(Distinct::On(on)) = &mut distinct {
             keys.extend(on);
         }

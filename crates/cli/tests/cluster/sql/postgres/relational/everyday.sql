@@ -197,3 +197,10 @@ with j(name) as (select job, tasks from jobs) select name, tasks from j
 -- A table that is named with its schema is the nearest of that name, too.
 select (select public.jobs.tasks from jobs order by job limit 1) from jobs
 select job, (select max((select j.tasks + t.slots)) from tasks t) from jobs j
+-- An order may repeat a column's expression, and name a column that an alias hides.
+select distinct slots + 1, lower(job) from tasks order by slots + 1 desc, lower(job) -- in order
+select distinct count(*) from tasks group by job order by count(*) -- in order
+select job as tasks from jobs j order by j.tasks, tasks -- in order
+select slots::text as slots, count(*) from tasks group by tasks.slots order by tasks.slots desc -- in order
+select -t.slots as slots from tasks t join jobs using (job) order by slots + 0 -- in order
+select * from (select job as tasks from jobs j order by j.tasks, job limit 2) x
