@@ -25,20 +25,15 @@ impl Output {
     pub fn named(name: &str, identity: Option<Expr>) -> Output {
         Output { name: heading(name).into(), is_pair: false, is_implied: heading(name) != name, identity }
     }
-
-    pub fn unnamed(value: &Expr) -> Output {
-        let is_column = matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        Output { name: name_of(value), is_pair: false, is_implied: !is_column, identity: None }
-    }
 }
 
 /// Writes out each name by which a query around this one could mean a column. One that is there twice is ambiguous.
-pub fn give_names(items: &mut [SelectItem], all: &[Output]) -> Result<()> {
+pub fn give_names(items: &mut [SelectItem], all: &[Output], scope: &Scope) -> Result<()> {
     check_known(all)?;
     for item in items {
         let SelectItem::UnnamedExpr(value) = item else { continue };
-        let Output { name, is_implied, .. } = Output::unnamed(value);
-        if is_implied && all.iter().filter(|other| other.name == name).count() == 1 {
+        let name = name_of(value);
+        if !scope.owns(value) && all.iter().filter(|other| other.name == name).count() == 1 {
             *item = SelectItem::ExprWithAlias { expr: value.clone(), alias: quoted(&name) };
         }
     }
@@ -48,11 +43,8 @@ pub fn give_names(items: &mut [SelectItem], all: &[Output]) -> Result<()> {
 /// DataFusion would give those of a `UNION`'s right side the names of its left side, which `ORDER BY` would then find.
 pub fn keep_from_naming(items: &mut [SelectItem], scope: &Scope) {
     for (at, item) in items.iter_mut().enumerate() {
-        match item {
-            SelectItem::UnnamedExpr(Expr::Identifier(name)) if scope.has(&folded(name)) => {}
-            SelectItem::UnnamedExpr(Expr::CompoundIdentifier(words)) if scope.has_table_of(words) => {}
-            SelectItem::UnnamedExpr(_) => hide_name(item, at),
-            _ => {}
+        if matches!(item, SelectItem::UnnamedExpr(value) if !scope.owns(value)) {
+            hide_name(item, at);
         }
     }
 }
@@ -148,7 +140,7 @@ pub fn hide_repeats(items: &mut [SelectItem], all: &[Output], scope: &Scope) {
         let (name, column) = match item {
             SelectItem::ExprWithAlias { alias, .. } => (folded(alias), None),
             SelectItem::UnnamedExpr(value) => {
-                (name_of(value), scope.identity(value).filter(|_| !Output::unnamed(value).is_implied))
+                (name_of(value), scope.identity(value).filter(|_| scope.owns(value)))
             }
             _ => continue,
         };

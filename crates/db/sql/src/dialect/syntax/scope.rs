@@ -130,8 +130,15 @@ impl Scope {
         }
     }
 
-    pub fn has_table_of(&self, column: &[Ident]) -> bool {
-        matches!(column, [.., table, _] if self.table(&folded(table)).is_some())
+    /// Whether it is a column of these tables, and not of a query further out.
+    pub fn owns(&self, value: &Expr) -> bool {
+        match value {
+            Expr::Identifier(name) => self.has(&folded(name)),
+            Expr::CompoundIdentifier(words) => {
+                matches!(&words[..], [.., table, _] if self.table(&folded(table)).is_some())
+            }
+            _ => false,
+        }
     }
 
     pub fn has_pairs(&self) -> bool {

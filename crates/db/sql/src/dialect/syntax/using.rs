@@ -168,7 +168,7 @@ impl Walk<'_> {
         }
         let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
         if used == Use::Table {
-            outputs::give_names(&mut select.projection, &outputs)?;
+            outputs::give_names(&mut select.projection, &outputs, scope)?;
         }
         outputs::hide_repeats(&mut select.projection, &outputs, scope);
         if self.right_sides > 0 {
@@ -238,7 +238,7 @@ impl Walk<'_> {
         match item {
             SelectItem::UnnamedExpr(value) => {
                 let (is_pair, identity) = (self.pair_named(value).is_some(), scope.identity(value));
-                vec![Output { is_pair, identity, ..Output::unnamed(value) }]
+                vec![Output { is_pair, identity, is_implied: !scope.owns(value), name: name_of(value) }]
             }
             SelectItem::ExprWithAlias { alias, expr } => {
                 vec![Output::named(&folded(alias), scope.identity(expr))]

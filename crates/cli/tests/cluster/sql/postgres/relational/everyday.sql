@@ -204,3 +204,7 @@ select job as tasks from jobs j order by j.tasks, tasks -- in order
 select slots::text as slots, count(*) from tasks group by tasks.slots order by tasks.slots desc -- in order
 select -t.slots as slots from tasks t join jobs using (job) order by slots + 0 -- in order
 select * from (select job as tasks from jobs j order by j.tasks, job limit 2) x
+-- A subquery's column that is an outer query's keeps its name.
+select (select (select slots from (select o.slots) x) from (values (99)) m(slots)) from tasks o
+select j.job, x.tasks from jobs j, lateral (select j.tasks) x
+select (select o.slots from (values (1, 2), (2, 1)) t(slots, n) order by slots, n limit 1) from tasks o
