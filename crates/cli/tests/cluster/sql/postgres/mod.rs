@@ -198,6 +198,7 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "with x as (select 1) select * from (with x as (select 2) select * from x) y",
         "select 1 from tasks having true",
         "select sum((select 1 as n)), sum((select 2 as n)) from tasks",
+        "select count(*) from tasks a left join tasks b on random() < 0.5",
     ] {
         let (verdict, account) = pair.compare(query);
         assert_eq!(verdict, Verdict::Refused, "{account}");

@@ -113,3 +113,7 @@ select É, é from (select 1 as É, 2 as é) t
 select slots from tasks start with slots = 1 connect by slots = 1 -- fails
 select count(distinct k), sum(n) from (select k, count(*) as n from (select floor(random() * 3) as k from generate_series(1, 2000) g) t group by k) s
 select count(*) from (select distinct on (slots % 2) id from tasks order by slots % 2, random()) t
+select bool_and(n = 100) from (select g % 50, count(*) as n from generate_series(1, 5000) g group by 1 having random() < 0.5) t
+select bool_and(n = 1000) from (select count(*) over () as n from generate_series(1, 1000) g) t where random() < 0.5
+select count(distinct g), count(distinct h) from generate_series(1, 60) g, generate_series(1, 70) h where random() < 0.5 and h > 10
+select count(*) between 1 and 49 from generate_series(1, 50) g where exists (select 1 from tasks where slots = 1 + g * 0 and random() < 0.5)

@@ -58,6 +58,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         {
             count_repeats(join)
         }
+        LogicalPlan::Filter(filter) => draws::keep_in_place(filter, fence),
         LogicalPlan::Aggregate(aggregate) => {
             let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
             let grouped = group_synonyms(aggregate)?;
