@@ -1,11 +1,12 @@
-//! The columns of a query's result that have no `AS`.
+//! The columns of a query's result, above all those that have no `AS`.
 //!
 //! PostgreSQL [names](name_of) each, as `count` or `n` for `count(*)` or `n::text`. DataFusion does not, and so would
 //! take such a name for a column of some table, if there is one.
 
 use super::build::{quoted, refuse, signed_number};
 use super::order::bare_name;
-use super::scope::Scope;
+use super::scope::{Column, Scope};
+use crate::dialect::forms::MATCHES;
 use crate::dialect::headings::{UNKNOWN_NAME, folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::*;
@@ -24,6 +25,43 @@ pub struct Output {
 impl Output {
     pub fn named(name: &str, identity: Option<Expr>) -> Output {
         Output { name: heading(name).into(), is_pair: false, is_implied: heading(name) != name, identity }
+    }
+}
+
+/// The columns that an item of a `SELECT` stands for.
+pub fn of(item: &SelectItem, scope: &Scope, is_pair: impl Fn(&Expr) -> bool) -> Vec<Output> {
+    match item {
+        SelectItem::UnnamedExpr(value) => {
+            let (is_pair, identity) = (is_pair(value), scope.identity(value));
+            vec![Output { is_pair, identity, is_implied: !scope.owns(value), name: name_of(value) }]
+        }
+        SelectItem::ExprWithAlias { alias, expr } => {
+            vec![Output::named(&folded(alias), scope.identity(expr))]
+        }
+        SelectItem::Wildcard(_) => {
+            let output = |it: &Column| {
+                let identity = it.value().ok().and_then(|value| scope.identity(&value));
+                Output { is_pair: it.is_pair(), ..Output::named(&it.name, identity) }
+            };
+            scope.columns.iter().map(output).collect()
+        }
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+            let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
+            let tables = scope.tables.iter().filter(|table| table.called == wanted);
+            let all =
+                tables.flat_map(|it| it.columns.iter().map(|name| Output::named(name, it.identity(name))));
+            all.collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// DataFusion takes no two columns of one name, unless each has a table.
+pub fn show(name: &str, value: Expr, all: &[Output]) -> SelectItem {
+    match all.iter().filter(|it| it.name == name).count() {
+        1 if matches!(value, Expr::CompoundIdentifier(_)) => SelectItem::UnnamedExpr(value),
+        1 => SelectItem::ExprWithAlias { expr: value, alias: quoted(name) },
+        _ => SelectItem::ExprWithAlias { expr: value, alias: quoted(&with_suffix(name, MATCHES)) },
     }
 }
 

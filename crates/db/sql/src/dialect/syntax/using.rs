@@ -7,8 +7,7 @@
 use super::build::{quoted, select_all_from};
 use super::order;
 use super::outputs::{self, Output};
-use super::scope::{self, Column, Scope, Shown, Table};
-use crate::dialect::forms::MATCHES;
+use super::scope::{self, Scope, Shown, Table};
 use crate::dialect::headings::{folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use crate::view::PUBLIC;
@@ -166,7 +165,11 @@ impl Walk<'_> {
         if used == Use::Values {
             outputs::uncover_columns(&mut select.projection, &keys, scope);
         }
-        let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
+        let outputs: Vec<_> = select
+            .projection
+            .iter()
+            .flat_map(|item| outputs::of(item, scope, |value| self.pair_named(value).is_some()))
+            .collect();
         if used == Use::Table {
             outputs::give_names(&mut select.projection, &outputs, scope)?;
         }
@@ -200,7 +203,7 @@ impl Walk<'_> {
         (select.distinct, select.group_by, select.having) = (distinct, group_by, having);
 
         for item in &mut items {
-            let show = |name: &str, value| show(name, value, &outputs);
+            let show = |name: &str, value| outputs::show(name, value, &outputs);
             match item {
                 SelectItem::Wildcard(_) if scope.has_pairs() => select.projection.extend(scope.all(show)?),
                 SelectItem::UnnamedExpr(name) if let Some(pair) = self.pair_named(name) => {
@@ -232,33 +235,6 @@ impl Walk<'_> {
         parts.into_iter().try_for_each(|part| self.visit(part))?;
         self.scopes[own].aliases.clear();
         Ok(())
-    }
-
-    fn outputs(&self, item: &SelectItem, scope: &Scope) -> Vec<Output> {
-        match item {
-            SelectItem::UnnamedExpr(value) => {
-                let (is_pair, identity) = (self.pair_named(value).is_some(), scope.identity(value));
-                vec![Output { is_pair, identity, is_implied: !scope.owns(value), name: name_of(value) }]
-            }
-            SelectItem::ExprWithAlias { alias, expr } => {
-                vec![Output::named(&folded(alias), scope.identity(expr))]
-            }
-            SelectItem::Wildcard(_) => {
-                let output = |it: &Column| {
-                    let identity = it.value().ok().and_then(|value| scope.identity(&value));
-                    Output { is_pair: it.is_pair(), ..Output::named(&it.name, identity) }
-                };
-                scope.columns.iter().map(output).collect()
-            }
-            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
-                let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
-                let tables = scope.tables.iter().filter(|table| table.called == wanted);
-                let all = tables
-                    .flat_map(|it| it.columns.iter().map(|name| Output::named(name, it.identity(name))));
-                all.collect()
-            }
-            _ => Vec::new(),
-        }
     }
 
     /// `before` is what a `LATERAL` subquery in them can see.
@@ -338,15 +314,6 @@ impl Walk<'_> {
             }
             None => Table { called, schema, name, columns },
         }))
-    }
-}
-
-/// DataFusion takes no two columns of one name, unless each has a table.
-fn show(name: &str, value: Expr, all: &[Output]) -> SelectItem {
-    match all.iter().filter(|it| it.name == name).count() {
-        1 if matches!(value, Expr::CompoundIdentifier(_)) => SelectItem::UnnamedExpr(value),
-        1 => SelectItem::ExprWithAlias { expr: value, alias: quoted(name) },
-        _ => SelectItem::ExprWithAlias { expr: value, alias: quoted(&with_suffix(name, MATCHES)) },
     }
 }
 
