@@ -208,3 +208,7 @@ select * from (select job as tasks from jobs j order by j.tasks, job limit 2) x
 select (select (select slots from (select o.slots) x) from (values (99)) m(slots)) from tasks o
 select j.job, x.tasks from jobs j, lateral (select j.tasks) x
 select (select o.slots from (values (1, 2), (2, 1)) t(slots, n) order by slots, n limit 1) from tasks o
+-- A subquery's sorted rows reach string_agg in their order.
+select string_agg(id, ',') from (select id, slots from tasks order by job desc, id) t where slots = 1
+with t as (select job, id from tasks order by id desc, job) select job, string_agg(id, ',') from t group by job
+select job, (select string_agg(id, ',') from (select id from tasks t where t.job = j.job order by id desc) x) from jobs j
