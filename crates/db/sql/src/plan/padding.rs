@@ -2,6 +2,9 @@
 //!
 //! DataFusion goes on believing what it knew of those columns: that one is constant, say, or sorted. It then
 //! leaves out a sort that is needed, or ends a group too early. So above each such operator it is made to forget.
+//!
+//! So it is above a `UNION ALL`. It would not sort that by a key that is constant on each side, and yet let one side's
+//! first rows rule out the other's.
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
@@ -11,6 +14,7 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning, PlanProperties,
 };
@@ -19,14 +23,18 @@ use std::sync::Arc;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// The first rule of the optimizer: it puts a [`PaddedExec`] above every operator that pads.
+/// The first rule of the optimizer: it puts a [`PaddedExec`] above every operator that pads, and every union.
 #[derive(Debug)]
 pub struct MarkPadding;
 
 impl PhysicalOptimizerRule for MarkPadding {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let mark = |plan| {
-            Ok(if pads(&plan) { Transformed::yes(PaddedExec::above(plan)) } else { Transformed::no(plan) })
+        let mark = |plan: Plan| {
+            Ok(if pads(&plan) || plan.is::<UnionExec>() {
+                Transformed::yes(PaddedExec::above(plan))
+            } else {
+                Transformed::no(plan)
+            })
         };
         plan.transform_up(mark).data()
     }
