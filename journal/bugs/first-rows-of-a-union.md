@@ -6,6 +6,6 @@
 
 **Fix.** Above a union it is made to forget what it knows of the columns, as above an outer join.
 
-**Test.** Three queries in `relational/everyday.sql`.
+**Test.** Three queries in `relational/everyday.sql`. A fourth there could not be planned before, and was among the refused.
 
 **Cost.** A sort above a `UNION ALL` is never moved into its sides, so all their rows travel to the session.

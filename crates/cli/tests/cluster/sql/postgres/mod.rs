@@ -174,7 +174,6 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         r#"with "public.tasks" as (select 1) select count(*) from public.tasks"#,
         "select string_agg(id, ',' order by (select min(id) from tasks), id) from tasks",
         "select count(*) from tasks t having exists (select 1 from tasks u where u.slots = min(t.slots))",
-        "select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1",
         "select slots, count(*) from tasks group by grouping sets ((slots), (1))",
         "select 7, count(*) from tasks group by rollup (1)",
         "with recursive r(n) as (with s as (select 4) select * from s union all select n + 1 from r where n < 6) select * from r",

@@ -216,3 +216,4 @@ select job, (select string_agg(id, ',') from (select id from tasks t where t.job
 select id, job from tasks where job = 'bad' union all select id, job from tasks where job = 'good' order by job desc, id desc limit 2 -- in order
 select job, 'z' as k from jobs union all select job, 'a' from jobs order by job, k limit 1 -- in order
 select a, 2 as k from (values (1), (2)) t(a) union all select a, 1 from (values (1), (2)) t(a) order by a, k limit 1 -- in order
+select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1 -- in order
