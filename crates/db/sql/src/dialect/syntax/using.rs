@@ -5,11 +5,12 @@
 //! So the names that each `FROM` offers are found here, and wherever one means such a column, its value is put in.
 
 use super::build::{quoted, select_all_from};
+use super::order;
 use super::outputs::{self, Output};
-use super::scope::{self, Column, Scope, Shown, Table};
-use crate::dialect::forms::MATCHES;
+use super::scope::{self, Scope, Shown, Table};
 use crate::dialect::headings::{folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
+use crate::view::PUBLIC;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
 use std::mem::take;
@@ -19,7 +20,7 @@ use std::ops::ControlFlow;
 pub type Tables = HashMap<ObjectName, Vec<String>>;
 
 pub fn write_out(statement: &mut Statement, tables: &Tables) -> Result<()> {
-    Walk { tables, named: Vec::new(), scopes: Vec::new(), depth: 0 }.visit(statement)
+    Walk { tables, named: Vec::new(), scopes: Vec::new(), depth: 0, right_sides: 0 }.visit(statement)
 }
 
 /// Whether a query around this one can name its columns.
@@ -36,6 +37,8 @@ struct Walk<'a> {
     scopes: Vec<Scope>,
     /// How far the visitor is inside subqueries, which have been walked by then.
     depth: usize,
+    /// How many set operations have this part in their right side.
+    right_sides: usize,
 }
 
 impl VisitorMut for Walk<'_> {
@@ -89,7 +92,7 @@ impl Walk<'_> {
         for With { recursive, cte_tables, .. } in query.with.iter_mut() {
             for Cte { alias, query, .. } in cte_tables {
                 if let (true, SetExpr::SetOperation { left, .. }) = (*recursive, &mut *query.body) {
-                    let first_term = self.body(left, None, Use::Values)?;
+                    let first_term = self.body(left, None, Use::Table)?;
                     self.named.push((folded(&alias.name), renamed(first_term, alias)));
                 }
                 let columns = self.subquery(query, Some(alias))?;
@@ -98,9 +101,9 @@ impl Walk<'_> {
         }
         let columns = self.body(&mut query.body, query.order_by.as_mut(), used)?;
         if query.body.as_select().is_none() {
-            outputs::number_keys(&mut keys_of(query.order_by.as_mut()), |name| {
-                columns.iter().position(|it| it == name)
-            });
+            let all: Vec<_> =
+                columns.iter().map(|name| Output { is_implied: true, ..Output::named(name, None) }).collect();
+            outputs::number_implied(&mut keys_of(query.order_by.as_mut()), &all)?;
         }
         self.visit(&mut query.limit_clause)?;
         self.named.truncate(in_sight);
@@ -108,16 +111,16 @@ impl Walk<'_> {
     }
 
     /// DataFusion cannot order by `t.n` beside a column named `n`. So a query with an order gets its names from outside.
+    /// So does one with two columns of one name, of which DataFusion would rename only the second.
     fn subquery(&mut self, query: &mut Query, alias: Option<&mut TableAlias>) -> Result<Vec<String>> {
-        match alias {
-            Some(alias) if !alias.columns.is_empty() => self.query(query, Use::Values),
-            Some(alias) if query.order_by.is_some() && outputs::has_implied(&query.body) => {
-                let names = self.query(query, Use::Values)?;
-                alias.columns = outputs::list(&names)?;
-                Ok(names)
-            }
-            _ => self.query(query, Use::Table),
+        let Some(alias) = alias else { return self.query(query, Use::Table) };
+        let is_named_outside = !alias.columns.is_empty() || query.order_by.is_some();
+        let names = self.query(query, if is_named_outside { Use::Values } else { Use::Table })?;
+        let has_repeats = names.iter().enumerate().any(|(at, name)| names[..at].contains(name));
+        if (is_named_outside || has_repeats) && alias.columns.len() <= names.len() {
+            alias.columns = outputs::list(&renamed(names.clone(), alias))?;
         }
+        Ok(names)
     }
 
     fn body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>, used: Use) -> Result<Vec<String>> {
@@ -129,13 +132,17 @@ impl Walk<'_> {
                     let next = self.joins(joins, &scope)?;
                     scope = scope.beside(&next);
                 }
+                scope.check_tables()?;
                 let columns = self.within(&scope, |walk| walk.select(select, order, &scope, used));
                 select.from = from;
                 columns
             }
             SetExpr::Query(query) => self.query(query, used),
             SetExpr::SetOperation { left, right, .. } => {
-                self.body(right, None, Use::Values).and(self.body(left, None, used))
+                self.right_sides += 1;
+                self.body(right, None, Use::Values)?;
+                self.right_sides -= 1;
+                self.body(left, None, used)
             }
             SetExpr::Values(values) => {
                 self.visit(values)?;
@@ -154,37 +161,49 @@ impl Walk<'_> {
         scope: &Scope,
         used: Use,
     ) -> Result<Vec<String>> {
-        let outputs: Vec<_> = select.projection.iter().flat_map(|item| self.outputs(item, scope)).collect();
+        let mut keys = keys_of(order);
+        if used == Use::Values {
+            outputs::uncover_columns(&mut select.projection, &keys, scope);
+        }
+        let outputs: Vec<_> = select
+            .projection
+            .iter()
+            .flat_map(|item| outputs::of(item, scope, |value| self.pair_named(value).is_some()))
+            .collect();
         if used == Use::Table {
-            outputs::give_names(&mut select.projection, &outputs)?;
+            outputs::give_names(&mut select.projection, &outputs, scope)?;
+        }
+        outputs::hide_repeats(&mut select.projection, &outputs, scope);
+        if self.right_sides > 0 {
+            outputs::keep_from_naming(&mut select.projection, scope);
         }
         let (mut items, mut distinct) = (take(&mut select.projection), take(&mut select.distinct));
         let mut group_by = std::mem::replace(&mut select.group_by, GroupByExpr::Expressions(vec![], vec![]));
+        let mut having = take(&mut select.having);
         self.visit(select)?;
 
         // A name that stands alone may mean a column of the result: in GROUP BY only if no table has it.
         let is_output = |name: &String| outputs.iter().any(|it| it.name == *name && !it.is_pair);
-        let mut keys = keys_of(order);
+        if distinct == Some(Distinct::Distinct) {
+            outputs::number_repeated(&mut keys, &outputs);
+        }
         if let Some(Distinct::On(on)) = &mut distinct {
             keys.extend(on);
         }
         outputs::number_implied(&mut keys, &outputs)?;
         keys.retain(|key| !bare_name(key).is_some_and(|name| is_output(&name)));
-        if let GroupByExpr::Expressions(groups, _) = &mut group_by {
-            let of_no_table =
-                groups.iter_mut().filter(|key| bare_name(key).is_some_and(|it| !scope.has(&it)));
-            outputs::number_implied(&mut of_no_table.collect::<Vec<_>>(), &outputs)?;
-            keys.extend(
-                groups
-                    .iter_mut()
-                    .filter(|key| bare_name(key).is_none_or(|it| scope.has(&it) || !is_output(&it))),
-            );
-        }
         keys.into_iter().try_for_each(|key| self.visit(key))?;
-        (select.distinct, select.group_by) = (distinct, group_by);
+        let (mut of_no_table, mut groups): (Vec<_>, Vec<_>) = order::groups_of(&mut group_by)
+            .partition(|key| order::bare_name(key).is_some_and(|it| !scope.has(&it)));
+        outputs::number_implied(&mut of_no_table, &outputs)?;
+        groups.extend(
+            of_no_table.into_iter().filter(|key| order::bare_name(key).is_none_or(|it| !is_output(&it))),
+        );
+        self.beside_aliases(&items, groups.into_iter().chain(&mut having))?;
+        (select.distinct, select.group_by, select.having) = (distinct, group_by, having);
 
         for item in &mut items {
-            let show = |name: &str, value| show(name, value, &outputs);
+            let show = |name: &str, value| outputs::show(name, value, &outputs);
             match item {
                 SelectItem::Wildcard(_) if scope.has_pairs() => select.projection.extend(scope.all(show)?),
                 SelectItem::UnnamedExpr(name) if let Some(pair) = self.pair_named(name) => {
@@ -205,23 +224,17 @@ impl Walk<'_> {
         Ok(outputs.into_iter().map(|output| output.name).collect())
     }
 
-    fn outputs(&self, item: &SelectItem, scope: &Scope) -> Vec<Output> {
-        match item {
-            SelectItem::UnnamedExpr(value) => {
-                vec![Output { is_pair: self.pair_named(value).is_some(), ..Output::unnamed(value) }]
-            }
-            SelectItem::ExprWithAlias { alias, .. } => vec![Output::named(&folded(alias))],
-            SelectItem::Wildcard(_) => {
-                let output = |it: &Column| Output { is_pair: it.is_pair(), ..Output::named(&it.name) };
-                scope.columns.iter().map(output).collect()
-            }
-            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
-                let wanted = name.0.last().and_then(ObjectNamePart::as_ident).map(folded);
-                let tables = scope.tables.iter().filter(|table| table.called == wanted);
-                tables.flat_map(|table| &table.columns).map(|name| Output::named(name)).collect()
-            }
-            _ => Vec::new(),
-        }
+    /// Visits expressions in which DataFusion would look for a name among the aliases before it looks further out.
+    fn beside_aliases<'a>(
+        &mut self,
+        items: &[SelectItem],
+        parts: impl IntoIterator<Item = &'a mut Expr>,
+    ) -> Result<()> {
+        let own = self.scopes.len() - 1;
+        self.scopes[own].aliases = outputs::aliases(items);
+        parts.into_iter().try_for_each(|part| self.visit(part))?;
+        self.scopes[own].aliases.clear();
+        Ok(())
     }
 
     /// `before` is what a `LATERAL` subquery in them can see.
@@ -286,6 +299,7 @@ impl Walk<'_> {
             _ => return Ok(Scope::default()),
         };
         let called = alias.as_ref().map(|it| &it.name).or(name.last()).map(folded);
+        let schema = alias.is_none().then(|| name.iter().rev().nth(1).map_or(PUBLIC.into(), folded));
         // DataFusion knows an outer row's column only by its table's name, which must then mean one table.
         if let Some(called) =
             called.as_ref().filter(|it| self.scopes.iter().any(|scope| scope.table(it).is_some()))
@@ -295,18 +309,11 @@ impl Walk<'_> {
             *alias = Some(TableAlias { explicit: true, name, columns, at: None });
         }
         Ok(Scope::of(match alias {
-            Some(alias) => Table { called, name: vec![alias.name.clone()], columns: renamed(columns, alias) },
-            None => Table { called, name, columns },
+            Some(alias) => {
+                Table { called, schema, name: vec![alias.name.clone()], columns: renamed(columns, alias) }
+            }
+            None => Table { called, schema, name, columns },
         }))
-    }
-}
-
-/// DataFusion takes no two columns of one name, unless each has a table.
-fn show(name: &str, value: Expr, all: &[Output]) -> SelectItem {
-    match all.iter().filter(|it| it.name == name).count() {
-        1 if matches!(value, Expr::CompoundIdentifier(_)) => SelectItem::UnnamedExpr(value),
-        1 => SelectItem::ExprWithAlias { expr: value, alias: quoted(name) },
-        _ => SelectItem::ExprWithAlias { expr: value, alias: quoted(&with_suffix(name, MATCHES)) },
     }
 }
 
