@@ -255,3 +255,15 @@ def test_a_connection_refuses_to_be_used_after_a_fork(cluster):
     """
     with program(source) as process:
         assert "after a fork; connect again 0" in process.communicate()[0]
+
+
+def test_an_exception_that_is_false_is_raised_all_the_same(executor):
+    class Flaws(Exception):
+        def __len__(self):
+            return 0
+
+    def fail():
+        raise Flaws
+
+    with pytest.raises(Flaws):
+        executor.submit(fail).result()

@@ -55,6 +55,9 @@ class Future(concurrent.futures.Future[T]):
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
+        # The standard future passes over an exception that is false, as one is whose length is 0.
+        if value is None and (error := self.exception()) is not None:
+            raise error
         return value.get() if type(value) is _Unfetched else value  # type: ignore[no-any-return]
 
     def cancel(self) -> bool:
