@@ -146,3 +146,10 @@ def test_a_task_that_is_added_after_its_client_has_closed_is_saved(cluster, name
     with program(source) as process:
         assert process.communicate() == ("", "")
     assert job.wait().done == 20
+
+
+def test_a_shutdown_does_not_wait_for_a_call_that_a_map_could_not_send(cluster):
+    executor = cluster.executor()
+    with pytest.raises(TypeError, match="pickle"):
+        executor.map(str, [1, threading.Lock()])
+    executor.shutdown(cancel_futures=True)

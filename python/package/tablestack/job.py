@@ -76,7 +76,11 @@ class Submitter:
         for args in zip(*iterables):
             batch.ids.append(id := made_up_id(stem, next(job._numbers)))
             job._resolver.expect(id, batch)
-            caller.call(id, function, args, {}, self._options)
+            try:
+                caller.call(id, function, args, {}, self._options)
+            except BaseException:
+                job._resolver.forget(id)
+                raise
         job._save_if_unattended()
         return batch.results(job._resolver, deadline)
 
