@@ -153,3 +153,15 @@ def test_a_shutdown_does_not_wait_for_a_call_that_a_map_could_not_send(cluster):
     with pytest.raises(TypeError, match="pickle"):
         executor.map(str, [1, threading.Lock()])
     executor.shutdown(cancel_futures=True)
+
+
+def test_a_shutdown_that_another_overtakes_ends_quietly(cluster, monkeypatch):
+    def overtaken(spared):
+        monkeypatch.undo()
+        executor.shutdown()
+        executor._conclude(spared)
+
+    with cluster.executor() as executor:
+        future = executor.submit(bytes, 100_000)
+        monkeypatch.setattr(executor, "_conclude", overtaken)
+    assert future.result() == bytes(100_000)

@@ -19,7 +19,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 
 from . import _native
 from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
-from .errors import Error
+from .errors import Error, NotFound
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -127,7 +127,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
-        self._may_lack_tasks = False
+        self._may_lack_tasks = self._is_being_removed = False
         if is_ours:
             in_use.add(self)
 
@@ -222,6 +222,7 @@ class Job(Submitter, concurrent.futures.Executor):
             raise Error(f"job {self.name} is running; wait for it, or cancel it")
         self._await_end()
         self._resolver.fetch_large()
+        self._is_being_removed = True
         self._native.remove()
         self._is_closed = self._is_removed = True
         self._in_use -= {job for job in list(self._in_use) if job.name == self.name}
@@ -234,14 +235,19 @@ class Job(Submitter, concurrent.futures.Executor):
         """
         if self._is_removed:
             return
-        spared = self._withdraw_all() if cancel_futures else None
-        if spared is None:
-            self.close()
-        if wait:
-            self._conclude(spared)
-        else:
-            conclude = self._conclude_quietly
-            threading.Thread(target=conclude, args=(spared,), name="tablestack-shutdown", daemon=True).start()
+        try:
+            spared = self._withdraw_all() if cancel_futures else None
+            if spared is None:
+                self.close()
+            if wait:
+                return self._conclude(spared)
+        except NotFound:
+            # An earlier shutdown, on another thread, may have got to the end first.
+            if self._is_being_removed:
+                return
+            raise
+        conclude = self._conclude_quietly
+        threading.Thread(target=conclude, args=(spared,), name="tablestack-shutdown", daemon=True).start()
 
     def __enter__(self) -> Job:
         return self
