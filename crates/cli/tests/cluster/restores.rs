@@ -7,6 +7,7 @@ use std::fs;
 use std::process::Command;
 use tablestack_client::Error;
 use tablestack_client::mail::LostMail;
+use tablestack_protocol::mail::MailRefusal;
 use tablestack_protocol::{PartitionId, Refusal};
 
 const OUT_OF_STEP: &str = "the partitions come from different times";
@@ -145,6 +146,44 @@ fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_is_r
     }
     assert_eq!(cluster.run(&receive).ok().text(), "new\n");
     assert_eq!(cluster.with_client(async |client| Ok(client.mailbox(&receiver).peek(10).await?)).waiting, 0);
+}
+
+#[test]
+fn a_step_from_before_an_unsafe_recovery_consumes_no_message_from_after_it() {
+    let cluster = Cluster::with_two_stores();
+    let map = cluster.with_client(async |client| Ok(client.map()));
+    let mailbox = |stem: &str, store: &str| {
+        let is_there = |home: PartitionId| *map.stores[&map.partitions[&home].replicas[0]].name == *store;
+        (0..).map(|number| format!("{stem}{number}")).find(|name| is_there(map.home_of(name))).unwrap()
+    };
+    let (old, new, witness) =
+        (mailbox("old", "store-2"), mailbox("new", "store-2"), mailbox("far", "store-1"));
+    let send = |mailbox: &str, body| _ = cluster.run(&["mail", "send", mailbox, body]).ok();
+    let receive = |mailbox: &str| cluster.run(&["mail", "receive", mailbox]).ok().text().to_string();
+    send(&old, "consumed");
+    receive(&old);
+    cluster.back_up(&["store-2"]);
+    let held = [old, new].map(|name| {
+        send(&name, "undone");
+        (cluster.with_client(async |client| Ok(client.mailbox(&name).receive(10).await?)), name)
+    });
+    cluster.with_client(async |client| {
+        let relay = client.mailbox(&mailbox("relay", "store-2"));
+        Ok(relay.commit(relay.peek(1).await?.step().send(&witness, "puts them out of step")).await?)
+    });
+    receive(&witness);
+
+    cluster.restore(&["store-2"]);
+    cluster.await_out_of_step();
+    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.await_health();
+    for (delivery, name) in held {
+        send(&name, "later");
+        let stale =
+            cluster.with_client(async |client| Ok(client.mailbox(&name).commit(delivery.step()).await));
+        assert!(matches!(stale.unwrap_err().named(), Some(MailRefusal::MailboxChanged(_))));
+        assert_eq!(receive(&name), "later\n");
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub use delivery::MailMessage;
 pub use post::{Post, adopt_body, page};
 pub use tables::{Mail, Mailbox};
 
-use tablestack_engine::{Service, Stored, System, Txn, check};
+use tablestack_engine::{Occasion, Service, Stored, System, Txn, check};
 use tablestack_protocol::mail::{Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::MAIL;
@@ -31,6 +31,12 @@ impl Service for Mail {
         Stored::message::<MailMessage>(),
     ];
     type Context<'a> = &'a mut Txn;
+
+    fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
+        if matches!(occasion, Occasion::Loss) && txn.format().has::<9>() {
+            self.skip_versions(txn.serials_skipped());
+        }
+    }
 
     fn check(&self, _: &System) -> Result<(), String> {
         let waiting: u64 = self.mailboxes.iter().map(|(_, mailbox)| mailbox.waiting()).sum();
