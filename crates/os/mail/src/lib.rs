@@ -33,8 +33,15 @@ impl Service for Mail {
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
-        if matches!(occasion, Occasion::Loss) && txn.format().has::<9>() {
-            self.skip_versions(txn.serials_skipped());
+        match occasion {
+            Occasion::Loss if txn.format().has::<9>() => {
+                self.skip_versions(txn.serials_skipped());
+                self.reset_backpressure(txn, |_| true);
+            }
+            Occasion::PeerLoss(peer) if txn.format().has::<9>() => {
+                self.reset_backpressure(txn, |it| it == peer)
+            }
+            _ => {}
         }
     }
 

@@ -7,10 +7,10 @@ use tablestack_engine::Header;
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::growing::Grow;
 use tablestack_protocol::limits::{CALL_BYTES, MAILBOX_MESSAGES};
-use tablestack_protocol::mail::{Body, Outgoing, Receiver, RemoveMailbox};
+use tablestack_protocol::mail::{Body, Outgoing, Receiver, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit};
-use tablestack_protocol::{PartitionId, Refusal, TaskRef};
+use tablestack_protocol::{Name, PartitionId, Refusal, TaskRef};
 
 fn pass(scenario: &mut Scenario, at: usize, ticks: u8, held: bool) {
     scenario.entry_with(at, Header { ticks, held, ..Header::default() }, None::<Call>);
@@ -96,4 +96,50 @@ fn functions_wait_while_a_mailbox_that_their_job_sends_to_is_full() {
     assert_eq!((worker.leases(&scenario).len(), obstacle(&scenario, 2)), (0, Some(Obstacle::Congestion)));
     scenario.call(HERE, RemoveMailbox { mailbox: mailbox.into() }).unwrap();
     assert_eq!(worker.leases(&scenario).len(), 1);
+}
+
+#[test]
+fn no_unsafe_recovery_leaves_a_sender_holding_back_from_a_mailbox_that_has_room() {
+    let mut crowded = Scenario::new(2);
+    let [relay, full] = [HERE, THERE].map(|at| {
+        let is_there = |name: &String| crowded.databases[at].map().home_of(name) == PartitionId(at as u16);
+        Name::from((0..).map(|number| format!("box{number}")).find(is_there).unwrap())
+    });
+    let empty = || Body::Inline(Default::default());
+    let send = |scenario: &mut Scenario| {
+        let version = scenario.databases[HERE].os().mail.mailboxes.get(&relay).map_or(0, |it| it.version);
+        let sends = vec![(full.clone(), empty())];
+        scenario.call(
+            HERE,
+            Step { mailbox: relay.clone(), version, consume: 0, state: Default::default(), sends },
+        )
+    };
+    let with_room = crowded.databases[THERE].clone();
+    let bodies = vec![empty(); MAILBOX_MESSAGES as usize];
+    crowded.call(THERE, SendMail { sender: "sender".into(), mailbox: full.clone(), bodies }).unwrap();
+    send(&mut crowded).unwrap();
+    crowded.drain(&[HERE, THERE]);
+    assert!(matches!(send(&mut crowded), Err(Refusal::Full(_))));
+    let before = crowded.databases.clone();
+
+    let mut scenario = crowded;
+    let mut after = |undo: &dyn Fn(&mut Scenario)| {
+        scenario.databases = before.clone();
+        undo(&mut scenario);
+        scenario.drain(&[HERE, THERE]);
+        let first = send(&mut scenario).is_ok();
+        scenario.drain(&[HERE, THERE]);
+        [first, send(&mut scenario).is_ok()]
+    };
+    let home_forgets_the_crowd = after(&|scenario| scenario.recover(THERE, with_room.clone(), 1));
+    let sender_forgets_the_room = after(&|scenario| {
+        scenario.call(THERE, RemoveMailbox { mailbox: full.clone() }).unwrap();
+        scenario.drain(&[HERE, THERE]);
+        scenario.recover(HERE, before[HERE].clone(), 1);
+    });
+    assert_eq!([home_forgets_the_crowd, sender_forgets_the_room], [[true; 2]; 2]);
+    for at in [HERE, THERE] {
+        let [_, second] = after(&|scenario| scenario.recover(at, before[at].clone(), 1));
+        assert!(!second, "a mailbox that is still full pushes back again");
+    }
 }
