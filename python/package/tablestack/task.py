@@ -11,7 +11,6 @@ import io
 import itertools
 import mmap
 import os
-import shutil
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -77,13 +76,6 @@ def current_task() -> Task:
         if _made is None or _made._running is not running:
             _made = Task(running)
         return _made
-
-
-def _knows_its_size(file: IO[bytes]) -> bool:
-    """A file that takes no room, such as those in /proc, may only pretend to."""
-    kind = type(getattr(file, "raw", file))
-    is_stored = kind is io.BytesIO or kind is io.FileIO and os.fstat(file.fileno()).st_blocks > 0
-    return is_stored and file.seekable()
 
 
 class Spawner:
@@ -170,7 +162,10 @@ class Task(Spawner):
             return self._pour(path, file, replace)
         # It may draw on one of the task's reads, and the line to the worker cannot carry two files at once.
         with tempfile.SpooledTemporaryFile(_SPOOLED_BYTES) as spool:
-            shutil.copyfileobj(file, spool, _BLOCK_BYTES)
+            while block := file.read(_BLOCK_BYTES):
+                spool.write(block)
+            if block is None:
+                raise BlockingIOError(f"the source of {path} has not ended, and does not wait for more")
             spool.seek(0)
             self._pour(path, spool, replace)
 
@@ -214,6 +209,14 @@ class Task(Spawner):
             if running is not self._running:
                 raise Error(f"task {self.id} has ended")
             yield self._running[0]
+
+
+def _knows_its_size(file: IO[bytes]) -> bool:
+    """A file that takes no room, as in `/proc`, may only pretend to. A wrapper may give other bytes."""
+    raw = file.raw if isinstance(file, (io.BufferedReader, io.BufferedRandom)) else file
+    if type(raw) is io.FileIO:
+        return file.seekable() and os.fstat(raw.fileno()).st_blocks > 0
+    return type(raw) is io.BytesIO
 
 
 class _Input(io.RawIOBase):
