@@ -95,7 +95,10 @@ impl Names {
             Some(loan) => self.loans.insert(key.clone(), loan),
             None => self.loans.remove(key),
         };
-        if before.as_ref().and_then(Loan::held).is_some_and(|held| held.node.is_some()) {
+        // A loan is used in place of a second-hand copy, and its uses must be noted.
+        if before.as_ref().and_then(Loan::held).is_some_and(|held| held.node.is_some())
+            || self.second_hand.contains(key)
+        {
             self.cache.invalidate(key);
         }
         before

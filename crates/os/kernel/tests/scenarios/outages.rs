@@ -464,6 +464,30 @@ fn files_elsewhere_stay_within_reach_while_the_partition_of_the_root_is_down() {
     }
 }
 
+/// A clone has an empty path cache, as a replica has that has just started.
+#[test]
+fn a_loan_that_follows_a_second_hand_copy_is_used_alike_by_all_replicas() {
+    let scenario = &mut Scenario::new(3);
+    ask(scenario, ALL, MAKER, write("/top/f", false)).unwrap();
+    wait(scenario, ALL, 10);
+    transact(scenario, HERE, stat("/top/f")).unwrap_err();
+    wait(scenario, WITHOUT_ROOT, 4);
+    ask(scenario, WITHOUT_ROOT, HERE, stat("/top/f")).unwrap();
+    // The loan comes, and the copy stays while the home has yet to confirm a batch.
+    scenario.deliver(HERE, ROOT);
+    scenario.deliver(ROOT, HERE);
+    pass(scenario, HERE, 15);
+    assert!(!scenario.databases[HERE].os().files.names.second_hand().is_empty());
+
+    let restarted = &mut Scenario::new(3);
+    restarted.databases = scenario.databases.clone();
+    let loans = [scenario, restarted].map(|scenario| {
+        transact(scenario, HERE, stat("/top/f")).unwrap();
+        format!("{:?}", Vec::from_iter(scenario.databases[HERE].os().files.names.loans().iter()))
+    });
+    assert_eq!(loans[0], loans[1]);
+}
+
 #[test]
 fn no_name_changes_while_a_second_hand_copy_of_it_is_out() {
     for (age, writer) in [(0, ROOT), (0, MAKER), (10, ROOT), (10, MAKER)] {
