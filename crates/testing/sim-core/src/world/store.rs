@@ -371,8 +371,9 @@ impl Store {
         let (now, mut effects) = (incarnation.clock(network.now), Vec::new());
         incarnation.replica_thread.poll(now, &mut effects);
         let wait = incarnation.replica_thread.next_poll().saturating_sub(now).min(Duration::from_secs(1));
-        incarnation.wake_at = network.now
-            + Duration::from_millis((wait.as_micros() as u64).div_ceil((1000 + incarnation.drift) as u64));
+        let nanos_a_millisecond = 1000 * (1000 + incarnation.drift) as u64;
+        incarnation.wake_at =
+            network.now + Duration::from_millis((wait.as_nanos() as u64).div_ceil(nanos_a_millisecond));
         effects.into_iter().for_each(|effect| self.carry_out(network, effect));
         if let Some(incarnation) = self.incarnation.as_mut().filter(|incarnation| !incarnation.syncing)
             && let Some(&Write { number, .. }) = incarnation.unsynced.back()
