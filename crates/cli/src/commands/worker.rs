@@ -6,21 +6,25 @@
 use super::keeper::Programs;
 use crate::global::{connect, seconds};
 use crate::{Exit, Global, OrExit};
-use futures::FutureExt;
-use futures::future::{Shared, join_all};
+use anyhow::anyhow;
+use futures::future::{BoxFuture, Shared, join_all};
+use futures::{FutureExt, TryFutureExt};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
 use tablestack_net::Right;
-use tablestack_worker::{Host, Settings, Worker};
+use tablestack_worker::{Host, Settings};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 /// One thread serves at least this many slots, unless told otherwise.
 const SLOTS_A_THREAD: usize = 64;
+
+/// One worker's run, given the signal on which it leaves.
+type Life = Box<dyn FnOnce(BoxFuture<'static, ()>) -> BoxFuture<'static, ()> + Send>;
 
 /// Run workers in the foreground, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -66,21 +70,37 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         tracing::info!(node = %settings.node, workers = args.workers, slots = args.slots, "working");
         let host = Host::new(client, settings);
 
-        let (stop, stopped) = oneshot::channel();
-        let (stopped, threads) = (stopped.shared(), args.threads());
-        let start = |thread| {
-            let workers = (thread..args.workers.get()).step_by(threads).map(|index| host.worker(index));
-            start_thread(workers.collect(), stopped.clone())
+        let life = |index| -> Life {
+            let worker = host.worker(index);
+            Box::new(|told_to_leave| worker.run(told_to_leave).boxed())
         };
-        let ended = (0..threads).map(start).collect::<anyhow::Result<Vec<_>>>()?;
-
-        told_to_stop().await;
-        tracing::info!("leaving; a second signal stops at once");
-        keepers.expect_signals();
-        drop(stop);
-        tokio::select! { _ = join_all(ended) => {}, () = told_to_stop() => {} }
-        Ok(())
+        let threads = args.threads();
+        let of_thread = |thread| (thread..args.workers.get()).step_by(threads).map(life).collect();
+        supervise((0..threads).map(of_thread), told_to_stop, || keepers.expect_signals()).await
     })
+}
+
+/// Runs each group of workers on a thread, until all are told to stop or one panics. Then the others leave in good
+/// order: a process that went on without that one would look well, and nothing would restart it.
+async fn supervise(
+    groups: impl Iterator<Item = Vec<Life>>,
+    mut told_to_stop: impl AsyncFnMut(),
+    before_leaving: impl FnOnce(),
+) -> anyhow::Result<()> {
+    let (stop, stopped) = oneshot::channel();
+    let (stopped, panicked) = (stopped.shared(), Arc::new(Notify::new()));
+    let start = |workers| start_thread(workers, stopped.clone(), panicked.clone());
+    let ended = groups.map(start).collect::<anyhow::Result<Vec<_>>>()?;
+
+    let outcome = tokio::select! {
+        () = told_to_stop() => Ok(()),
+        () = panicked.notified() => Err(anyhow!("a worker has met a bug, as its log says; start this process again")),
+    };
+    tracing::info!("leaving; a second signal stops at once");
+    before_leaving();
+    drop(stop);
+    tokio::select! { _ = join_all(ended) => {}, () = told_to_stop() => {} }
+    outcome
 }
 
 impl Args {
@@ -132,18 +152,40 @@ fn one_thread() -> io::Result<Runtime> {
 
 /// The receiver is woken when all these workers have left.
 fn start_thread(
-    workers: Vec<Worker>,
+    workers: Vec<Life>,
     stopped: Shared<oneshot::Receiver<()>>,
+    panicked: Arc<Notify>,
 ) -> anyhow::Result<oneshot::Receiver<()>> {
     let runtime = one_thread()?;
     let (end, ended) = oneshot::channel();
     thread::Builder::new().name("workers".into()).spawn(move || {
         // A worker looks at its signal whenever it wakes. To look at the shared one would take a lock that all threads share.
-        let own_signal = || runtime.spawn(stopped.clone()).map(drop);
-        let running: Vec<_> =
-            workers.into_iter().map(|worker| runtime.spawn(worker.run(own_signal()))).collect();
+        let own_signal = || runtime.spawn(stopped.clone()).map(drop).boxed();
+        let start = |life: Life| runtime.spawn(life(own_signal())).inspect_err(|_| panicked.notify_one());
+        let running: Vec<_> = workers.into_iter().map(start).collect();
         runtime.block_on(join_all(running));
         let _ = end.send(());
     })?;
     Ok(ended)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::future::pending;
+
+    #[tokio::test]
+    async fn if_a_worker_panics_the_others_leave_and_the_process_fails() {
+        let (leave, left) = std::sync::mpsc::channel();
+        let sound = || -> Life {
+            let leave = leave.clone();
+            Box::new(|told_to_leave| told_to_leave.map(move |()| leave.send(()).unwrap()).boxed())
+        };
+        let buggy: Life = Box::new(|_| async { panic!("on purpose") }.boxed());
+        let groups = [vec![sound(), buggy], vec![sound()]];
+        let process = supervise(groups.into_iter(), async || pending().await, || {});
+        let outcome = tokio::time::timeout(Duration::from_secs(60), process).await;
+        assert!(outcome.expect("it goes on without that worker").is_err());
+        assert_eq!(left.try_iter().count(), 2);
+    }
 }
