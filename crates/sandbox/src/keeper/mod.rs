@@ -4,6 +4,7 @@ mod alarms;
 mod capture;
 mod confine;
 mod folder;
+mod measures;
 mod program;
 mod writers;
 
@@ -12,6 +13,7 @@ use crate::{Confinement, Settings};
 use bytes::Bytes;
 use confine::Covers;
 use folder::Folder;
+use measures::Measures;
 use nix::fcntl::OFlag;
 use nix::sys::prctl;
 use program::Watch;
@@ -20,7 +22,7 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -96,6 +98,7 @@ struct Keeper {
     folder: Folder,
     covers: Option<Covers>,
     watch: Watch,
+    measures: Measures,
 }
 
 impl Keeper {
@@ -107,7 +110,7 @@ impl Keeper {
     ) -> Result<Keeper, SandboxError> {
         let watch = Watch::new(timer).map_err(cannot("watch for signals"))?;
         let folder = Folder::within(home).map_err(no_folder(&settings.scratch))?;
-        Ok(Keeper { folder, covers, watch })
+        Ok(Keeper { folder, covers, watch, measures: Measures::default() })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
@@ -123,9 +126,12 @@ impl Keeper {
                     let ended = self.watch.run(command, take_output()?, &[], &self.folder.path(), line);
                     line.answer(ended)?
                 }
-                Request::Size { name } => line.answer(self.output(&name).map(|(_, size)| size))?,
+                Request::Size { name } => line.answer(self.size(&name))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
-                Request::Close => self.folder.close(),
+                Request::Close => {
+                    self.measures = Measures::default();
+                    self.folder.close()
+                }
                 Request::Begin { .. } => {}
             }
         }
@@ -148,7 +154,7 @@ impl Keeper {
         append().map_err(cannot(format_args!("write the input {name:?} in {}", self.folder.home.display())))
     }
 
-    fn output(&self, name: &str) -> Result<(File, u64), SandboxError> {
+    fn output(&self, name: &str) -> Result<File, SandboxError> {
         // Opening a named pipe must not wait.
         let file = File::options()
             .read(true)
@@ -156,7 +162,7 @@ impl Keeper {
             .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
             Ok((found, file)) if found.is_file() => match self.watch.unfinished.doubt_about(&found) {
-                None => Ok((file, found.len())),
+                None => Ok(file),
                 Some(doubt) => Err(SandboxError::Failed(format!(
                     "the program exited with code 0, but a process that it left {doubt} the output {name:?}; have it wait for that"
                 ))),
@@ -169,10 +175,14 @@ impl Keeper {
         }
     }
 
+    fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
+        let size = self.measures.take(name, &self.output(name)?);
+        size.map_err(cannot(format_args!("read the output {name:?}")))
+    }
+
     fn read(&self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
-        let mut bytes = vec![0; len];
-        let read = self.output(name)?.0.read_exact_at(&mut bytes, offset);
-        read.map(|()| bytes.into()).map_err(cannot(format_args!("read the output {name:?}")))
+        let bytes = self.measures.read(name, &self.output(name)?, offset, len);
+        bytes.map_err(cannot(format_args!("read the output {name:?}")))
     }
 }
 

@@ -83,3 +83,11 @@ os.close(out), open("ready", "w").write("\n"), time.sleep(1000)'"#;
         error(&cluster, "left", "pauses").contains("still writing") || cluster.get("/pauses") == b"0\n1\n"
     );
 }
+
+#[test]
+fn an_output_that_tells_no_size_is_not_saved_empty() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    let task = script("links", "ln -s /proc/version out", json!({"outputs": {"out": "/out"}}));
+    cluster.with_job("run", "job", [task]).fails(1, "failed");
+    assert!(error(&cluster, "job", "links").contains("holds more than its size says"));
+}
