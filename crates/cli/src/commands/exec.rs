@@ -7,6 +7,7 @@ use crate::global::seconds;
 use crate::{Exit, Global, OrExit, job_file, output};
 use anyhow::Context;
 use serde_json::{Map, Value, json};
+use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
@@ -81,23 +82,38 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 
 impl Args {
     fn items(&self) -> anyhow::Result<Items> {
-        for pairs in [&self.input, &self.output, &self.env] {
-            let mut names = std::collections::HashSet::new();
-            if let Some((name, _)) = pairs.iter().find(|(name, _)| !names.insert(name)) {
-                return Err(Exit::Usage.because(format!("the name {name} is given twice")));
-            }
-        }
+        self.check_names([None].into_iter())?;
         Ok(match (&self.array, &self.each) {
-            (Some(numbers), _) => Box::new(numbers.clone().map(|number| (number, Some(number.to_string())))),
+            (Some(numbers), _) => {
+                self.check_names(numbers.clone().map(|number| Some(number.to_string())))?;
+                Box::new(numbers.clone().map(|number| (number, Some(number.to_string()))))
+            }
             // All are read first, lest a list that cannot be read pass for a shorter one.
             (_, Some(path)) => {
                 let lines = job_file::open(path)?.lines().collect::<io::Result<Vec<_>>>();
                 let lines = lines.with_context(|| format!("cannot read {}", path.display()));
-                let lines = (1..).zip(lines.or_exit(Exit::Usage)?).filter(|(_, line)| !line.is_empty());
+                let lines = lines.or_exit(Exit::Usage)?;
+                self.check_names(lines.iter().filter(|line| !line.is_empty()).cloned().map(Some))?;
+                let lines = (1..).zip(lines).filter(|(_, line)| !line.is_empty());
                 Box::new(lines.map(|(number, line)| (number, Some(line))))
             }
             (None, None) => Box::new([(1, None)].into_iter()),
         })
+    }
+
+    /// Of two files or variables that get one name in a task, one would be left out.
+    fn check_names(&self, items: impl Iterator<Item = Option<String>> + Clone) -> anyhow::Result<()> {
+        for pairs in [&self.input, &self.output, &self.env] {
+            let may_differ = pairs.len() > 1 && pairs.iter().any(|(name, _)| name.contains("{}"));
+            for item in items.clone().take(if may_differ { usize::MAX } else { 1 }) {
+                let (mut names, mut seen) =
+                    (pairs.iter().map(|(name, _)| fill(name, item.as_deref())), HashSet::new());
+                if let Some(name) = names.find(|name| !seen.insert(name.clone())) {
+                    return Err(Exit::Usage.because(format!("the name {name} is given twice")));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn write(&self, mut items: Items, to: impl Write) -> io::Result<()> {
@@ -107,7 +123,7 @@ impl Args {
     }
 
     fn task(&self, id: u64, item: Option<&str>) -> Value {
-        let fill = |text: &String| item.map_or_else(|| text.clone(), |item| text.replace("{}", item));
+        let fill = |text: &String| fill(text, item);
         let mut exec = json!({"argv": self.command.iter().map(fill).collect::<Vec<_>>()});
         for (field, pairs) in [("inputs", &self.input), ("outputs", &self.output), ("env", &self.env)] {
             if !pairs.is_empty() {
@@ -120,6 +136,10 @@ impl Args {
         }
         json!({"id": id.to_string(), "slots": self.slots, "retries": self.retries, "exec": exec})
     }
+}
+
+fn fill(text: &str, item: Option<&str>) -> String {
+    item.map_or_else(|| text.into(), |item| text.replace("{}", item))
 }
 
 fn range(text: &str) -> Result<RangeInclusive<u64>, String> {

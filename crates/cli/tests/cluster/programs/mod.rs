@@ -223,6 +223,17 @@ fn an_array_of_commands_needs_no_job_file() {
 }
 
 #[test]
+fn exec_refuses_names_that_an_item_makes_equal() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let names = ["--print", "--output=part{}=/parts/{}", "--output=part7=/extra/{}", "true"];
+    let exec = |items| cluster.run_with_input(&[&["exec", items], &names[..]].concat(), b"6\n7\n");
+    exec("--array=1-6").ok();
+    for items in ["--array=1-9", "--each=-"] {
+        exec(items).fails(2, "the name part7 is given twice");
+    }
+}
+
+#[test]
 fn under_load_and_deaths_each_file_and_log_is_from_the_one_attempt_that_counted() {
     const CHAINS: usize = 100;
     const LINKS: usize = 20;
