@@ -191,6 +191,7 @@ def verdict(options, folders):
         {},
         lies.LIES * options.lies,
     )
+    known = defaultdict(list)
     for folder in folders:
         print(f"== {folder}")
         judge = Judge(record.read(folder))
@@ -198,6 +199,8 @@ def verdict(options, folders):
         judged, totals = judged + judge.judged, totals + judge.totals()
         for check, count in Counter(check for check, _ in judge.complaints).items():
             broken[check].append(f"{os.path.basename(folder)} ({count})")
+        for (check, issue), count in Counter(it[:2] for it in judge.expected).items():
+            known[check].append(f"{os.path.basename(folder)} ({count}, by {issue})")
         sizes[folder] = len(judge.ops)
         sys.stdout.flush()
     for folder in sorted(sizes, key=sizes.get):  # A short record is soonest judged again.
@@ -208,6 +211,8 @@ def verdict(options, folders):
             print(
                 f"{'allowed' if check in options.allow else 'BROKEN':9} {label(check)} in {', '.join(broken[check])}: {demand}"
             )
+        elif check in known:
+            print(f"{'known':9} {label(check)} in {', '.join(known[check])}: {demand}")
         else:
             print(
                 f"{'held' if judged[check] else 'unchecked':9} {label(check)}, {judged[check]:,} times: {demand}"

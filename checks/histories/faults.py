@@ -421,7 +421,8 @@ class Fault:
             time.sleep(EXCUSED_S if is_late else self.random.uniform(0, 4))
             [store.kill() for store in others]
             [store.start() for store in others]
-            with self.noted(self.store, restarted=[store.host for store in others], is_late=is_late):
+            restarted = [store.host for store in others]
+            with self.noted(self.store, restarted=restarted, is_late=is_late, stores=len(stores)):
                 self.last()
             if self.random.random() < 0.5:
                 self.store.put_back(None)

@@ -11,7 +11,7 @@ import math
 from collections import Counter, defaultdict
 
 from cluster import HUB
-from promises import CHECKS, OCCASIONAL, label
+from promises import CHECKS, KNOWN_ISSUES, OCCASIONAL, label
 from record import NO_ROOM
 
 ACCOUNTS, OPENING_BALANCE, TOKENS, LEAVES = 6, 100, 4, 4
@@ -50,6 +50,7 @@ class Judge:
         self.ops, self.all = ops, group(ops, lambda op: op.f)
         self.ok = group((op for op in ops if op.res == "ok"), lambda op: op.f)
         self.complaints, self.figures, self.judged = [], {}, Counter()
+        self.expected = []  # (check, known issue, text) of each failure that is just what the README describes.
         self.exercises = {check for op in self.all["scenario"] for check in op.exercises}
         self.changes = defaultdict(list)  # counter -> [(value after it, op)]
         self.claims = defaultdict(list)  # counter -> [(value, op)]
@@ -81,9 +82,12 @@ class Judge:
         ]:
             check()
 
-    def demand(self, holds, check, what, *ops):
+    def demand(self, holds, check, what, *ops, issue=None):
+        """`issue` is the known issue that this very case meets. It counts only while the README lists it."""
         self.judged[check] += 1
-        if not holds:
+        if not holds and issue in KNOWN_ISSUES:
+            self.expected.append((check, issue, what))
+        elif not holds:
             self.complaints.append(
                 (check, f"{what}" + "".join(f"\n      {str(vars(op))[:700]}" for op in ops))
             )
@@ -637,9 +641,12 @@ class Judge:
         """What the hub, which reaches every store, may expect while just one thing is wrong."""
         probes, worst = [op for op in self.all["send"] if op.host == HUB], Counter()
         for fault in (op for op in self.ok["fault"] if op.solo):
-            check = "writes-go-on"
+            check, issue = "writes-go-on", None
             if hasattr(fault, "restarted"):
                 check = "excused-serves" if fault.is_late else "majority-serves"
+                # Only the wait until the missing store is started is judged here, and `recovers` has the rest.
+                if not fault.is_late and getattr(fault, "stores", None) == 3:
+                    issue = "restart-before-excuse"
             waits = [
                 (min(op.t1, fault.t1) - max(op.t0, fault.t0), op)
                 for op in probes
@@ -648,7 +655,8 @@ class Judge:
             if waits and (check != "writes-go-on" or check in self.exercises):
                 wait, op = max(waits, key=lambda it: it[0])
                 worst[fault.name] = max(worst[fault.name], round(wait, 1))
-                self.demand(wait < STALL_S, check, f"a write waited for {wait:.1f} s or more", fault, op)
+                what = f"a write waited for {wait:.1f} s or more"
+                self.demand(wait < STALL_S, check, what, fault, op, issue=issue)
             for wait, op in waits if hasattr(fault, "down") else ():
                 if self.ok["probes"][-1].partitions[op.box] not in fault.down:
                     self.demand(wait < STALL_S, "others-go-on", f"a write waited for {wait:.1f} s", fault, op)
@@ -710,6 +718,8 @@ class Judge:
         )
         for name, figure in self.figures.items():
             print(f"  {name}: {figure}")
+        for check, issue, what in self.expected:
+            print(f"KNOWN {label(check)}, by {issue}: {what}")
         for check, its in group(self.complaints, lambda it: it[0]).items():
             print(f"VIOLATION {label(check)}, {len(its)} of {self.judged[check]}:")
             for _, text in its[:3]:

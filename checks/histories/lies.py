@@ -222,13 +222,13 @@ LIES = [
     ("writes-go-on", "a write waits for 19 s", lambda it: it.stall("writes-go-on")),
     (
         "majority-serves",
-        "a restarted majority serves nothing",
-        lambda it: it.stall("majority-serves", restarted=[1], is_late=False),
+        "a restarted majority serves nothing, beyond the known issue",
+        lambda it: it.stall("majority-serves", restarted=[1], is_late=False, stores=5),
     ),
     (
         "excused-serves",
         "the same, long after",
-        lambda it: it.stall("excused-serves", restarted=[1], is_late=True),
+        lambda it: it.stall("excused-serves", restarted=[1], is_late=True, stores=3),
     ),
     ("queries-go-on", "a query fails", Liar.failed_query),
     ("no-rerun", "a live worker's task is stopped", Liar.rerun),

@@ -1,5 +1,11 @@
 """Each check, the ids of PROMISES.md that it tests, and what it demands."""
 
+import re
+from pathlib import Path
+
+README = Path(__file__).resolve().parents[2] / "README.md"
+KNOWN_ISSUES = re.findall(r"(?m)^\| `([\w-]+)` \|", README.read_text().partition("## Known issues")[2])
+
 CHECKS = {
     "mail-saved": ("B2 B13 N1 N3", "every acknowledged letter, and every letter of a step, arrives"),
     "mail-once": ("B8 B13 M4", "no letter is consumed twice, or arrives though its send failed for sure"),
