@@ -50,6 +50,8 @@ def outage(unstarted):
     cluster = unstarted.start(6, partitions=6)
     for path in INPUTS:
         cluster.run("fs", "put", "-", path, input="sealed")
+    makers = cluster.rows("select path, inode >> 48 as home from directories where path like '/inputs-%'")
+    cluster.homes = {f"{it['path']}/first": it["home"] for it in makers}
     readers = [{"id": f"t{n}", "group": f"g{n}", "sim": {"reads": INPUTS}} for n in range(60)]
     cluster.run("run", cluster.job_file("readers", readers))
     for store in cluster.stores[4:]:
@@ -77,11 +79,13 @@ def test_new_work_keeps_off_a_partition_without_a_majority(outage):
     outage.run("verify", night, "--name=new", "--allow-reruns")
     (outage.folder / "large").write_bytes(random.randbytes(20 << 20))
     outage.run("fs", "put", outage.folder / "large", "/large")
-    reachable = [
-        it for it in INPUTS if outage.run("--timeout=1", "fs", "stat", it, check=False).returncode == 0
-    ]
+    # That a file can be read says nothing of its directory's home, since a copy of its name may answer.
+    down = outage.rows("""select partition_id from replicas where node in ('store-5', 'store-6')
+        group by 1 having count(*) = 2""")
+    reachable = [path for path, home in outage.homes.items() if {"partition_id": home} not in down]
     assert len(reachable) >= 2
     for path in reachable:
+        outage.run("fs", "stat", path)
         outage.run("fs", "put", "-", f"{path}-neighbour", input="a new name under a read lock")
 
 
