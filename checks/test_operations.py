@@ -2,12 +2,14 @@
 
 import random
 import re
+import ssl
 import time
 import urllib.request
+import zlib
 
 import pytest
 
-from harness import UNAVAILABLE, faults, storm, until
+from harness import UNAVAILABLE, faults, storm, until, wire
 
 INPUTS = [f"/inputs-{n}/first" for n in range(8)]
 
@@ -174,3 +176,44 @@ def test_five_replicas_bear_two_failures_and_refuse_at_three(unstarted):
                 assert cluster.run("--timeout=2", "fs", *call, check=False).returncode == UNAVAILABLE
 
     storm(cluster, put_and_get(cluster), least=20, faults=[lose_two_disks, lose_two_disks, pause_three])
+
+
+def test_another_format_is_refused_and_a_second_bootstrap_begins_nothing(cluster):
+    cluster.run("fs", "put", "-", "/saved", input="saved")
+    store, format = cluster.stores[0], wire.current_format(cluster)
+    for other in format - 1, format + 1:
+        with wire.Dialer(cluster, cluster.access, other) as dialer, pytest.raises(ssl.SSLError):
+            dialer.ask(store, wire.STATUS)
+    with wire.Dialer(cluster, cluster.access) as dialer:
+        assert wire.is_granted(dialer.ask(store, wire.STATUS))
+
+    def contents():
+        return {path: path.read_bytes() for path in store.data.rglob("*") if path.is_file()}
+
+    store.kill()
+    identity = store.data / "identity"
+    value = identity.read_bytes()[5:]
+    for other in 6, format + 1:
+        marked = bytes([other]) + value
+        identity.write_bytes(zlib.crc32(marked).to_bytes(4, "little") + marked)
+        before = contents()
+        assert f"is in format {other}" in cluster.run(*store.arguments, check=False).stderr
+        assert contents() == before
+
+    def set_up_as_on_the_first_day(store):
+        store.kill()
+        store.replace_disk()
+        (store.data / "lost+found").mkdir(parents=True)
+        for receipt in cluster.folder.glob("*.bootstrapped"):
+            receipt.unlink()
+        cluster.run(*store.arguments, "--bootstrap")
+        store.start()
+
+    set_up_as_on_the_first_day(store)
+    cluster.await_health()
+    assert cluster.run("fs", "get", "/saved", "-").stdout == "saved"
+    with cluster.stores[2].paused():
+        for store in cluster.stores[:2]:
+            set_up_as_on_the_first_day(store)
+        for command in ["fs", "ls", "/"], ["fs", "mkdir", "/new"]:
+            assert cluster.run("--timeout=8", *command, check=False).returncode == UNAVAILABLE

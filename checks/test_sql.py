@@ -1,5 +1,7 @@
 """Snapshots, through the command line, psql and psycopg."""
 
+import random
+import sqlite3
 import subprocess
 from functools import partial
 
@@ -40,6 +42,52 @@ def test_invariants_hold_across_tables(cluster):
 
     storm(cluster, ask, least=3 * len(INVARIANTS))
     assert cluster.value("select count(*) from files") > 1000
+
+
+# In the dialect that PostgreSQL and SQLite share. `t` and `f` are one job's tasks and files.
+QUERIES = [
+    "select id, slots, priority from t",
+    "select slots, count(*), sum(priority), min(id), count(distinct priority) from t group by slots",
+    "select t.slots, count(*), count(f.path), sum(f.size) from t left join f on f.writer = t.id group by 1",
+    "select id, path from t full join f on writer = id and size > 100 * slots",
+    "select id from t where slots not in (select nullif(size, 2) from f)",
+    "select id from t where id not in (select writer from f where size > 50)",
+    "select id from t where not exists (select 1 from f where writer = id and size > priority)",
+    "select id, (select max(size) from f where writer = id) as most from t",
+    "select path, rank() over (partition by directory order by size desc) as place from f",
+    "select path, sum(size) over (order by path rows between 2 preceding and current row) as near from f",
+    "select size from f except select slots from t union all select priority from t where slots = 3",
+    "select distinct size, directory from f order by size desc, directory limit 17 offset 5",
+    "select a.path, count(*) from f a join f b on a.size = b.size and a.path < b.path group by 1",
+    "select path from f where path like '/known/d1/%' or size between 7 and 70",
+]
+
+
+def test_answers_are_whole_and_those_of_another_database(cluster):
+    """The other one's rows come from the job file, and not from the cluster."""
+    draw, model, lines = random.Random(6), sqlite3.connect(":memory:", check_same_thread=False), []
+    model.executescript(
+        "create table t (id, slots, priority); create table f (path, directory, size, writer)"
+    )
+    for n in range(400):
+        task = {"id": f"t{n}", "slots": draw.randint(1, 3), "priority": draw.randint(-3, 3)}
+        model.execute("insert into t values (:id, :slots, :priority)", task)
+        directory = f"/known/d{n % 7}"
+        writes = [{"path": f"{directory}/{n}-{k}", "bytes": draw.randrange(300)} for k in range(n % 3)]
+        rows = [(it["path"], directory, it["bytes"], task["id"]) for it in writes]
+        model.executemany("insert into f values (?, ?, ?, ?)", rows)
+        lines.append(task | {"group": f"g{n}", "sim": {"writes": writes}})
+    cluster.run("run", cluster.job_file("known", lines), "--name=known")
+    views = (
+        "with t as (select * from tasks where job = 'known'), f as (select * from files where job = 'known')"
+    )
+
+    def compare(turn):
+        query = QUERIES[turn % len(QUERIES)]
+        ours = [tuple(row.values()) for row in cluster.rows(f"{views} {query}")]
+        assert sorted(ours, key=repr) == sorted(model.execute(query), key=repr), query
+
+    storm(cluster, compare, least=3 * len(QUERIES), faults=faults.OF_STORES)
 
 
 def test_a_query_sees_all_that_was_acknowledged(cluster):

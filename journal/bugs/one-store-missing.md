@@ -17,14 +17,14 @@ Simply dropping the voter, and adding it again later, loses writes with only one
 So an excuse has three steps: from commits, from elections, from recoveries. Each is a configuration that must settle on A *and* B, and they are taken back in the same way.
 For that C must know of every [life](store-runs-twice.md) that began without it. It need not have caught up, which keeps the price below short.
 
-After a restart before the excuse, or a power cut from which a store never returns, no rule can help: a person must vouch for the other disks, by starting that store with an empty folder.
+After a restart before the excuse, or a power cut from which a store never returns, no rule can help: a person must vouch for the other disks, by starting that store with an empty folder (`restart-before-excuse`).
 `status` now says that first. `[moved]` in `store.toml` gives any store a new address without a majority. `node drain`, `remove` and `settle`, and `store --join`, say what they wait for.
 
 **Test.** `absences.rs` in `crates/testing/replication` has a story for each case above, and random ones with faults aimed at the steps. `absences.rs` in the cluster tests has
 the script, and the advice followed to the letter. The simulator has `--absences`.
 
 **Cost.** Availability: if a store was only cut off or paused, for over 10 s, and another of three dies before the first has been back for about a second, the two that are left cannot go on.
-They could before. They wait for the dead one, which may come back empty.
+They could before. They wait for the dead one, which may come back empty (`excused-store-cannot-stand-in`).
 Two empty folders of three no longer stop a partition if one is the excused store's, which had nothing that is needed.
 Two old copies of three, both from a time when the third was excused, used to be outvoted by it, and now serve. So after a restore, a store whose folder is not in the backup must start on an empty one.
 Format and protocol: a field in each partition of the map, two in a leader's report, and two kinds of event.

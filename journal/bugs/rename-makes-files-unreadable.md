@@ -18,4 +18,4 @@ To refuse the move instead was worked through, and rejected:
 **Test.** `files::what_moves_have_buried_can_be_read_listed_moved_and_deleted`, `mount::what_a_move_has_buried_is_within_reach`, and one in `python/tests/test_files.py`.
 
 **Cost.** The protocol takes longer paths in transactions. A path is borrowed a level at a time, so the first lookup of one that is many thousands deep is slow.
-As before, a task that names such a path is refused, and SQL shows it as null.
+As before, a task that names such a path is refused, and SQL shows it as null. That is the known issue `buried-file-has-no-path-in-sql`.
