@@ -69,6 +69,8 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `267cf80` | 33006 | all 21; 1,000; 90 to 280 | 1,554,840 | 155 | Nothing was lost or answered wrongly. **Failed**: `majority-serves` twice (`restart-before-excuse`), and `steady`, where a store that had logged that it was starved of CPU got its leaderships back. So the lie for that could not be told; the other 82 were caught |
 | `1255713` | 33007 | all 21; 1,000; 115 to 470 | 1,290,342 | 150 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed** only by `majority-serves`, twice (`restart-before-excuse`) |
 | `9e3bbb3` | 33008 | mixed for 120 s, retired and forced: 5; 1,000; 60 to 155 | 347,739 | 51 | passed |
+| `6272ffa` | 34001 | all 21; 1,000; 64 to 515 | 1,629,378 | 145 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed** in mild with three stores, [on a stalled machine](#the-check-of-6272ffa): `writes-go-on` and `queries-go-on` once, and `no-rerun` 8 times. `majority-serves` met `restart-before-excuse` twice, which from here on is reported as known |
+| `eaed142` | 34002 | 12: mixed, mild, aimed, forced, full, outage, restored, rot and unharmed, without lies; 1,000; 110 to 390 | 1,192,234 | 131 | Nothing was lost or answered wrongly. **Failed**: `steady`, where starved stores handed leaderships on at a load average of 370; and `coverage` in full, where the two appends that were under way after the last fault took 13 and 17 s, so no new one began in time. All four clusters on the machine slowed in that second, but the others only by half, and why this one, on a loop device, slowed more is not known |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -99,6 +101,30 @@ On `267cf80` 118 of the 121 scripts and attacks passed, at load averages of 90 t
 | `leadership_leaves` | The script was wrong. It took whoever led for the preferred replica, and that one had been starved of CPU and handed over 2 s before. It now stutters the preferred one |
 
 On `9e3bbb3` the other 120 passed, at load averages of 150 to 450. `no_disk_could_hold` was left out, since nothing had mended it yet.
+
+### The check of `6272ffa`
+
+**The histories.** Mild with three stores ran at a load average of 400 to 515. While a store was cut off, a write waited for 11.6 s, a query failed, and 78 tasks ran again. For those 20 s all three clusters on the machine fell from some 200 writes a second
+to next to none, in the same second, and one of them had no fault until the middle. So every disk was probably stalled, as in `slow-disks-rerun-tasks`. A store that was starved began to hand seven leaderships on meanwhile, which cost four partitions their leader for up to 4 s.
+88 more tasks ran again when a store began to limp, during a like fall in all three clusters; but there the other two had faults of their own, so that proves less.
+
+**The scripts and attacks**, with `CHECK_SEED=34002` at load averages of 55 to 680: 128 of 129 passed. Eight are new, for the four promises that had no check.
+**`new_work_keeps_off` failed, and was wrong.** It took a file that can be read for one whose directory's home is up, but a copy of the name had answered. It now asks which homes are up, and demands a read and a new name of each.
+
+**The known issues.** 12 of 13 showed. `starved-store-reruns-tasks` did not, at a load average of 100, as in all runs before. Its script has been replaced since, by one that showed for its author.
+
+**The 135 scripts of old bugs**, with today's flags, folders and protocol: 128 passed.
+
+| class | script that did not | why |
+| --- | --- | --- |
+| lost data | `one-bit-loses-large-step` | Its step is larger than a call may now be. With 1,050 messages, which is still over 64 MiB, it passed |
+| security hole | `python-function-reads-the-authority-key` | It raised on the link to a credential that is hidden from it. Once it passed over that, it found no key |
+| crash or hang | `idle-transactions-fill-stores` | **It showed in 5 of 6 runs**: a store refused a file for up to 7 s. The script counts on a job that takes 350 MiB of a limit of 480. In this build the job alone takes up to 480, and why is not known. With a limit of 600, two runs saved all 12 files |
+| crash or hang | `forcing-wedges-mailbox` | The first send after the unsafe recovery had no answer within its 3 s, at a load average of 160. Its logs were not kept. In six more runs no send took half a second, and every mailbox delivered |
+| other | `full-disk-reruns-programs` | The program ran twice, at a load average of 530 to 650, while other work stalled the machine for seconds. Its logs were not kept. At 56 it ran once |
+| other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql` |
+
+One pass says little: the count in `query-unpacks-pages-for-good` was refused, since 3M tasks need more than its `--sql-memory` of 16M.
 
 ### The five that need forged calls
 
