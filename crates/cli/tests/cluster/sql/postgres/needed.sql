@@ -96,3 +96,24 @@ select (select id from tasks u where u.slots >= t.slots) from tasks t -- fails
 select sum(slots) / 8 from tasks
 select id from tasks where id in (select id from tasks t join tasks u on t.slots = u.slots + 1) -- fails
 select id from tasks t where exists (select 1 from (select 1 as n) t where t.slots = 1) -- fails
+with recursive r(n) as (select 1 union all select n + 1 from r where n < 9 limit 2) select * from r -- fails
+(select id from tasks order by id limit 3) limit 2 -- fails
+select id, slots as id from tasks order by id -- fails
+select max(id), max(slots) from tasks group by slots % 2 order by max -- fails
+select distinct on (id) id, slots as id from tasks -- fails
+select id, slots as id from tasks union all select 'x', 0 order by id -- fails
+select t.id from (select * from tasks a join tasks b on a.slots = b.slots + 1) t -- fails
+with t as (select * from tasks a, tasks b) select * from t order by id -- fails
+select t.a, t.b from (select 1 as a) t, (select 2 as b) t -- fails
+select count(*) as n from tasks having n > 1 -- fails
+select slots % 2 as k, count(*) as slots from tasks group by rollup (k) having min(slots) > 0
+select (select max(z) as slots from (values (1), (2)) t(z) having tasks.slots > 2) from tasks
+select trim(leading substr('xy', 1, 1) from 'xax'), t.isnull from (select 1 as isnull) t
+select É, é from (select 1 as É, 2 as é) t
+select slots from tasks start with slots = 1 connect by slots = 1 -- fails
+select count(distinct k), sum(n) from (select k, count(*) as n from (select floor(random() * 3) as k from generate_series(1, 2000) g) t group by k) s
+select count(*) from (select distinct on (slots % 2) id from tasks order by slots % 2, random()) t
+select bool_and(n = 100) from (select g % 50, count(*) as n from generate_series(1, 5000) g group by 1 having random() < 0.5) t
+select bool_and(n = 1000) from (select count(*) over () as n from generate_series(1, 1000) g) t where random() < 0.5
+select count(distinct g), count(distinct h) from generate_series(1, 60) g, generate_series(1, 70) h where random() < 0.5 and h > 10
+select count(*) between 1 and 49 from generate_series(1, 50) g where exists (select 1 from tasks where slots = 1 + g * 0 and random() < 0.5)

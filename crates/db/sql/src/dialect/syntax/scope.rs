@@ -13,12 +13,16 @@ pub struct Scope {
     /// Those that need no table before them, in the order of `*`.
     pub columns: Vec<Column>,
     pub tables: Vec<Table>,
+    /// Those of the result, in a clause where only DataFusion would see them.
+    pub aliases: Vec<String>,
 }
 
 #[derive(Clone)]
 pub struct Table {
     /// What the query calls it. It has another name if this hides a table further out.
     pub called: Option<String>,
+    /// Of a table that has no alias in the query, and so can be named with its schema.
+    pub schema: Option<String>,
     /// Empty for a subquery that has none.
     pub name: Vec<Ident>,
     pub columns: Vec<String>,
@@ -63,16 +67,29 @@ impl Column {
     }
 }
 
+impl Table {
+    /// Nothing, unless it has exactly one column of this name.
+    pub fn identity(&self, column: &str) -> Option<Expr> {
+        let is_unique = self.columns.iter().filter(|it| *it == column).count() == 1;
+        is_unique.then(|| Expr::CompoundIdentifier([&self.name[..], &[quoted(column)]].concat()))
+    }
+}
+
 impl Scope {
     pub fn of(table: Table) -> Scope {
         let column = |name: &String| Column { name: name.clone(), origin: Origin::Table(table.name.clone()) };
-        Scope { columns: table.columns.iter().map(column).collect(), tables: vec![table] }
+        Scope {
+            columns: table.columns.iter().map(column).collect(),
+            tables: vec![table],
+            aliases: Vec::new(),
+        }
     }
 
     pub fn beside(&self, right: &Scope) -> Scope {
         Scope {
             columns: [&self.columns[..], &right.columns].concat(),
             tables: [&self.tables[..], &right.tables].concat(),
+            aliases: Vec::new(),
         }
     }
 
@@ -82,6 +99,46 @@ impl Scope {
 
     pub fn table(&self, name: &str) -> Option<&Table> {
         self.tables.iter().find(|table| table.called.as_deref() == Some(name))
+    }
+
+    /// The same for all the ways to write one column.
+    pub fn identity(&self, value: &Expr) -> Option<Expr> {
+        match value {
+            Expr::Nested(inner) => self.identity(inner),
+            Expr::Identifier(name) if self.has(&folded(name)) => {
+                self.identity(&self.only(&folded(name)).ok()?.value().ok()?)
+            }
+            Expr::CompoundIdentifier(words) if let [table @ .., called, column] = &words[..] => {
+                let renamed = self.tables.iter().find(|it| it.name.split_last() == Some((called, table)));
+                let table = renamed.or(self.table(&folded(called)));
+                table.map_or(Some(value.clone()), |table| table.identity(&folded(column)))
+            }
+            _ => Some(value.clone()),
+        }
+    }
+
+    /// DataFusion would take two tables of one name, if their columns differ.
+    pub fn check_tables(&self) -> Result<()> {
+        let names: Vec<Vec<_>> = self.tables.iter().map(|it| it.name.iter().map(folded).collect()).collect();
+        let mut called =
+            self.tables.iter().enumerate().filter_map(|(at, it)| Some((at, it.called.as_ref()?)));
+        match called.find(|&(at, _)| names[..at].contains(&names[at])) {
+            Some((_, name)) => {
+                Err(Error::Invalid(format!("two tables are named {name}; give one another alias")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether it is a column of these tables, and not of a query further out.
+    pub fn owns(&self, value: &Expr) -> bool {
+        match value {
+            Expr::Identifier(name) => self.has(&folded(name)),
+            Expr::CompoundIdentifier(words) => {
+                matches!(&words[..], [.., table, _] if self.table(&folded(table)).is_some())
+            }
+            _ => false,
+        }
     }
 
     pub fn has_pairs(&self) -> bool {
@@ -159,14 +216,28 @@ fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
 pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
     let mut outwards = scopes.iter().rev();
     match name {
-        Expr::Identifier(name) => match outwards.find(|scope| scope.has(&folded(name))) {
-            Some(nearest) if nearest.only(&folded(name)).is_err() => {
-                Err(Error::Invalid(format!("the column {name} is ambiguous; put its table before it")))
+        Expr::Identifier(name) => {
+            match outwards.find(|it| it.has(&folded(name)) || it.aliases.contains(&folded(name))) {
+                Some(nearest) if !nearest.has(&folded(name)) => Err(refuse(
+                    format_args!("use of the result's column {name} in HAVING, or inside a key of GROUP BY"),
+                    "repeat its expression, or put a table before the name",
+                )),
+                Some(nearest) if nearest.only(&folded(name)).is_err() => {
+                    Err(Error::Invalid(format!("the column {name} is ambiguous; put its table before it")))
+                }
+                _ => Ok(()),
             }
-            _ => Ok(()),
-        },
+        }
         Expr::CompoundIdentifier(words) => {
             let Some(column) = words.pop() else { return Ok(()) };
+            if let Some(table) =
+                words.last().and_then(|called| outwards.find_map(|it| it.table(&folded(called))))
+                && table.columns.iter().filter(|it| **it == folded(&column)).count() > 1
+            {
+                return Err(Error::Invalid(format!(
+                    "a subquery has two columns named {column}; name them apart with AS"
+                )));
+            }
             pin_table(words, scopes);
             words.push(column);
             Ok(())
@@ -176,6 +247,15 @@ pub fn pin_name(name: &mut Expr, scopes: &[Scope]) -> Result<()> {
 }
 
 pub fn pin_table(words: &mut Vec<Ident>, scopes: &[Scope]) {
+    if let [.., schema, called] = &words[..] {
+        let is_meant = |it: &&Table| it.schema == Some(folded(schema)) && it.called == Some(folded(called));
+        if let Some(table) = scopes.iter().rev().flat_map(|scope| &scope.tables).find(is_meant)
+            && table.name.last().map(folded) != table.called
+        {
+            *words = table.name.clone();
+        }
+        return;
+    }
     let [called] = &words[..] else { return };
     let (called, mut is_column) = (folded(called), false);
     for scope in scopes.iter().rev() {
