@@ -41,6 +41,14 @@ impl Files {
         txn.send(here, &FileMessage::ContinuePurge(directory));
     }
 
+    /// A directory that was deleted in the time that a partition has lost may have its name again.
+    pub(super) fn recall_purged(&mut self, txn: &mut Txn) {
+        let purged = self.lent.iter().filter(|(_, lent)| lent.purged && txn.format().has::<9>());
+        for key in Vec::from_iter(purged.map(|(key, _)| key.clone())) {
+            self.recall(txn, &key, TxnTimestamp::default());
+        }
+    }
+
     pub(crate) fn continue_purge(&mut self, txn: &mut Txn, directory: Inode) {
         let first = Key::first_in(directory);
         let nodes = self.names.remove_some(directory, NAMES_A_STEP);

@@ -87,6 +87,7 @@ impl Files {
             lent.exclusive &= !lent.holders.is_empty();
             lent.is_intent &= lent.exclusive;
         });
+        self.recall_purged(txn);
     }
 
     fn revise_lent(&mut self, revise: impl Fn(&mut Lent)) {

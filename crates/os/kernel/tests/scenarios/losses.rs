@@ -450,6 +450,20 @@ impl Scenario {
 }
 
 #[test]
+fn a_directory_that_was_deleted_in_the_lost_time_is_empty_for_all() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(THIRD, [make("/back/file")], &ALL);
+    assert!(scenario.sees(OTHER, "/back/file"));
+    let earlier = scenario.databases[HOME].clone();
+    let path = "/back".parse().unwrap();
+    let _parked = scenario.call(HOME, Transact { ops: vec![FileOp::Delete { path, recursive: true }] });
+    scenario.drain(&ALL);
+    scenario.recover(HOME, earlier, 1);
+    scenario.drain(&ALL);
+    assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/back/file")), [false; 3]);
+}
+
+#[test]
 fn a_directory_that_is_deleted_by_one_of_two_names_is_empty_for_all() {
     let mut scenario = Scenario::with_purged_directory();
     assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/twice/file")), [false; 3]);
