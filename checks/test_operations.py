@@ -2,12 +2,14 @@
 
 import random
 import re
+import ssl
 import time
 import urllib.request
+import zlib
 
 import pytest
 
-from harness import UNAVAILABLE, faults, storm, until
+from harness import UNAVAILABLE, faults, storm, until, wire
 
 INPUTS = [f"/inputs-{n}/first" for n in range(8)]
 
@@ -50,6 +52,8 @@ def outage(unstarted):
     cluster = unstarted.start(6, partitions=6)
     for path in INPUTS:
         cluster.run("fs", "put", "-", path, input="sealed")
+    makers = cluster.rows("select path, inode >> 48 as home from directories where path like '/inputs-%'")
+    cluster.homes = {f"{it['path']}/first": it["home"] for it in makers}
     readers = [{"id": f"t{n}", "group": f"g{n}", "sim": {"reads": INPUTS}} for n in range(60)]
     cluster.run("run", cluster.job_file("readers", readers))
     for store in cluster.stores[4:]:
@@ -77,11 +81,13 @@ def test_new_work_keeps_off_a_partition_without_a_majority(outage):
     outage.run("verify", night, "--name=new", "--allow-reruns")
     (outage.folder / "large").write_bytes(random.randbytes(20 << 20))
     outage.run("fs", "put", outage.folder / "large", "/large")
-    reachable = [
-        it for it in INPUTS if outage.run("--timeout=1", "fs", "stat", it, check=False).returncode == 0
-    ]
+    # That a file can be read says nothing of its directory's home, since a copy of its name may answer.
+    down = outage.rows("""select partition_id from replicas where node in ('store-5', 'store-6')
+        group by 1 having count(*) = 2""")
+    reachable = [path for path, home in outage.homes.items() if {"partition_id": home} not in down]
     assert len(reachable) >= 2
     for path in reachable:
+        outage.run("fs", "stat", path)
         outage.run("fs", "put", "-", f"{path}-neighbour", input="a new name under a read lock")
 
 
@@ -170,3 +176,44 @@ def test_five_replicas_bear_two_failures_and_refuse_at_three(unstarted):
                 assert cluster.run("--timeout=2", "fs", *call, check=False).returncode == UNAVAILABLE
 
     storm(cluster, put_and_get(cluster), least=20, faults=[lose_two_disks, lose_two_disks, pause_three])
+
+
+def test_another_format_is_refused_and_a_second_bootstrap_begins_nothing(cluster):
+    cluster.run("fs", "put", "-", "/saved", input="saved")
+    store, format = cluster.stores[0], wire.current_format(cluster)
+    for other in format - 1, format + 1:
+        with wire.Dialer(cluster, cluster.access, other) as dialer, pytest.raises(ssl.SSLError):
+            dialer.ask(store, wire.STATUS)
+    with wire.Dialer(cluster, cluster.access) as dialer:
+        assert wire.is_granted(dialer.ask(store, wire.STATUS))
+
+    def contents():
+        return {path: path.read_bytes() for path in store.data.rglob("*") if path.is_file()}
+
+    store.kill()
+    identity = store.data / "identity"
+    value = identity.read_bytes()[5:]
+    for other in 6, format + 1:
+        marked = bytes([other]) + value
+        identity.write_bytes(zlib.crc32(marked).to_bytes(4, "little") + marked)
+        before = contents()
+        assert f"is in format {other}" in cluster.run(*store.arguments, check=False).stderr
+        assert contents() == before
+
+    def set_up_as_on_the_first_day(store):
+        store.kill()
+        store.replace_disk()
+        (store.data / "lost+found").mkdir(parents=True)
+        for receipt in cluster.folder.glob("*.bootstrapped"):
+            receipt.unlink()
+        cluster.run(*store.arguments, "--bootstrap")
+        store.start()
+
+    set_up_as_on_the_first_day(store)
+    cluster.await_health()
+    assert cluster.run("fs", "get", "/saved", "-").stdout == "saved"
+    with cluster.stores[2].paused():
+        for store in cluster.stores[:2]:
+            set_up_as_on_the_first_day(store)
+        for command in ["fs", "ls", "/"], ["fs", "mkdir", "/new"]:
+            assert cluster.run("--timeout=8", *command, check=False).returncode == UNAVAILABLE

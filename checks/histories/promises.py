@@ -1,5 +1,11 @@
 """Each check, the ids of PROMISES.md that it tests, and what it demands."""
 
+import re
+from pathlib import Path
+
+README = Path(__file__).resolve().parents[2] / "README.md"
+KNOWN_ISSUES = re.findall(r"(?m)^\| `([\w-]+)` \|", README.read_text().partition("## Known issues")[2])
+
 CHECKS = {
     "mail-saved": ("B2 B13 N1 N3", "every acknowledged letter, and every letter of a step, arrives"),
     "mail-once": ("B8 B13 M4", "no letter is consumed twice, or arrives though its send failed for sure"),
@@ -49,12 +55,12 @@ CHECKS = {
         "B4 J1 J2 J12",
         "a program's outputs and log, and the next task's copy, are those of one attempt",
     ),
-    "night": ("B1 B4 B7 B15 N4 J1 J2", "every night is submitted, ends and passes `verify`"),
-    "resubmit": ("J4", "the same file again changes nothing, and another under that name is refused"),
+    "night": ("B1 B4 B7 B15 N4 J1 J2 J24", "every night is submitted, ends and passes `verify`"),
+    "resubmit": ("J4 J24", "the same file again changes nothing, and another under that name is refused"),
     "invalid": ("J5", "an invalid job ends as such"),
     "cancel": ("J9 J11", "after a cancellation nothing starts or takes effect, and what ran is stopped"),
     "retry": ("J6 J10 J11", "a failure skips just what waits for it, and a retry runs just that"),
-    "minority": ("B12", "a store that is cut off gives no answer"),
+    "minority": ("B12 C22", "a store that is cut off gives no answer"),
     "writes-go-on": ("B14 C2", "with one store or link harmed, no write waits for 8 s"),
     "others-go-on": (
         "B14 C11",
@@ -66,7 +72,7 @@ CHECKS = {
     "excused-serves": ("C21", "the others can restart without a store that has been away for 15 s"),
     "catch-up": ("C4", "a store that was away for long catches up under load"),
     "catch-up-first": ("N3 C6", "`status` exits with 0 only when that store has caught up"),
-    "recovers": ("C1", "`status` exits with 0 within two minutes of a round's last fault"),
+    "recovers": ("C1 C8", "`status` exits with 0 within two minutes of a round's last fault"),
     "members": ("C7", "stores join, drain and leave under faults"),
     "stays-up": ("N2 C10 Q7", "no process ends unasked, panics, or says that replicas differ"),
     "no-error": ("N2 U3", "no call ends in an error that no fault excuses"),
