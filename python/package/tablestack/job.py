@@ -19,7 +19,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 
 from . import _native
 from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
-from .errors import Error
+from .errors import Error, NotFound
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -42,6 +42,12 @@ class Log(NamedTuple):
     exit_code: int
     stdout: bytes
     stderr: bytes
+
+
+class InUse(set["Job"]):
+    """The jobs that a client must see to when it closes. After that, nobody does."""
+
+    is_attended = True
 
 
 class Submitter:
@@ -70,7 +76,12 @@ class Submitter:
         for args in zip(*iterables):
             batch.ids.append(id := made_up_id(stem, next(job._numbers)))
             job._resolver.expect(id, batch)
-            caller.call(id, function, args, {}, self._options)
+            try:
+                caller.call(id, function, args, {}, self._options)
+            except BaseException:
+                job._resolver.forget(id)
+                raise
+        job._save_if_unattended()
         return batch.results(job._resolver, deadline)
 
     def run(
@@ -100,6 +111,7 @@ class Submitter:
         if not is_first:
             future = job._resolver.find(id)
         future._was_submitted = True
+        job._save_if_unattended()
         return future
 
 
@@ -107,7 +119,7 @@ class Job(Submitter, concurrent.futures.Executor):
     """Made by `Client.executor`, `Client.attach` or `Client.submit_file`."""
 
     def __init__(
-        self, job: _native.Job, in_use: set[Job], *, is_ours: bool = False, is_named: bool = True
+        self, job: _native.Job, in_use: InUse, *, is_ours: bool = False, is_named: bool = True
     ) -> None:
         """It is among `in_use` while its client must see to it at the end: if it is ours, or has been added to."""
         super().__init__(self, DEFAULTS)
@@ -115,7 +127,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
-        self._may_lack_tasks = False
+        self._may_lack_tasks = self._is_being_removed = False
         if is_ours:
             in_use.add(self)
 
@@ -210,6 +222,7 @@ class Job(Submitter, concurrent.futures.Executor):
             raise Error(f"job {self.name} is running; wait for it, or cancel it")
         self._await_end()
         self._resolver.fetch_large()
+        self._is_being_removed = True
         self._native.remove()
         self._is_closed = self._is_removed = True
         self._in_use -= {job for job in list(self._in_use) if job.name == self.name}
@@ -222,14 +235,19 @@ class Job(Submitter, concurrent.futures.Executor):
         """
         if self._is_removed:
             return
-        spared = self._withdraw_all() if cancel_futures else None
-        if spared is None:
-            self.close()
-        if wait:
-            self._conclude(spared)
-        else:
-            conclude = self._conclude_quietly
-            threading.Thread(target=conclude, args=(spared,), name="tablestack-shutdown", daemon=True).start()
+        try:
+            spared = self._withdraw_all() if cancel_futures else None
+            if spared is None:
+                self.close()
+            if wait:
+                return self._conclude(spared)
+        except NotFound:
+            # An earlier shutdown, on another thread, may have got to the end first.
+            if self._is_being_removed:
+                return
+            raise
+        conclude = self._conclude_quietly
+        threading.Thread(target=conclude, args=(spared,), name="tablestack-shutdown", daemon=True).start()
 
     def __enter__(self) -> Job:
         return self
@@ -299,6 +317,10 @@ class Job(Submitter, concurrent.futures.Executor):
             if self.report().state != "cancelled":
                 raise
         self._may_lack_tasks = False
+
+    def _save_if_unattended(self) -> None:
+        if not self._in_use.is_attended:
+            self.flush()
 
     def _open_caller(self) -> Caller:
         if self._is_closed or not self._takes_tasks:

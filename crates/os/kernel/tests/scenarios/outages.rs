@@ -1,16 +1,16 @@
 //! A partition that is down, or slow to lend, stalls only what needs it.
 
-use crate::puppet::{DONE, Puppet};
+use crate::puppet::{DONE, Puppet, session_proof};
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario, write};
 use tablestack_engine::{Header, Service};
 use tablestack_protocol::builtin::AwaitAnswer;
-use tablestack_protocol::exchange::{Effects, Report};
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Report, Worker};
 use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::jobs::{OpenJob, StopJob};
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
-use tablestack_protocol::{JobId, Refusal, codec};
+use tablestack_protocol::{JobId, Refusal, Time, codec};
 
 const ROOT: usize = 1;
 const HERE: usize = 2;
@@ -92,6 +92,40 @@ fn stuck_commits_give_up_their_slots_and_still_take_effect_once() {
     assert!(scheduler.sessions.iter().all(|(_, session)| session.free() == 2));
     assert_eq!(scheduler.parts[&JOB].busy_slots, 0);
     assert_eq!(scenario.databases[DOWN].os().files.names.entries().len(), 5);
+}
+
+/// A worker runs ahead with slots that are still lent to its last session. If it is sent on meanwhile, it never lends them here.
+#[test]
+fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
+    let scenario = &mut two_directories();
+    let wide = NewTask { number: 0, id: "wide".into(), slots: 4, spec: Spec::default() };
+    scenario.call(HERE, Submit { job: JOB, chunk: 0, tasks: vec![wide], edges: Vec::new() }).unwrap();
+    let (session, worker) =
+        (session_proof().session, Worker { name: "w".into(), node: "n".into(), slots: 4 });
+    let exchange = |lent, leaving, reports| Exchange {
+        session,
+        opening: Some(Opening { worker: worker.clone(), at: Time(0) }),
+        lent,
+        reserve: 4,
+        leaving,
+        goes_on: true,
+        resend_from: None,
+        renewals: 0,
+        reports,
+    };
+    scenario.call(HERE, exchange(0, false, Vec::new())).unwrap();
+    pass(scenario, HERE, 2);
+    let effects = Effects { files: vec![write("/down/wide", false)], ..Effects::default() };
+    let report = Report { lease_id: 0, part: 0, effects, outcome: DONE, worked: None };
+    scenario.call(HERE, exchange(3, true, vec![report])).unwrap();
+    assert_eq!(scenario.databases[HERE].os().scheduler.task(JOB, 0).unwrap().state, TaskState::Reserved);
+
+    pass(scenario, HERE, 21);
+    assert_eq!(scenario.databases[HERE].os().scheduler.assignments(session, 0)[0].released, 3);
+    scenario.drain(ALL);
+    scenario.databases[HERE].check().unwrap();
+    let part = &scenario.databases[HERE].os().scheduler.parts[&JOB];
+    assert_eq!((part.progress.done, part.leases, part.busy_slots, part.reserved_slots), (1, 0, 0, 0));
 }
 
 #[test]
@@ -428,6 +462,30 @@ fn files_elsewhere_stay_within_reach_while_the_partition_of_the_root_is_down() {
             assert!(rows.iter().all(|&(_, count)| count == 0), "{rows:?}");
         }
     }
+}
+
+/// A clone has an empty path cache, as a replica has that has just started.
+#[test]
+fn a_loan_that_follows_a_second_hand_copy_is_used_alike_by_all_replicas() {
+    let scenario = &mut Scenario::new(3);
+    ask(scenario, ALL, MAKER, write("/top/f", false)).unwrap();
+    wait(scenario, ALL, 10);
+    transact(scenario, HERE, stat("/top/f")).unwrap_err();
+    wait(scenario, WITHOUT_ROOT, 4);
+    ask(scenario, WITHOUT_ROOT, HERE, stat("/top/f")).unwrap();
+    // The loan comes, and the copy stays while the home has yet to confirm a batch.
+    scenario.deliver(HERE, ROOT);
+    scenario.deliver(ROOT, HERE);
+    pass(scenario, HERE, 15);
+    assert!(!scenario.databases[HERE].os().files.names.second_hand().is_empty());
+
+    let restarted = &mut Scenario::new(3);
+    restarted.databases = scenario.databases.clone();
+    let loans = [scenario, restarted].map(|scenario| {
+        transact(scenario, HERE, stat("/top/f")).unwrap();
+        format!("{:?}", Vec::from_iter(scenario.databases[HERE].os().files.names.loans().iter()))
+    });
+    assert_eq!(loans[0], loans[1]);
 }
 
 #[test]

@@ -25,7 +25,7 @@ const INSTEAD: [(&str, &str); 6] = [
 ];
 
 /// For a call whose arguments have been translated.
-pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
+pub fn translate(mut function: Function, now: DateTime<Utc>, drawing: &mut Vec<Function>) -> Result<Expr> {
     let name = name_of(&function.name)?;
     function.name = Ident::with_quote('"', &name).into();
     if name.starts_with("percentile_") {
@@ -34,6 +34,16 @@ pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
     let is_aggregate = Aggregate::named(&name).is_some() || is_among(&name, AGGREGATES);
     let is_window = is_among(&name, WINDOWS) && function.over.is_some();
     check_clauses(&function, is_aggregate, is_window)?;
+    if (is_aggregate || is_window) && clauses::calls_random(&function) {
+        // DataFusion would compute only one of the two.
+        if drawing.contains(&function) {
+            return Err(refuse(
+                format_args!("second {name} of the same random()"),
+                "draw in a subquery in FROM",
+            ));
+        }
+        drawing.push(function.clone());
+    }
     match &function.over {
         Some(WindowType::WindowSpec(window)) => clauses::check_window(window)?,
         Some(WindowType::NamedWindow(name)) => {
@@ -44,7 +54,7 @@ pub fn translate(mut function: Function, now: DateTime<Utc>) -> Result<Expr> {
     if name == "string_agg" {
         order_distinct(&mut function);
     }
-    check_order(&function)?;
+    mend_order(&mut function)?;
     let mut given = match &mut function.args {
         FunctionArguments::List(list) => arguments(&mut list.args)?,
         _ => Vec::new(),
@@ -109,8 +119,14 @@ fn order_distinct(function: &mut Function) {
 }
 
 /// DataFusion names the keys of an aggregate's order before and after it has run their subqueries, and then fails.
-fn check_order(function: &Function) -> Result<()> {
-    let FunctionArguments::List(list) = &function.args else { return Ok(()) };
+/// It would take a number there for a position among the table's columns, where PostgreSQL has a constant.
+fn mend_order(function: &mut Function) -> Result<()> {
+    let FunctionArguments::List(list) = &mut function.args else { return Ok(()) };
+    for clause in &mut list.clauses {
+        if let FunctionArgumentClause::OrderBy(keys) = clause {
+            keys.iter_mut().for_each(|key| give_type(&mut key.expr));
+        }
+    }
     if has_subquery(&list.clauses) {
         return Err(refuse("subquery in an aggregate's order", "make it a column of a subquery in FROM"));
     }

@@ -70,6 +70,13 @@ pub fn check_key(key: &Expr) -> Result<()> {
     match (key, signed_number(key)) {
         (_, Some(number)) if number.parse::<u16>().is_ok() => Ok(()),
         (Expr::Nested(inner), None) => check_key(inner),
+        (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets), _) => {
+            sets.iter().flatten().try_for_each(|key| match signed_number(key) {
+                // DataFusion would take it for a constant.
+                Some(_) => Err(refuse("position in ROLLUP, CUBE or GROUPING SETS", "write the expression")),
+                None => check_key(key),
+            })
+        }
         (Expr::Value(constant), _) if matches!(constant.value, Value::Placeholder(_)) => Ok(()),
         (Expr::Value(_), _) | (_, Some(_)) => Err(refuse(
             format_args!("column {key}"),
@@ -77,6 +84,17 @@ pub fn check_key(key: &Expr) -> Result<()> {
         )),
         _ => Ok(()),
     }
+}
+
+/// The keys of a `GROUP BY`, and of the sets in it.
+pub fn groups_of(group_by: &mut GroupByExpr) -> impl Iterator<Item = &mut Expr> {
+    let keys = if let GroupByExpr::Expressions(keys, _) = group_by { &mut keys[..] } else { &mut [] };
+    keys.iter_mut().flat_map(|key| match key {
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().collect()
+        }
+        plain => vec![plain],
+    })
 }
 
 /// Puts its table before each name in `key` that a column of the result would hide.

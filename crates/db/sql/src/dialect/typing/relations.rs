@@ -1,10 +1,11 @@
 //! The operators of a plan: which of their expressions must have one type, and which are compared.
 
+use super::draws;
 use super::scope::Scope;
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, not_impl_err};
 use datafusion::functions::core::coalesce;
 use datafusion::functions_window::expr_fn::row_number;
@@ -23,8 +24,11 @@ pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = operator {
         let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
+        let input = if aggr_expr.iter().any(joins_as_given) { keep_order(input)? } else { input };
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
+    draws::check(&operator)?;
+    check_sets(&operator)?;
     let columns = merge_schema(&operator.inputs());
     let scope = Scope(&columns);
     let mut operator = resolve_expressions(operator, scope)?;
@@ -55,6 +59,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         {
             count_repeats(join)
         }
+        LogicalPlan::Filter(filter) => draws::keep_in_place(filter, fence),
         LogicalPlan::Aggregate(aggregate) => {
             let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
             let grouped = group_synonyms(aggregate)?;
@@ -62,6 +67,38 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => Ok(other),
     }
+}
+
+fn joins_as_given(aggregate: &Expr) -> bool {
+    let is_unordered = |part: &Expr| matches!(part, Expr::AggregateFunction(call) if call.func.name() == "string_agg" && call.params.order_by.is_empty());
+    aggregate.exists(|part| Ok(is_unordered(part))).unwrap_or(true)
+}
+
+/// DataFusion would drop the sort of a subquery under an aggregate, unless it has a limit.
+fn keep_order(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+    use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};
+    let fence_sort = |operator| match operator {
+        Sort(_) => Ok(Transformed::new(fence(operator)?, true, TreeNodeRecursion::Jump)),
+        Filter(_) | Projection(_) | SubqueryAlias(_) => Ok(Transformed::no(operator)),
+        _ => Ok(Transformed::new(operator, false, TreeNodeRecursion::Jump)),
+    };
+    Arc::unwrap_or_clone(rows).transform_down(fence_sort).data().map(Arc::new)
+}
+
+/// An expression that can be made from either of two keys is null in other rows for each, and PostgreSQL may take the other.
+/// It takes no other constant for a key that is one.
+fn check_sets(operator: &LogicalPlan) -> Result<()> {
+    let LogicalPlan::Aggregate(Aggregate { group_expr, .. }) = operator else { return Ok(()) };
+    let [Expr::GroupingSet(sets)] = &group_expr[..] else { return Ok(()) };
+    let keys = sets.distinct_expr();
+    for key in &keys {
+        if !key.any_column_refs() || key.exists(|part| Ok(part != *key && keys.contains(&part)))? {
+            return not_impl_err!(
+                "a key of ROLLUP, CUBE or GROUPING SETS cannot be constant or hold another; make it a column of a subquery in FROM"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// `EXCEPT ALL` and `INTERSECT ALL`, which DataFusion takes for plain joins. Here the repeats of a row are numbered

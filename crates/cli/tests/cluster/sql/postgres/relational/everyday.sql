@@ -170,3 +170,50 @@ select (select count(*) from (select lower(job) from tasks group by lower) x) fr
 select slots::int4 from tasks union all select 0 order by slots -- in order
 with c as (select *, count(*) over (), 1, 2 from (select job, tasks from jobs) j order by job limit 2) select * from c where count > 0
 with recursive r as (select count(*) from jobs union all select count - 1 from r where count > 2) select * from r
+-- The right side of a UNION does not know the names of its left side.
+select job, 0 as slots from jobs union all (select job, -slots from tasks order by slots desc, job limit 1)
+select 'all' as name, 0 as job union all select distinct on (job) job, 1 from tasks
+select 1 as b, 2 as a except (select a - 1, b - 1 from (values (2, 3), (9, 0)) t(a, b) order by a + 0 limit 1)
+select (select sum(y) from (select 0 as x, 0 as n union all (select n, o.k from (values (2), (1)) t(n) order by n limit 1)) u(x, y)) from (values (5)) o(k)
+select 1, 2, 3 union all select 0, 0, 0 union all select count(*), count(*), count(*) from jobs
+-- A number in an aggregate's order is a constant.
+select string_agg(id, ',' order by 1, id desc), string_agg(id, ',' order by (2), slots, id) from (select slots, id from tasks where job = 'good') t
+select string_agg(c, ',' order by 1, a desc) from (values (1, 'x'), (2, 'y')) t(a, c)
+-- Under WITH RECURSIVE, a UNION that is not recursive keeps its clauses.
+with recursive first as (select job from jobs union select id from tasks order by 1 limit 2) select * from first
+with recursive a as (select 1 as n), b(k) as (with c as (select 7) select * from c union all select n from a) select k from b
+-- Parentheses around a whole query make no subquery.
+(select job from jobs order by job limit 3) offset 1 -- in order
+(select -tasks as tasks from jobs) order by tasks + 0 -- in order
+select * from ((select job, id from tasks limit 2) order by job desc, id) t
+(select distinct on (job) job, id from tasks) order by job, id desc -- in order
+with recursive r(n) as ((select 1 union all select n + 1 from r where n < 3)) select * from r
+-- One column may be there twice, and two may have one name as long as nothing names them.
+select *, job, j.job from (select job, tasks from jobs) j order by job -- in order
+select tasks + 1 as n, tasks + 1 as n from jobs group by n order by n -- in order
+select * from (select job, job, tasks as job, 1, 1 from jobs) j
+select * from (select j.job, t.job, t.id from jobs j join tasks t on t.slots = j.tasks) x where id > 'a'
+with j(name) as (select job, tasks from jobs) select name, tasks from j
+-- A table that is named with its schema is the nearest of that name, too.
+select (select public.jobs.tasks from jobs order by job limit 1) from jobs
+select job, (select max((select j.tasks + t.slots)) from tasks t) from jobs j
+-- An order may repeat a column's expression, and name a column that an alias hides.
+select distinct slots + 1, lower(job) from tasks order by slots + 1 desc, lower(job) -- in order
+select distinct count(*) from tasks group by job order by count(*) -- in order
+select job as tasks from jobs j order by j.tasks, tasks -- in order
+select slots::text as slots, count(*) from tasks group by tasks.slots order by tasks.slots desc -- in order
+select -t.slots as slots from tasks t join jobs using (job) order by slots + 0 -- in order
+select * from (select job as tasks from jobs j order by j.tasks, job limit 2) x
+-- A subquery's column that is an outer query's keeps its name.
+select (select (select slots from (select o.slots) x) from (values (99)) m(slots)) from tasks o
+select j.job, x.tasks from jobs j, lateral (select j.tasks) x
+select (select o.slots from (values (1, 2), (2, 1)) t(slots, n) order by slots, n limit 1) from tasks o
+-- A subquery's sorted rows reach string_agg in their order.
+select string_agg(id, ',') from (select id, slots from tasks order by job desc, id) t where slots = 1
+with t as (select job, id from tasks order by id desc, job) select job, string_agg(id, ',') from t group by job
+select job, (select string_agg(id, ',') from (select id from tasks t where t.job = j.job order by id desc) x) from jobs j
+-- The first rows of a UNION ALL, by a key that is constant on each side.
+select id, job from tasks where job = 'bad' union all select id, job from tasks where job = 'good' order by job desc, id desc limit 2 -- in order
+select job, 'z' as k from jobs union all select job, 'a' from jobs order by job, k limit 1 -- in order
+select a, 2 as k from (values (1), (2)) t(a) union all select a, 1 from (values (1), (2)) t(a) order by a, k limit 1 -- in order
+select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1 -- in order
