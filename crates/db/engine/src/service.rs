@@ -9,7 +9,7 @@ use tablestack_wire::cluster::Alert;
 use tablestack_wire::content::Content;
 use tablestack_wire::cost::{Arrival, Class, Cost};
 use tablestack_wire::procedure::{Answer, Call, Read, ServiceId, Signature};
-use tablestack_wire::{Misuse, PartitionId, Refusal, codec};
+use tablestack_wire::{Format, Misuse, PartitionId, Refusal, codec};
 
 /// A struct of tables implements this. Only the first three items are required.
 pub trait Service: Sized + 'static {
@@ -83,6 +83,8 @@ pub type Recall<'a> = &'a dyn Fn(&Content) -> Option<Bytes>;
 /// after it. `Finish` alone goes from the top down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
+    /// The entry is the first in a newer format. Here a service can set right what older code has left.
+    Upgraded { from: Format },
     /// The entry is a new leader's first. Its ticks have not been counted yet.
     Elected { last_term: u64 },
     /// The entry is the first after an unsafe recovery, in which this partition may have lost its last entries. Other

@@ -71,6 +71,11 @@ impl System {
         self.header.format
     }
 
+    /// Whether this partition has had an unsafe recovery, or has heard of one of `other`.
+    pub fn knows_of_loss_here_or_at(&self, other: PartitionId) -> bool {
+        self.header.unsafe_recoveries > 0 || self.streams.losses_heard(other) > 0
+    }
+
     /// All [ticks](tablestack_wire::limits::TICK) so far. Timeouts are counted in these, since the time that a failover
     /// takes has none.
     pub fn ticks(&self) -> u64 {

@@ -55,7 +55,7 @@ impl Service for Files {
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),
-            Occasion::Elected { .. } | Occasion::Begin => {}
+            Occasion::Upgraded { .. } | Occasion::Elected { .. } | Occasion::Begin => {}
         }
     }
 

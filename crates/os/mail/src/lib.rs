@@ -41,6 +41,12 @@ impl Service for Mail {
             Occasion::PeerLoss(peer) if txn.format().has::<9>() => {
                 self.reset_backpressure(txn, |it| it == peer)
             }
+            // In format 8, unsafe recoveries have left the marks as they were.
+            Occasion::Upgraded { from } if !from.has::<9>() => {
+                let peers = txn.other_partitions().filter(|&it| txn.knows_of_loss_here_or_at(it));
+                let peers = Vec::from_iter(peers);
+                self.reset_backpressure(txn, |it| peers.contains(&it))
+            }
             _ => {}
         }
     }

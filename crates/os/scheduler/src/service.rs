@@ -69,7 +69,7 @@ impl Service for Scheduler {
                 }
             }
             Occasion::Begin if cx.txn.has_ticked() => self.close_drained_sessions(cx.txn),
-            Occasion::Begin => {}
+            Occasion::Begin | Occasion::Upgraded { .. } => {}
             Occasion::Tick => {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);

@@ -49,6 +49,9 @@ impl Database {
             epoch: header.stamp.epoch.max(before.stamp.epoch),
         };
         self.txn.system.header = Header { stamp, ..header };
+        if header.format > before.format {
+            self.tell(Occasion::Upgraded { from: before.format });
+        }
         if header.term != before.term {
             let leader = self.map().stores.get(&header.leader).map(|store| store.name.clone());
             self.txn.log_event("election", leader.unwrap_or_default(), format!("term {}", header.term));
