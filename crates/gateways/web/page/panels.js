@@ -107,7 +107,8 @@ export function drawWorkers(groups) {
   const each = Math.ceil(all / MAX_CELLS);
   const cells = shown.flatMap((group) => {
     const title = `${count(group.workers, "worker")}, ${group.state}, with ${group.busy} of ${group.slots} slots busy`;
-    const cell = () => make(`i.${group.state}`, { title, style: { "--load": `${Math.round(100 * Math.max(load(group), 0))}%` } });
+    // A class cannot have a space.
+    const cell = () => make(`i.${group.state.replaceAll(" ", "-")}`, { title, style: { "--load": `${Math.round(100 * Math.max(load(group), 0))}%` } });
     return Array.from({ length: Math.ceil(group.workers / each) }, cell);
   });
   const side = Math.min(Math.max(Math.floor(Math.sqrt(44_000 / cells.length)), 4), 30);

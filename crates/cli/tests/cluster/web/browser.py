@@ -163,6 +163,14 @@ def read_an_estimate():
     expect("#jobs", r"trickle\s+running\s+\d+ / about 50,000\s+about [^\n]+ left")
 
 
+def see_a_worker_set_aside():
+    expect("#workers", "1 set aside")
+    assert len(find("#workers .cells .set-aside")) == 1
+    expect("#events", "worker set aside.*cannot make a folder")
+    expect("#failures", "No task has failed")
+    expect("#health", "healthy")
+
+
 def paste_its_commands():
     def words(selector):
         expect(selector, "^tablestack ")

@@ -43,6 +43,15 @@ fn a_command_that_is_pasted_into_a_shell_runs_no_code_of_a_name() {
     browse(&cluster, &said, "paste_its_commands");
 }
 
+#[test]
+fn a_worker_that_is_set_aside_is_shown_and_so_is_what_follows_it_on_the_page() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=0", "--disk-reserve=16M"]).ok();
+    let _broken = cluster.start_worker_with(&["--scratch", &cluster.path("missing")], &[]);
+    cluster.with_job("submit", "job", [json!({"id": "task", "exec": {"argv": ["true"]}})]).ok();
+    browse(&cluster, &said, "see_a_worker_set_aside");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
