@@ -20,11 +20,11 @@ export class Failures {
   #log;
   #note;
 
-  /** Reads them again, but only if these jobs' counts have changed. */
+  /** Reads them again, but only if these jobs or their counts have changed. A name can pass to a new job. */
   async follow(jobs) {
     const failing = jobs.filter((job) => job.failed > 0);
     const read = failing.slice(0, FAILED_JOBS_READ);
-    const counts = JSON.stringify(read.map(({ job, failed, finished_at }) => [job, failed, finished_at]));
+    const counts = JSON.stringify(read.map((job) => [job.job, job.submitted_at, job.failed, job.finished_at]));
     this.#note = failing.length ? `${count(total(failing, (job) => job.failed), "task")} in ${count(failing.length, "job")}` : "";
     if (counts === this.#read || performance.now() < this.#restsUntil) return;
     const queries = read.map(({ job }) => Failures.#query(`job = ${quote(job)} and `));

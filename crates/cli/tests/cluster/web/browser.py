@@ -171,6 +171,26 @@ def see_a_worker_set_aside():
     expect("#health", "healthy")
 
 
+def replace_a_job_while_the_page_is_hidden():
+    def tablestack(*words, input=""):
+        command = [os.environ["TABLESTACK"], "--cluster", f"{FOLDER}/access.toml", "--json", *words]
+        return subprocess.check_output(command, input=input, text=True)
+
+    def run_on_after_one_failure(id):
+        tasks = [{"id": id, "sim": {"reads": ["/missing"]}}, {"id": "long", "sim": {"sleep_ms": 3_600_000}}]
+        tablestack("submit", "-", "--name=job", input="\n".join(map(json.dumps, tasks)))
+        eventually("the failure", lambda: json.loads(tablestack("job", "show", "job"))["failed"] == 1)
+
+    run_on_after_one_failure("old")
+    expect("#failures", "job / old")
+    browser.execute_script("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
+    tablestack("job", "cancel", "job")
+    tablestack("job", "rm", "job")
+    run_on_after_one_failure("new")
+    browser.execute_script("delete document.hidden")
+    expect("#failures", "job / new")
+
+
 def paste_its_commands():
     def words(selector):
         expect(selector, "^tablestack ")

@@ -52,6 +52,13 @@ fn a_worker_that_is_set_aside_is_shown_and_so_is_what_follows_it_on_the_page() {
     browse(&cluster, &said, "see_a_worker_set_aside");
 }
 
+#[test]
+fn the_failures_of_a_removed_job_do_not_pass_for_those_of_its_namesake() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "replace_a_job_while_the_page_is_hidden");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
