@@ -4,7 +4,7 @@
 //! token or by basic authentication. A browser has it in a cookie, which only an observer is ever given.
 
 use crate::exchange::{Exchange, Refused, Response};
-use crate::work::Work;
+use crate::work::{ReportedReruns, Work};
 use crate::{metrics, statements};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tablestack_net::{Gate, Pass, Right, Role};
 use tablestack_sql::Sessions;
 use tablestack_store::Instruments;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 /// Requests that have shown a password, and whose answer has not yet been read.
 const REQUESTS: usize = 64;
@@ -50,6 +50,7 @@ pub struct Site {
     gate: Gate,
     sessions: Sessions,
     instruments: Instruments,
+    reruns: Mutex<ReportedReruns>,
     requests: Arc<Semaphore>,
     waiting: Semaphore,
     running: Semaphore,
@@ -85,6 +86,7 @@ impl Site {
             gate,
             sessions,
             instruments,
+            reruns: Mutex::default(),
             requests: Arc::new(Semaphore::new(REQUESTS)),
             waiting: Semaphore::new(QUERIES_WAITING),
             running: Semaphore::new(QUERIES_RUNNING),
@@ -122,7 +124,8 @@ impl Site {
             (_, Some(&(_, kind, text))) if is_get => Ok(reply(StatusCode::OK, kind, text)),
             ("/sign-in", _) if is_get => self.sign_in(&visit),
             ("/metrics", _) if is_get => {
-                let readings = self.instruments.read(Work::of).await;
+                let mut readings = self.instruments.read(Work::of).await;
+                self.reruns.lock().await.keep_from_falling(&mut readings);
                 Ok(reply(StatusCode::OK, metrics::FORMAT, metrics::report(&readings)))
             }
             ("/sql", _) if method == Method::POST => self.query(&visit, exchange).await,

@@ -1,8 +1,11 @@
 //! What the scheduler's tables say of one partition's work.
 
+use std::collections::BTreeMap;
 use tablestack_engine::Database;
 use tablestack_kernel::Os;
+use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::Progress;
+use tablestack_store::Readings;
 
 #[derive(Default)]
 pub struct Work {
@@ -30,6 +33,24 @@ impl Work {
             workers: staying().count() as u64,
             slots: workers.map(|worker_row| u64::from(worker_row.worker.slots)).sum(),
             busy_slots: parts().map(|part| part.busy_slots).sum(),
+        }
+    }
+}
+
+/// The most reruns that this store has reported of each partition.
+///
+/// The tables take back an attempt that its worker returns unstarted. Prometheus would take that fall for a restart, and
+/// count all reruns again. So the counter stands still until the tables have caught up with it.
+#[derive(Default)]
+pub struct ReportedReruns(BTreeMap<PartitionId, u64>);
+
+impl ReportedReruns {
+    pub fn keep_from_falling(&mut self, readings: &mut Readings<Work>) {
+        for replica in &mut readings.replicas {
+            let Some(leader) = &mut replica.leader else { continue };
+            let most = self.0.entry(replica.status.partition).or_default();
+            *most = leader.tables.all_time.reruns.max(*most);
+            leader.tables.all_time.reruns = *most;
         }
     }
 }

@@ -4,7 +4,7 @@ use super::{get, send};
 use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, STORES, eventually};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
@@ -82,6 +82,32 @@ fn metrics_are_valid_documented_and_count_each_task_once_for_ever() {
     }
     let used = read("deploy/alerts.yml") + &read("deploy/grafana.json");
     assert_eq!(&names_in(&used) - &names_in(&all), BTreeSet::new());
+}
+
+#[test]
+fn the_counter_of_reruns_does_not_fall_when_a_worker_returns_its_reserve() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=1"]);
+    // The short tasks earn the worker a reserve, which then waits too long behind a long one.
+    let sleep_ms = |n| if n % 100 == 80 { 1500 } else { 1 };
+    let task =
+        |n| json!({"id": format!("{n}"), "group": "all", "sim": {"reads": ["/in"], "sleep_ms": sleep_ms(n)}});
+    cluster.with_job("run", "job", (0..300).map(task)).fails(1, "failed");
+    cluster.put("/in", b"here at last");
+    cluster.run(&["job", "retry", "job"]).ok();
+
+    let mut latest = BTreeMap::new();
+    eventually("each task has had its one rerun", || {
+        let scrapes = scrape(&cluster);
+        for (store, text) in STORES.iter().zip(&scrapes) {
+            let samples = text.lines().filter_map(|line| line.strip_prefix("tablestack_task_reruns_total"));
+            for (labels, value) in samples.filter_map(|sample| sample.split_once(' ')) {
+                let now: u64 = value.parse().unwrap();
+                let before = latest.insert((store, labels.to_string()), now).unwrap_or(0);
+                assert!(before <= now, "{labels} fell from {before} to {now} on {store}");
+            }
+        }
+        ["tasks_done_total", "task_reruns_total"].map(|name| sum(&scrapes, name)) == [300.0; 2]
+    });
 }
 
 #[test]
