@@ -27,12 +27,13 @@ fn a_setting_ends_with_its_transaction_if_that_is_undone_or_it_is_local() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let mut session = cluster.session();
     for (statements, expected) in [
-        ("begin; set local statement_timeout = '51s'", "51000ms"),
-        ("commit", "60000ms"),
-        ("begin; set statement_timeout = '52s'; rollback", "60000ms"),
-        ("begin; set statement_timeout = '53s'; set local statement_timeout = '54s'; commit", "53000ms"),
-        ("set statement_timeout = '55s'; rollback", "55000ms"),
-        ("set search_path = \"$user\", public; set extra_float_digits = 3", "55000ms"),
+        ("begin; set local statement_timeout = '51s'", "51s"),
+        ("commit", "1min"),
+        ("begin; set statement_timeout = '52s'; rollback", "1min"),
+        ("begin; set statement_timeout = '53s'; set local statement_timeout = '54s'; commit", "53s"),
+        ("set statement_timeout = '55s'", "55s"),
+        ("rollback", "55s"),
+        ("set search_path = \"$user\", public; set extra_float_digits = 3", "55s"),
     ] {
         assert_eq!(session.query(&format!("{statements}; show statement_timeout")), expected, "{statements}");
     }
@@ -42,17 +43,29 @@ fn a_setting_ends_with_its_transaction_if_that_is_undone_or_it_is_local() {
 }
 
 #[test]
+fn a_setting_is_undone_with_the_rest_of_its_message() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let mut session = cluster.session();
+    session.query("set statement_timeout = 50001");
+    session.fails("set statement_timeout = 50002; select * from missing", "42000");
+    assert_eq!(session.query("show statement_timeout"), "50001ms");
+    for undone in ["rollback", "begin; rollback"] {
+        let statements = format!("set statement_timeout = 50003; {undone}; show statement_timeout");
+        assert_eq!(session.query(&statements), "50001ms");
+    }
+    session.fails("set statement_timeout = 50004; commit; select * from missing", "42000");
+    assert_eq!(session.query("show statement_timeout"), "50004ms");
+}
+
+#[test]
 fn the_settings_of_a_login_are_obeyed_or_refused() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let psql = |variable: &str, value: &str| {
         let mut psql = Command::new("psql");
         Outcome::of(psql.args([&url(&cluster), "-XAtc", "show statement_timeout"]).env(variable, value), &[])
     };
-    assert_eq!(
-        psql("PGOPTIONS", "-c statement_timeout=50s --application-name=a\\ b").ok().text(),
-        "50000ms\n"
-    );
-    assert_eq!(psql("PGTZ", "UTC").ok().text(), "60000ms\n");
+    assert_eq!(psql("PGOPTIONS", "-c statement_timeout=50s --application-name=a\\ b").ok().text(), "50s\n");
+    assert_eq!(psql("PGTZ", "UTC").ok().text(), "1min\n");
     psql("PGTZ", "Asia/Tokyo").fails(2, "timezone is always UTC");
     psql("PGCLIENTENCODING", "LATIN1").fails(2, "client_encoding is always UTF8");
     psql("PGOPTIONS", "-c search_path=sys").fails(2, "search_path is always public");

@@ -37,7 +37,7 @@ pub struct Session {
     cluster: Arc<Cluster>,
     role: Role,
     settings: Settings,
-    /// What those become when the transaction ends.
+    /// What those become when the transaction ends. Outside of one, so does an exchange of messages.
     after_commit: Settings,
     after_rollback: Settings,
     transaction: Transaction,
@@ -114,8 +114,16 @@ impl Session {
     }
 
     pub fn fail(&mut self) {
-        if !matches!(self.transaction, Transaction::None) {
-            self.transaction = Transaction::Failed;
+        match self.transaction {
+            Transaction::None => self.settings = self.after_rollback.clone(),
+            _ => self.transaction = Transaction::Failed,
+        }
+    }
+
+    /// Outside a transaction, no later error undoes what has been set so far.
+    pub fn keep_settings(&mut self) {
+        if matches!(self.transaction, Transaction::None) {
+            self.after_rollback = self.settings.clone();
         }
     }
 
@@ -159,7 +167,7 @@ impl Session {
                 if let Transaction::None = self.transaction {
                     self.begun_at = self.cluster.now().await?;
                     self.transaction = Transaction::Begun;
-                    (self.after_commit, self.after_rollback) = (self.settings.clone(), self.settings.clone());
+                    self.after_commit = self.settings.clone();
                 }
                 self.settings.read_only = read_only.or(self.settings.read_only);
                 Ok("BEGIN")
@@ -168,10 +176,13 @@ impl Session {
                 let ended = std::mem::replace(&mut self.transaction, Transaction::None);
                 let is_undone =
                     matches!(ended, Transaction::Failed) || matches!(command, Statement::Rollback);
-                if !matches!(ended, Transaction::None) {
-                    self.settings = if is_undone { &self.after_rollback } else { &self.after_commit }.clone();
+                if is_undone {
+                    self.settings = self.after_rollback.clone();
+                } else if !matches!(ended, Transaction::None) {
+                    self.settings = self.after_commit.clone();
                 }
                 self.settings.read_only = None;
+                self.keep_settings();
                 Ok(if is_undone { "ROLLBACK" } else { "COMMIT" })
             }
             _ if matches!(self.transaction, Transaction::Failed) => Err(Error::TransactionFailed),

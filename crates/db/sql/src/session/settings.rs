@@ -85,7 +85,7 @@ impl Settings {
 
     pub fn show(&self, name: &str) -> Result<String> {
         Ok(match name {
-            "statement_timeout" => format!("{}ms", self.timeout.as_millis()),
+            "statement_timeout" => in_largest_unit(self.timeout),
             #[cfg(debug_assertions)]
             "tablestack.snapshot" if self.isolation == Isolation::Torn => "torn".into(),
             "tablestack.snapshot" | "transaction_isolation" | "transaction.isolation.level" => {
@@ -125,6 +125,13 @@ fn switch(text: &str) -> Result<bool> {
     }
 }
 
+fn in_largest_unit(time: Duration) -> String {
+    let millis = time.as_millis();
+    let units = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000)];
+    let (unit, size) = units.into_iter().find(|(_, size)| millis.is_multiple_of(*size)).unwrap_or(("ms", 1));
+    format!("{}{unit}", millis / size)
+}
+
 fn duration(text: &str) -> Result<Duration> {
     let unit = text.trim_start_matches(|digit: char| digit.is_ascii_digit());
     let number = text[..text.len() - unit.len()].parse::<u32>().map(u64::from);
@@ -132,6 +139,8 @@ fn duration(text: &str) -> Result<Duration> {
         (Ok(number), "" | "ms") => Ok(Duration::from_millis(number)),
         (Ok(number), "s") => Ok(Duration::from_secs(number)),
         (Ok(number), "min") => Ok(Duration::from_secs(60 * number)),
+        (Ok(number), "h") => Ok(Duration::from_secs(3600 * number)),
+        (Ok(number), "d") => Ok(Duration::from_secs(86_400 * number)),
         _ => Err(Error::Invalid(format!("{text} is not a duration such as 500, '500ms', '2s' or '1min'"))),
     }
 }

@@ -202,6 +202,7 @@ impl Conversation {
 
     async fn flush(&mut self, ends_exchange: bool) -> Result<()> {
         if ends_exchange {
+            self.session.keep_settings();
             let status = match self.session.transaction() {
                 Transaction::None => TransactionStatus::Idle,
                 Transaction::Failed => TransactionStatus::Error,
