@@ -22,6 +22,10 @@ for query, value, expected in [
     ("select %(x)s::int is null or 1::int8 = %(x)s", None, (True,)),
     ("select %(x)s::text is null or 'a' = %(x)s", "a", (True,)),
     ("select %(x)s::numeric(3, 1)::text", "1.25", ("1.3",)),
+    ("select now() >= %(x)s::date and now() < %(x)s::date + 1", "2001-01-01", (False,)),
+    ("select 1.6 < %(x)s::int", "1.5", "22000"),
+    ("select (%(x)s::int + 1::int8), %(x)s << 31", "1", (2, -(2**31))),
+    ("select %(x)s::int, %(x)s::int8, %(x)s << 31", "1", "0A000"),
 ]:
     assert answer(query, value) == expected, (query, answer(query, value))
 

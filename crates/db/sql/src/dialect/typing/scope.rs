@@ -184,10 +184,9 @@ impl Scope<'_> {
         match expression {
             _ if !from.promotes_to(to) => plan_err!("{to} is needed where there is {from}; cast it"),
             _ if expression.get_type(self.0)? == to.arrow() => Ok(expression),
-            Expr::Placeholder(Placeholder { id, .. }) => Ok(Expr::Placeholder(Placeholder::new_with_field(
-                id,
-                Some(Field::new("", to.arrow(), true).into()),
-            ))),
+            Expr::Placeholder(Placeholder { id, .. }) if from == Type::Unknown => Ok(Expr::Placeholder(
+                Placeholder::new_with_field(id, Some(Field::new("", to.arrow(), true).into())),
+            )),
             // DataFusion cannot get these wrong, and can see through them.
             _ if from == to || [from, to].iter().all(|it| Type::INTEGERS.contains(it)) => {
                 Ok(cast(expression, to.arrow()))
