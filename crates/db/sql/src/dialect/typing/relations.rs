@@ -78,7 +78,9 @@ fn joins_as_given(aggregate: &Expr) -> bool {
 fn keep_order(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
     use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};
     let fence_sort = |operator| match operator {
-        Sort(_) => Ok(Transformed::new(fence(operator)?, true, TreeNodeRecursion::Jump)),
+        Sort(_) | LogicalPlan::Distinct(Distinct::On(DistinctOn { sort_expr: Some(_), .. })) => {
+            Ok(Transformed::new(fence(operator)?, true, TreeNodeRecursion::Jump))
+        }
         Filter(_) | Projection(_) | SubqueryAlias(_) => Ok(Transformed::no(operator)),
         _ => Ok(Transformed::new(operator, false, TreeNodeRecursion::Jump)),
     };

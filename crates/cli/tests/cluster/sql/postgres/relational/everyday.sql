@@ -212,6 +212,7 @@ select (select o.slots from (values (1, 2), (2, 1)) t(slots, n) order by slots, 
 select string_agg(id, ',') from (select id, slots from tasks order by job desc, id) t where slots = 1
 with t as (select job, id from tasks order by id desc, job) select job, string_agg(id, ',') from t group by job
 select job, (select string_agg(id, ',') from (select id from tasks t where t.job = j.job order by id desc) x) from jobs j
+select string_agg(job || id, ',') from (select distinct on (id) job, id from tasks order by id desc, job) t
 -- The first rows of a UNION ALL, by a key that is constant on each side.
 select id, job from tasks where job = 'bad' union all select id, job from tasks where job = 'good' order by job desc, id desc limit 2 -- in order
 select job, 'z' as k from jobs union all select job, 'a' from jobs order by job, k limit 1 -- in order
