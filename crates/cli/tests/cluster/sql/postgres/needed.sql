@@ -117,3 +117,7 @@ select bool_and(n = 100) from (select g % 50, count(*) as n from generate_series
 select bool_and(n = 1000) from (select count(*) over () as n from generate_series(1, 1000) g) t where random() < 0.5
 select count(distinct g), count(distinct h) from generate_series(1, 60) g, generate_series(1, 70) h where random() < 0.5 and h > 10
 select count(*) between 1 and 49 from generate_series(1, 50) g where exists (select 1 from tasks where slots = 1 + g * 0 and random() < 0.5)
+-- INTERSECT and EXCEPT give the wider of two integers.
+select n << 31 from (select 1 as n intersect select slots from tasks) t
+select n << 31 from (select 1 as n except all select -slots from tasks) t
+select g from generate_series(18, 22) g except select slots from tasks

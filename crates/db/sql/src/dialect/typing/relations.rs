@@ -155,6 +155,9 @@ fn resolve_limit(Limit { skip, fetch, .. }: &mut Limit, scope: Scope) -> Result<
 }
 
 fn resolve_join(join: &mut Join, scope: Scope) -> Result<()> {
+    if join.null_equality == NullEquality::NullEqualsNull {
+        widen_integers(join)?;
+    }
     let (left_scope, right_scope) = (Scope(join.left.schema()), Scope(join.right.schema()));
     for (left, right) in &mut join.on {
         // These come from INTERSECT and EXCEPT, whose result has the left one's type here.
@@ -169,6 +172,17 @@ fn resolve_join(join: &mut Join, scope: Scope) -> Result<()> {
         }
     }
     scope.coerce_all(&mut join.filter, Type::Bool)
+}
+
+/// `INTERSECT` and `EXCEPT` give rows of their left side, so that gets the wider of two integers.
+fn widen_integers(join: &mut Join) -> Result<()> {
+    let mut types = types_of(join.left.schema())?;
+    for (left, right) in types.iter_mut().zip(types_of(join.right.schema())?) {
+        if Type::INTEGERS.contains(left) && Type::INTEGERS.contains(&right) {
+            *left = Type::common([*left, right])?;
+        }
+    }
+    coerce_rows(&mut join.left, &types)
 }
 
 fn resolve_values(Values { schema, values }: &mut Values, scope: Scope) -> Result<()> {
