@@ -3,6 +3,7 @@
 //! [`scan`] gives it the views, and [`remote`] moves the bottom of each plan to where the rows are,
 //! as far as it is [`tame`], and once its [`subqueries`] have their values.
 
+mod bounds;
 mod dependent;
 mod memory;
 mod once;
@@ -53,6 +54,10 @@ impl Engine {
         let mut analysis = Analyzer::new().rules;
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
+        let mut rewriting = uniqueness::optimizer_rules();
+        for rule in rewriting.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
+            *rule = Arc::new(bounds::PushDownTidily::default());
+        }
         let mut optimization = PhysicalOptimizer::new().rules;
         // These match columns by their bare names, and so apply a condition to both sides of a join.
         optimization.retain(|rule| !rule.name().starts_with("FilterPushdown"));
@@ -65,7 +70,7 @@ impl Engine {
             .with_runtime_env(runtime.build_arc()?)
             .with_query_planner(Arc::new(dependent::Planner))
             .with_analyzer_rules(analysis)
-            .with_optimizer_rules(uniqueness::optimizer_rules())
+            .with_optimizer_rules(rewriting)
             .with_physical_optimizer_rules(optimization);
         let context = SessionContext::new_with_state(dialect::install(state).build());
         context.register_catalog(DATABASE, provide(catalog)?);

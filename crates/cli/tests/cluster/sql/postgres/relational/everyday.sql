@@ -213,6 +213,13 @@ select string_agg(id, ',') from (select id, slots from tasks order by job desc, 
 with t as (select job, id from tasks order by id desc, job) select job, string_agg(id, ',') from t group by job
 select job, (select string_agg(id, ',') from (select id from tasks t where t.job = j.job order by id desc) x) from jobs j
 select string_agg(job || id, ',') from (select distinct on (id) job, id from tasks order by id desc, job) t
+-- Two comparisons of one column, of which one has its constant on the left, or a null.
+select id from tasks where slots = 1 and 1 = slots
+select id from tasks where slots between 1 and 2 and 1 < slots
+select id from tasks where slots <= 2 and 2 > slots
+select id from (select id, job, 'good'::text as wanted from tasks) t where job = 'good' and wanted = job
+select id from (select id, slots, null::int8 as least from tasks) t where slots > 0 and slots > least
+select t.id from tasks t join jobs j on t.job = j.job and 1 = t.slots where t.slots = 1
 -- The first rows of a UNION ALL, by a key that is constant on each side.
 select id, job from tasks where job = 'bad' union all select id, job from tasks where job = 'good' order by job desc, id desc limit 2 -- in order
 select job, 'z' as k from jobs union all select job, 'a' from jobs order by job, k limit 1 -- in order
