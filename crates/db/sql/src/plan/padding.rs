@@ -5,6 +5,8 @@
 //!
 //! So it is above a `UNION ALL`. It would not sort that by a key that is constant on each side, and yet let one side's
 //! first rows rule out the other's.
+//!
+//! And so it is above a window. It may find a sort needless there, and lose that sort's `LIMIT` with it.
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
@@ -15,6 +17,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::union::UnionExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning, PlanProperties,
 };
@@ -23,14 +26,15 @@ use std::sync::Arc;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// The first rule of the optimizer: it puts a [`PaddedExec`] above every operator that pads, and every union.
+/// The first rule of the optimizer: it puts a [`PaddedExec`] above every operator that pads, and every union and window.
 #[derive(Debug)]
 pub struct MarkPadding;
 
 impl PhysicalOptimizerRule for MarkPadding {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let mark = |plan: Plan| {
-            Ok(if pads(&plan) || plan.is::<UnionExec>() {
+            let is_window = plan.is::<BoundedWindowAggExec>() || plan.is::<WindowAggExec>();
+            Ok(if pads(&plan) || plan.is::<UnionExec>() || is_window {
                 Transformed::yes(PaddedExec::above(plan))
             } else {
                 Transformed::no(plan)

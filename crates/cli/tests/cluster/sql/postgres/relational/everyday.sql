@@ -217,3 +217,5 @@ select id, job from tasks where job = 'bad' union all select id, job from tasks 
 select job, 'z' as k from jobs union all select job, 'a' from jobs order by job, k limit 1 -- in order
 select a, 2 as k from (values (1), (2)) t(a) union all select a, 1 from (values (1), (2)) t(a) order by a, k limit 1 -- in order
 select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1 -- in order
+-- The first rows of a window, one of whose keys is constant.
+select * from (select a, rank() over (partition by a order by b desc, c) as b, c from (select state as a, nullif(slots, 2) as b, id as c from tasks where slots = 1) t) r order by a, b, c limit 2 -- in order
