@@ -63,6 +63,9 @@ impl Engine {
         optimization.retain(|rule| !rule.name().starts_with("FilterPushdown"));
         // This takes an aggregate with a `FILTER` for another one that is further down.
         optimization.retain(|rule| rule.name() != "aggregate_statistics");
+        for rule in optimization.iter_mut().filter(|rule| rule.name() == "EnsureRequirements") {
+            *rule = Arc::new(padding::PinLimitedSorts(rule.clone()));
+        }
         optimization.insert(0, Arc::new(padding::MarkPadding));
         optimization.push(Arc::new(remote::PushDown));
         let state = SessionStateBuilder::new_with_default_features()

@@ -16,6 +16,7 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
@@ -35,7 +36,7 @@ impl PhysicalOptimizerRule for MarkPadding {
         let mark = |plan: Plan| {
             let is_window = plan.is::<BoundedWindowAggExec>() || plan.is::<WindowAggExec>();
             Ok(if pads(&plan) || plan.is::<UnionExec>() || is_window {
-                Transformed::yes(PaddedExec::above(plan))
+                Transformed::yes(PaddedExec::above(plan, false))
             } else {
                 Transformed::no(plan)
             })
@@ -52,6 +53,35 @@ impl PhysicalOptimizerRule for MarkPadding {
     }
 }
 
+/// It takes the place of the rule that moves and drops sorts. That may lose a sort's `LIMIT` on the way, so for as
+/// long as it runs, a sort that has one knows nothing of its rows, and stays where it is.
+#[derive(Debug)]
+pub struct PinLimitedSorts(pub Arc<dyn PhysicalOptimizerRule + Send + Sync>);
+
+impl PhysicalOptimizerRule for PinLimitedSorts {
+    fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
+        let pin = |plan: Plan| match plan.downcast_ref::<SortExec>() {
+            Some(sort) if sort.fetch().is_some() => {
+                plan.map_children(|input| Ok(Transformed::yes(PaddedExec::above(input, true))))
+            }
+            _ => Ok(Transformed::no(plan)),
+        };
+        let unpin = |plan: Plan| match plan.downcast_ref::<PaddedExec>() {
+            Some(padded) if padded.is_pin => Ok(Transformed::yes(padded.input.clone())),
+            _ => Ok(Transformed::no(plan)),
+        };
+        self.0.optimize(plan.transform_up(pin).data()?, options)?.transform_up(unpin).data()
+    }
+
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn schema_check(&self) -> bool {
+        self.0.schema_check()
+    }
+}
+
 fn pads(operator: &Plan) -> bool {
     let join = (operator.downcast_ref().map(HashJoinExec::join_type))
         .or(operator.downcast_ref().map(NestedLoopJoinExec::join_type));
@@ -63,18 +93,19 @@ fn pads(operator: &Plan) -> bool {
 #[derive(Debug)]
 struct PaddedExec {
     input: Plan,
+    is_pin: bool,
     properties: Arc<PlanProperties>,
 }
 
 impl PaddedExec {
-    fn above(input: Plan) -> Plan {
+    fn above(input: Plan, is_pin: bool) -> Plan {
         let properties = PlanProperties::new(
             EquivalenceProperties::new(input.schema()),
             Partitioning::UnknownPartitioning(input.output_partitioning().partition_count()),
             input.pipeline_behavior(),
             input.boundedness(),
         );
-        Arc::new(PaddedExec { input, properties: properties.into() })
+        Arc::new(PaddedExec { input, is_pin, properties: properties.into() })
     }
 }
 
@@ -99,7 +130,8 @@ impl ExecutionPlan for PaddedExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        Ok(children.pop().map_or(self, PaddedExec::above))
+        let is_pin = self.is_pin;
+        Ok(children.pop().map_or(self, |input| PaddedExec::above(input, is_pin)))
     }
 
     fn execute(&self, output: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {

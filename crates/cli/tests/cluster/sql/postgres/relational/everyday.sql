@@ -227,3 +227,6 @@ select a, 2 as k from (values (1), (2)) t(a) union all select a, 1 from (values 
 select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1 -- in order
 -- The first rows of a window, one of whose keys is constant.
 select * from (select a, rank() over (partition by a order by b desc, c) as b, c from (select state as a, nullif(slots, 2) as b, id as c from tasks where slots = 1) t) r order by a, b, c limit 2 -- in order
+-- The LIMIT of a sort above other sorts.
+select * from (select * from (select slots, id, job from tasks order by slots, id, job limit 3) t order by slots, id, job desc) t order by slots, id, job limit 1 -- in order
+select * from (select * from (select g % 3 as a, g from generate_series(0, 8) g order by a, g limit 3) t order by a desc) t order by a, g limit 1 -- in order
