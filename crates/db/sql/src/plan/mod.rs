@@ -55,6 +55,8 @@ impl Engine {
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
         let mut rewriting = uniqueness::optimizer_rules();
+        // Where this leaves one side of a union, a condition may take its columns for another type.
+        rewriting.retain(|rule| rule.name() != "propagate_empty_relation");
         for rule in rewriting.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
             *rule = Arc::new(bounds::PushDownTidily::default());
         }

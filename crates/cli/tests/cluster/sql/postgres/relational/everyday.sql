@@ -230,3 +230,9 @@ select * from (select a, rank() over (partition by a order by b desc, c) as b, c
 -- The LIMIT of a sort above other sorts.
 select * from (select * from (select slots, id, job from tasks order by slots, id, job limit 3) t order by slots, id, job desc) t order by slots, id, job limit 1 -- in order
 select * from (select * from (select g % 3 as a, g from generate_series(0, 8) g order by a, g limit 3) t order by a desc) t order by a, g limit 1 -- in order
+-- A condition over a union of which one side has no rows.
+select * from (select * from (select slots from tasks) t(a) where 1 = 0 union all select * from (select g % 3 from generate_series(0, 3) g) t(a)) t where a = 1
+select * from (select l.c, r.c as d from (select * from (select 1::int8 from tasks) t(c) union all select * from (values (1), (2)) t(c)) l left join (select slots % 5 from tasks) r(c) on l.c = r.c) t where d = 2
+select * from (select slots as a, slots as b from tasks where false union all select * from (select a as b, b as a from (values (1::int8, 2::int8)) v(a, b)) t) u where a = 1
+select * from (select slots as a, slots as b from tasks where false union all select * from (select 1::int8 as b, 2::int8 as a) t(a, b)) u where a = 1
+select * from (select slots as a from tasks where false union all select * from (select * from (values (1), (2)) v(a) where a = 2) t) u where a = 2
