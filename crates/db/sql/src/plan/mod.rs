@@ -55,6 +55,8 @@ impl Engine {
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
         let mut rewriting = uniqueness::optimizer_rules();
+        // Where this leaves one side of a union, a condition may take its columns for another type.
+        rewriting.retain(|rule| rule.name() != "propagate_empty_relation");
         for rule in rewriting.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
             *rule = Arc::new(bounds::PushDownTidily::default());
         }
@@ -63,6 +65,9 @@ impl Engine {
         optimization.retain(|rule| !rule.name().starts_with("FilterPushdown"));
         // This takes an aggregate with a `FILTER` for another one that is further down.
         optimization.retain(|rule| rule.name() != "aggregate_statistics");
+        for rule in optimization.iter_mut().filter(|rule| rule.name() == "EnsureRequirements") {
+            *rule = Arc::new(padding::PinLimitedSorts(rule.clone()));
+        }
         optimization.insert(0, Arc::new(padding::MarkPadding));
         optimization.push(Arc::new(remote::PushDown));
         let state = SessionStateBuilder::new_with_default_features()

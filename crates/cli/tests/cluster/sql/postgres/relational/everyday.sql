@@ -227,3 +227,12 @@ select a, 2 as k from (values (1), (2)) t(a) union all select a, 1 from (values 
 select count(*), min(1::float8), count(*) from (values (1)) t union all select g as a, 2::float8, g as b from (values (1::int8), (2)) v(g) order by 2, 3, 1 -- in order
 -- The first rows of a window, one of whose keys is constant.
 select * from (select a, rank() over (partition by a order by b desc, c) as b, c from (select state as a, nullif(slots, 2) as b, id as c from tasks where slots = 1) t) r order by a, b, c limit 2 -- in order
+-- The LIMIT of a sort above other sorts.
+select * from (select * from (select slots, id, job from tasks order by slots, id, job limit 3) t order by slots, id, job desc) t order by slots, id, job limit 1 -- in order
+select * from (select * from (select g % 3 as a, g from generate_series(0, 8) g order by a, g limit 3) t order by a desc) t order by a, g limit 1 -- in order
+-- A condition over a union of which one side has no rows.
+select * from (select * from (select slots from tasks) t(a) where 1 = 0 union all select * from (select g % 3 from generate_series(0, 3) g) t(a)) t where a = 1
+select * from (select l.c, r.c as d from (select * from (select 1::int8 from tasks) t(c) union all select * from (values (1), (2)) t(c)) l left join (select slots % 5 from tasks) r(c) on l.c = r.c) t where d = 2
+select * from (select slots as a, slots as b from tasks where false union all select * from (select a as b, b as a from (values (1::int8, 2::int8)) v(a, b)) t) u where a = 1
+select * from (select slots as a, slots as b from tasks where false union all select * from (select 1::int8 as b, 2::int8 as a) t(a, b)) u where a = 1
+select * from (select slots as a from tasks where false union all select * from (select * from (values (1), (2)) v(a) where a = 2) t) u where a = 2
