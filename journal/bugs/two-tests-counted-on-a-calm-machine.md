@@ -8,3 +8,6 @@ It also demands the right answer of a true snapshot round the same move, which i
 
 **`logs_can_be_json_and_say_nothing_of_work_that_goes_well`** allowed the lines of an election. A starved store handed over a partition, which took 2.3 s. A worker got no answer from it for longer, took its free slots elsewhere, and said so, as it should.
 The test now allows those two lines too, but only of a partition whose leader changed within 10 s of them.
+
+Six others failed in the next full run, in two stalls of 5 to 9 s that every cluster on the machine had at once. Two copies of `starved-store-reruns-tasks` were running beside it, each with 256 spinners on one core.
+Those tests were right, and are unchanged. `scripts/known-issues` now runs such a script alone.
