@@ -45,6 +45,18 @@ fn a_task_that_is_still_reserved_can_be_done_and_has_the_times_that_its_worker_m
 }
 
 #[test]
+fn work_that_was_timed_by_a_clock_a_day_ahead_has_ended_when_it_is_reported() {
+    let (mut crew, tasks) = backlog();
+    let started_at = crew.task(tasks[0]).leased_at.after(Duration::from_secs(86_400));
+    crew.report(tasks[0], DONE, Some(Worked { started_at, micros: 5 }));
+    let task = crew.task(tasks[0]);
+    assert_eq!(
+        [task.started_at(), task.ended_at()],
+        [5, 0].map(|micros| Some(task.finished_at.before(Duration::from_micros(micros))))
+    );
+}
+
+#[test]
 fn a_returned_task_has_had_no_attempt_and_no_reserve_is_filled_until_it_has_a_slot() {
     let (mut crew, tasks) = backlog();
     crew.report(tasks[1], Outcome::Returned, None);

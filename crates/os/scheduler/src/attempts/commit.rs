@@ -7,6 +7,7 @@
 use crate::context::Context;
 use crate::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
 use std::mem;
+use std::time::Duration;
 use tablestack_engine::{OrBroken, invariant};
 use tablestack_files::{Attempt, Unapplied};
 use tablestack_protocol::content::Content;
@@ -26,8 +27,14 @@ impl Scheduler {
         lease_id: LeaseId,
         effects: Effects<Content>,
         outcome: Outcome,
-        worked: Option<Worked>,
+        mut worked: Option<Worked>,
     ) {
+        // The worker may have had its time from a store whose clock was wrong. No work ends after it is reported.
+        if let Some(Worked { started_at, micros }) = &mut worked
+            && cx.txn.format().has::<9>()
+        {
+            *started_at = cx.txn.now().before(Duration::from_micros(*micros)).min(*started_at);
+        }
         let earlier = self.take_finished(session, lease_id).unwrap_or_default();
         let finished = Finished { effects, outcome: Some(outcome.abridged()), worked, ..earlier };
         if finished.has_succeeded() && !self.take_room_to_commit(cx.txn, &finished) {
