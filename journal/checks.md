@@ -71,6 +71,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `9e3bbb3` | 33008 | mixed for 120 s, retired and forced: 5; 1,000; 60 to 155 | 347,739 | 51 | passed |
 | `6272ffa` | 34001 | all 21; 1,000; 64 to 515 | 1,629,378 | 145 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed** in mild with three stores, [on a stalled machine](#the-check-of-6272ffa): `writes-go-on` and `queries-go-on` once, and `no-rerun` 8 times. `majority-serves` met `restart-before-excuse` twice, which from here on is reported as known |
 | `eaed142` | 34002 | 12: mixed, mild, aimed, forced, full, outage, restored, rot and unharmed, without lies; 1,000; 110 to 390 | 1,192,234 | 131 | Nothing was lost or answered wrongly. **Failed**: `steady`, where starved stores handed leaderships on at a load average of 370; and `coverage` in full, where the two appends that were under way after the last fault took 13 and 17 s, so no new one began in time. All four clusters on the machine slowed in that second, but the others only by half, and why this one, on a loop device, slowed more is not known |
+| `abacf7c` | 34003 | all 21; 1,000; 6 to 220 | 1,780,748 | 163 | No saved data was seen to be lost. **Failed in mixed with five stores, [by a new bug](#a-function-fails-over-an-input-that-is-only-out-of-reach)**: `task-saved`, `no-error`, `result-once` and `task-serial`, once each. **`steady` failed** too, where a store that had logged that it was starved of CPU handed four leaderships on. So the lie for that could not be told; the other 82 were caught. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -125,6 +126,31 @@ to next to none, in the same second, and one of them had no fault until the midd
 | other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql` |
 
 One pass says little: the count in `query-unpacks-pages-for-good` was refused, since 3M tasks need more than its `--sql-memory` of 16M.
+
+### The check of `abacf7c`
+
+**The histories** are in the table. All 101 nights passed `verify`, with 1,616,000 tasks. **The scripts and attacks**, with `CHECK_SEED=34003`: all 129 passed. **The known issues**: all 17 showed, in a run of CI.
+
+**The 135 scripts of old bugs**, on a release build: 132 passed.
+
+| class | script that did not | why |
+| --- | --- | --- |
+| crash or hang | `foreign-inputs-overrun-memory` | It had 48 elections where it allows 4, at a load average of 200, and took 455 MiB with a limit of 400. A copy that kept its logs failed too, with 42: 28 were hand-overs of stores that were starved of CPU, and the rest look like their returns. Once the other checks had ended, that copy had none, and took 390 MiB |
+| other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql` |
+
+`idle-transactions-fill-stores` passed there, and in five more runs, as did five of its control. The largest store had 463 to 479 MiB of its 480, and 411 to 475 in the control. So it passes narrowly, and the job alone takes more than the 350 that the script counts on.
+The five that need forged calls ran again, and behaved as below. The fan-out's largest store took 1,730 MiB.
+
+### A function fails over an input that is only out of reach
+
+`input-behind-an-outage-fails-function`. In seed 34003, during `old_majority`, a function that had been acknowledged failed for good: "no replica has the bytes of an input". A second one of its job seems to have failed alike. Every file that they could have read was read and replaced afterwards.
+The job's results could then not be fetched, so two receipts and one count of its other tasks seemed to be nobody's. That failed `result-once` and `task-serial`.
+
+By hand: a file is saved while store 3 is down, and a function that reads it begins. Store 1 dies, store 2 comes back with an older disk, and store 3 returns. The function reads, and store 1 is back within 2 s. The task has then failed, in its first attempt, and the file is whole.
+After 4 s, or with store 1 paused for 3 to 7 s, the task got its result.
+
+The cause is from reading, and `d7f50b2` has the same code. When a majority lacks the bytes and the rest is silent, a reader looks whether the file has changed, and waits if it has not. But [a function's input](../crates/worker/src/kinds/python.rs) is opened with `/` for its path, so it always seems to have changed.
+The worker reports a failure. The partition finds the input unchanged, and charges that failure to the task.
 
 ### The five that need forged calls
 
