@@ -5,9 +5,11 @@ import concurrent.futures
 import contextlib
 import operator
 import os
+import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from helpers import has_stopped, is_alive, kill, scalar, until
@@ -153,3 +155,44 @@ def test_an_executor_goes_on_after_an_outage_longer_than_its_timeout_and_leaves_
         assert patiently(lambda: job.future("after").result()) == 3
         patiently(client.close)
         assert owner.wait().done == 2
+
+
+def test_a_function_does_not_fail_while_the_only_copy_of_its_input_is_away(tmp_path):
+    began, go, data = tmp_path / "began", tmp_path / "go", os.urandom(60_000)
+
+    def read():
+        began.write_text(str(os.getpid()))
+        while not go.exists():
+            time.sleep(0.02)
+        return current_task().read("/input")
+
+    with tablestack.LocalCluster(tmp_path) as cluster, contextlib.ExitStack() as ending:
+        stores = [node["pid"] for node in cluster.nodes() if node["role"] == "store"]
+        commands = [Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] for pid in stores]
+
+        def start(*numbers):
+            for number in numbers:
+                ending.callback(ending.enter_context(subprocess.Popen(commands[number - 1])).kill)
+
+        kill(cluster, "store-2")
+        shutil.copytree(tmp_path / "store-2", tmp_path / "old")
+        cluster.revive()
+        until(lambda: is_healthy(cluster))
+        kill(cluster, "store-3")
+        cluster.files.pipe("/input", data)
+        with cluster.executor("job") as executor:
+            future = executor.options(reads=["/input"]).submit(read)
+            interpreter = until(lambda: began.exists() and began.read_text())
+
+            # Only the first store has the input now.
+            kill(cluster, "store-1")
+            kill(cluster, "store-2")
+            shutil.rmtree(tmp_path / "store-2")
+            (tmp_path / "old").rename(tmp_path / "store-2")
+            start(2, 3)
+            go.touch()
+            # The attempt ends, or else waits unseen. Its lease is to outlast that, but either way it must not fail.
+            latest = time.monotonic() + 2
+            until(lambda: not is_alive(interpreter) or time.monotonic() > latest)
+            start(1)
+            assert future.result() == data

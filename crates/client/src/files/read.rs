@@ -34,7 +34,7 @@ refusals! {
 /// One version of a file. It stays readable when the file is moved.
 pub struct File {
     client: Client,
-    path: Path,
+    path: Option<Path>,
     content: Content,
     blocks: Option<Blocks>,
 }
@@ -51,11 +51,16 @@ impl Files<'_> {
 
     /// Opens the file that a [listing](Files::list) or a [`stat`](Files::stat) found at `path`.
     pub fn open_content(self, path: &Path, content: Content) -> File {
+        File { path: Some(path.clone()), ..self.open_without_path(content) }
+    }
+
+    /// Its reads cannot look whether the file has changed, and so pass on what the replicas have said.
+    pub fn open_without_path(self, content: Content) -> File {
         let blocks = match &content {
             Content::Large(striped) => Some(Blocks::new(self.0, striped.clone())),
             Content::Empty | Content::Small { .. } => None,
         };
-        File { client: self.0.clone(), path: path.clone(), content, blocks }
+        File { client: self.0.clone(), path: None, content, blocks }
     }
 
     /// A whole file, in memory.
@@ -93,15 +98,16 @@ impl File {
     /// Looks at the path if the bytes seem to be gone. Other errors are passed on: they say nothing about the bytes, and a
     /// file that is gone from its path may only have been moved.
     async fn block_or_why_not(&self, block: u64) -> Result<Bytes> {
+        let Some(path) = &self.path else { return self.block(block).await };
         let started = Instant::now();
         loop {
             match self.block(block).await {
                 Err(Error::Refused(Refusal::NoBytes)) => {
-                    self.require_unchanged(started).await?;
-                    return Err(Error::refused(Unreadable::Damaged(self.path.clone())));
+                    self.require_unchanged(path, started).await?;
+                    return Err(Error::refused(Unreadable::Damaged(path.clone())));
                 }
                 Err(Error::ProbablyFreed { .. }) if started.elapsed() < self.client.timeout() => {
-                    self.require_unchanged(started).await?;
+                    self.require_unchanged(path, started).await?;
                     sleep(ASK_AGAIN).await;
                 }
                 outcome => return outcome,
@@ -120,12 +126,12 @@ impl File {
         }
     }
 
-    async fn require_unchanged(&self, started: Instant) -> Result<()> {
+    async fn require_unchanged(&self, path: &Path, started: Instant) -> Result<()> {
         let patience = self.client.timeout().saturating_sub(started.elapsed()).max(INQUIRY);
-        match self.client.with_timeout(patience).files().stat(&self.path).await {
+        match self.client.with_timeout(patience).files().stat(path).await {
             Ok(node) if node.content.as_ref() == Some(&self.content) => Ok(()),
             Err(outage) if outage.named::<FileError>().is_none() => Err(outage),
-            _ => Err(Error::refused(Unreadable::Changed(self.path.clone()))),
+            _ => Err(Error::refused(Unreadable::Changed(path.clone()))),
         }
     }
 }

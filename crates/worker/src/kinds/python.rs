@@ -11,14 +11,12 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tablestack_client::Error;
 use tablestack_client::content::batch_len;
-use tablestack_client::files::Unreadable;
 use tablestack_client::growing::Value;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{ToInterpreter, ToWorker};
 use tablestack_protocol::limits::{BLOCK_BYTES, LOG_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Receiver;
-use tablestack_protocol::{Path, Refusal};
 
 pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
@@ -160,14 +158,8 @@ async fn send_input(
     {
         return interpreter.announce(bytes.len() as u64, bytes).await;
     }
-    let file = attempt.client().files().open_content(&Path::root(), input.content.clone());
-    let pieces = file.stream(range.clone()).map_err(|error| match error.named() {
-        // The file was opened without its path, so these two errors cannot be told apart here. The task's partition
-        // knows whether the file has changed.
-        Some(Unreadable::Changed(_) | Unreadable::Damaged(_)) => Refusal::NoBytes.into(),
-        None => error,
-    });
-    pour(interpreter, range.end - range.start, pieces.boxed()).await
+    let file = attempt.client().files().open_without_path(input.content.clone());
+    pour(interpreter, range.end - range.start, file.stream(range).boxed()).await
 }
 
 async fn pour(
