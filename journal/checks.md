@@ -150,7 +150,7 @@ By hand: a file is saved while store 3 is down, and a function that reads it beg
 After 4 s, or with store 1 paused for 3 to 7 s, the task got its result.
 
 The cause is from reading, and `d7f50b2` has the same code. When a majority lacks the bytes and the rest is silent, a reader looks whether the file has changed, and waits if it has not. But [a function's input](../crates/worker/src/kinds/python.rs) is opened with `/` for its path, so it always seems to have changed.
-The worker reports a failure. The partition finds the input unchanged, and charges that failure to the task.
+The worker reports a failure. The partition finds the input unchanged, and charges that failure to the task. It [has been fixed since](bugs/input-behind-an-outage-fails-function.md).
 
 ### The five that need forged calls
 
