@@ -8,4 +8,4 @@
 
 **Test.** The story `a_file_that_is_deleted_under_a_reader_is_called_so_though_a_store_is_down`.
 
-**Cost.** The client library has one more kind of error, which counts as unavailability.
+**Cost.** The client library has one more kind of error, which counts as unavailability. [It has gone since](lost-input-reruns-without-end.md): the fetch asks the leader instead.

@@ -191,8 +191,34 @@ def test_a_function_does_not_fail_while_the_only_copy_of_its_input_is_away(tmp_p
             (tmp_path / "old").rename(tmp_path / "store-2")
             start(2, 3)
             go.touch()
-            # The attempt ends, or else waits unseen. Its lease is to outlast that, but either way it must not fail.
-            latest = time.monotonic() + 2
-            until(lambda: not is_alive(interpreter) or time.monotonic() > latest)
+            # The attempt ends with its lease at the latest.
+            until(lambda: not is_alive(interpreter))
             start(1)
             assert future.result() == data
+
+
+def test_a_function_whose_input_is_lost_runs_once_and_fails_though_a_store_is_dead(tmp_path):
+    runs, data = tmp_path / "runs", os.urandom(60_000)
+
+    def read():
+        with runs.open("a") as marks:
+            marks.write("x")
+        return current_task().read("/input")
+
+    def segments():
+        return [path for path in tmp_path.glob("store-*/blob_logs/*/*.segment") if data in path.read_bytes()]
+
+    with tablestack.LocalCluster(tmp_path) as cluster:
+        cluster.files.pipe("/input", data)
+        until(lambda: len(segments()) == 3)
+        for path in segments():
+            path.write_bytes(path.read_bytes().replace(data, bytes(len(data))))
+        with pytest.raises(Exception, match="is damaged"):
+            cluster.files.cat("/input")
+        kill(cluster, "store-3")
+        with cluster.executor("job") as executor:
+            future = executor.options(reads=["/input"]).submit(read)
+            until(lambda: future.done() or (runs.exists() and len(runs.read_text()) > 3))
+            cluster.revive()
+            assert "no replica has the bytes of an input" in str(future.exception())
+            assert runs.read_text() == "x"

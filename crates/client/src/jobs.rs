@@ -184,9 +184,7 @@ impl<'a> Jobs<'a> {
         while let Some(log) = self.0.read(partition, read.clone()).await? {
             match try_join(self.printed(log.stdout), self.printed(log.stderr)).await {
                 // A later attempt's log may have just taken its place.
-                Err(Error::Refused(Refusal::NoBytes) | Error::ProbablyFreed { .. })
-                    if gone != Some(log.attempt) =>
-                {
+                Err(Error::Refused(Refusal::NoBytes)) if gone != Some(log.attempt) => {
                     gone = Some(log.attempt)
                 }
                 printed => {

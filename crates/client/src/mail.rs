@@ -164,9 +164,7 @@ impl Mailbox {
                     return Ok(Delivery { version, state, letters, waiting });
                 }
                 Ok((lost, _)) => lost,
-                Err(Error::Refused(Refusal::NoBytes) | Error::ProbablyFreed { .. }) if !is_unchanged => {
-                    Vec::new()
-                }
+                Err(Error::Refused(Refusal::NoBytes)) if !is_unchanged => Vec::new(),
                 Err(error) => return Err(error),
             };
         }

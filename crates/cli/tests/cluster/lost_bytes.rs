@@ -35,6 +35,26 @@ fn a_file_that_is_lost_everywhere_takes_no_other_with_it() {
 }
 
 #[test]
+fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
+    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION]);
+    let files = [("/small", noise(1, 60_000)), ("/large", noise(2, 1 << 20))];
+    for (path, bytes) in &files {
+        cluster.put(path, bytes);
+        let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes[..64]));
+        assert!(spots.iter().all(Spot::damage));
+        cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
+    }
+    cluster.kill(&[&cluster.leader(BULK)]);
+    for (path, _) in files {
+        cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
+        let task = json!({"id": "t", "exec": {"argv": ["true"], "inputs": {"in": path}}});
+        cluster.with_job("run", &path[1..], [task]).fails(1, "failed");
+        let explained = cluster.run(&["task", "explain", &path[1..], "t"]).text();
+        assert!(explained.contains("no replica has the bytes of an input"), "{explained}");
+    }
+}
+
+#[test]
 fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
     let cluster = Cluster::start(&[
         "--partitions=1",

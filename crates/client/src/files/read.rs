@@ -13,13 +13,11 @@ use tablestack_protocol::files::FileError;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::path::any_length;
 use tablestack_protocol::{Path, Refusal, refusals};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The least time that a failed read has for finding out whether its file has changed or is damaged.
 const INQUIRY: Duration = Duration::from_secs(3);
-/// The pause while the only replica that may have the bytes is away.
-const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 refusals! {
     /// Why no replica has the bytes of a file that was opened.
@@ -98,20 +96,13 @@ impl File {
     /// Looks at the path if the bytes seem to be gone. Other errors are passed on: they say nothing about the bytes, and a
     /// file that is gone from its path may only have been moved.
     async fn block_or_why_not(&self, block: u64) -> Result<Bytes> {
-        let Some(path) = &self.path else { return self.block(block).await };
         let started = Instant::now();
-        loop {
-            match self.block(block).await {
-                Err(Error::Refused(Refusal::NoBytes)) => {
-                    self.require_unchanged(path, started).await?;
-                    return Err(Error::refused(Unreadable::Damaged(path.clone())));
-                }
-                Err(Error::ProbablyFreed { .. }) if started.elapsed() < self.client.timeout() => {
-                    self.require_unchanged(path, started).await?;
-                    sleep(ASK_AGAIN).await;
-                }
-                outcome => return outcome,
+        match (self.block(block).await, &self.path) {
+            (Err(Error::Refused(Refusal::NoBytes)), Some(path)) => {
+                self.require_unchanged(path, started).await?;
+                Err(Error::refused(Unreadable::Damaged(path.clone())))
             }
+            (outcome, _) => outcome,
         }
     }
 

@@ -29,11 +29,6 @@ pub enum Error {
     /// Nothing has changed.
     #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
     Unavailable { partition: PartitionId, cause: String },
-    /// Saved bytes are on a majority, so these have probably been freed. If they are still wanted, ask again.
-    #[error(
-        "most replicas of partition {partition} lack the bytes, and one is unavailable ({cause}); see `tablestack status`"
-    )]
-    ProbablyFreed { partition: PartitionId, cause: String },
     /// The call has taken effect once or not at all, and may yet do so.
     #[error(
         "partition {partition} gave no answer ({cause}), so the change may or may not take effect; \
@@ -73,7 +68,7 @@ impl Error {
             | Error::Rejected(_)
             | Error::UnknownStore(_)
             | Error::TwoHistories(..) => true,
-            Error::Unavailable { .. } | Error::ProbablyFreed { .. } | Error::OutcomeUnknown { .. } => true,
+            Error::Unavailable { .. } | Error::OutcomeUnknown { .. } => true,
             Error::Halfway(cause) => cause.is_unavailable(),
             _ => false,
         }

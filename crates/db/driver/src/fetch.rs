@@ -16,7 +16,7 @@ use crate::line::{Line, Place};
 use crate::link::Link;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
@@ -32,8 +32,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 const HEAD_START: Duration = Duration::from_millis(300);
 /// A replica that has had this many head starts is taken for lost.
 const LOST_AFTER: u32 = 6;
-/// Saved bytes are on a majority. After this many rounds in which a majority lacks them, the caller
-/// is better off finding out whether it still wants them than waiting for the rest.
+/// Saved bytes are on a majority. After this many rounds in which a majority lacks them, it is better to ask
+/// the leader than to wait for the rest.
 const DOUBTFUL_ROUNDS: u32 = 2;
 
 /// How often a fetch that moves looks whether it still does.
@@ -70,8 +70,8 @@ struct Misses {
 }
 
 impl Driver {
-    /// The bytes of each extent, checked against its checksum. They are refused with
-    /// [`NoBytes`](Refusal::NoBytes) only when every replica says that it does not have them.
+    /// The bytes of each extent, checked against its checksum. They are refused with [`NoBytes`](Refusal::NoBytes)
+    /// only when every replica says that it does not have them, or a majority with the leader among it.
     pub async fn fetch(&self, partition: PartitionId, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let (started, mut backoff, mut doubtful) = (Instant::now(), Backoff::default(), 0);
         let (mut knows_leader, mut timed_from) = (false, None);
@@ -98,14 +98,27 @@ impl Driver {
             doubtful += u32::from(misses.not_there > replicas.len() / 2 && !misses.is_mending);
             // A silent replica is waited out only once.
             let rounds = if started.elapsed() < HEAD_START * LOST_AFTER { DOUBTFUL_ROUNDS } else { 1 };
-            if doubtful >= rounds {
-                return Err(Error::ProbablyFreed { partition, cause });
+            if doubtful >= rounds && Box::pin(self.is_denied_by_leader(partition, extents)).await? {
+                return Err(Refusal::NoBytes.into());
             }
             if timed_from.elapsed() >= self.timeout() {
                 return Err(Error::Unavailable { partition, cause });
             }
             sleep(backoff.next(self.random())).await;
         }
+    }
+
+    /// Any other replica may only be behind. The leader has the rows of all that was saved, so it denies bytes only if
+    /// they have been freed, or if every store has denied them, also those that are silent now.
+    async fn is_denied_by_leader(&self, partition: PartitionId, extents: &[Extent]) -> Result<bool> {
+        let find_leader =
+            || self.read(partition, GetMap).map_ok(|_| self.directory().route_to_leader(partition));
+        let Some((leader, route)) = find_leader().await? else { return Ok(false) };
+        let (link, patience) = (self.link(&route), HEAD_START * LOST_AFTER);
+        let answer = self.ask_replica(route, link, partition, extents, patience).await;
+        // It may have been started again meanwhile, from an old disk.
+        Ok(matches!(answer, Err(Miss::NotThere))
+            && find_leader().await?.is_some_and(|(now, _)| now == leader))
     }
 
     /// The leader is the likeliest to have bytes that were written a moment ago.
