@@ -68,6 +68,8 @@ pub struct FrameReader<R> {
     untold: Duration,
     /// The same for the next frame alone.
     awaited: Duration,
+    /// When the present wait for the rest of a frame began. It outlives a call that is cancelled.
+    waiting_since: Option<Instant>,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -78,6 +80,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             consumed: 0,
             untold: Duration::ZERO,
             awaited: Duration::ZERO,
+            waiting_since: None,
         }
     }
 
@@ -119,7 +122,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 let tell = Tell::Progress { is_slow: self.awaited >= PROGRESS_EVERY };
                 return Ok(Some(Response { stamp: Stamp::default(), tell }));
             }
-            let began = Instant::now();
+            let began = *self.waiting_since.get_or_insert_with(Instant::now);
             self.fill(missing).await?;
             let took = began.elapsed();
             (self.untold, self.awaited) = (self.untold + took, self.awaited + took);
@@ -162,7 +165,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
         match self.source.read_buf(&mut self.buffer).await {
             Ok(0) => Err(FrameError::Closed),
-            Ok(_) => Ok(()),
+            Ok(_) => {
+                self.waiting_since = None;
+                Ok(())
+            }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(FrameError::Closed),
             Err(error) => Err(error.into()),
         }

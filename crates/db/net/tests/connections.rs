@@ -1,8 +1,11 @@
 //! Handshakes and frames, on real sockets.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 use tablestack_net::*;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 
 type Outcome = Result<Connection, ConnectError>;
 
@@ -80,4 +83,19 @@ fn an_access_file_is_private_and_complete() {
     issue(&Authority::generate().unwrap(), Role::Admin).save(&path).unwrap();
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     Connector::new(&Access::load(&path).unwrap()).unwrap();
+}
+
+/// A store breaks off its wait twice a second, to look whether a frame stands still.
+#[tokio::test(start_paused = true)]
+async fn progress_is_told_though_each_wait_is_broken_off_just_before_bytes_come() {
+    let (mut frame, (mut near, far)) = (Vec::new(), tokio::io::duplex(1000));
+    append_frame(&vec![1u8; 100], &mut frame).unwrap();
+    let (mut reader, (first, rest)) = (FrameReader::new(far), frame.split_at(20));
+    near.write_all(first).await.unwrap();
+    for piece in rest.chunks(1).take(5) {
+        assert!(timeout(Duration::from_millis(500), reader.progress()).await.is_err());
+        near.write_all(piece).await.unwrap();
+        let told = timeout(Duration::from_millis(1), reader.progress()).await;
+        assert!(matches!(told, Ok(Ok(Some(_)))));
+    }
 }
