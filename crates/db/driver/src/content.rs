@@ -225,7 +225,8 @@ impl Blocks {
             |page: &[(u64, Extent)]| Some(page[page.binary_search_by_key(&block, |row| row.0).ok()?].1);
         let mut page = self.located[stripe].lock().await;
         if find(&page).is_none() {
-            let locate = LocateBlocks { upload: self.striped.upload, from: block, limit: LOCATE_BLOCKS };
+            let Striped { upload, linked_at, .. } = *self.striped;
+            let locate = LocateBlocks { upload, linked_at, from: block, limit: LOCATE_BLOCKS };
             *page = self.driver.read(self.striped.stripes[stripe], locate).await?;
         }
         Ok(find(&page).ok_or(Refusal::NoBytes)?)

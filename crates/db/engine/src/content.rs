@@ -28,7 +28,7 @@ pub struct Storage {
     /// On a bulk partition: the blocks of large content.
     #[table(key(upload, block))]
     pub blocks: Tree<(UploadId, u64), Extent>,
-    /// On a bulk partition: the uploads that are not known to be linked, and when it last asked about each.
+    /// On a bulk partition: the uploads that are not known to be linked, and when it last asked about each or got a block of it.
     #[table(name = "unlinked_uploads", key(upload), value(asked_at))]
     pub unlinked: Tree<UploadId, Time>,
     /// The serial number of the partition's latest upload.

@@ -144,6 +144,8 @@ pub struct IsLive {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocateBlocks {
     pub upload: UploadId,
+    /// No block that came after this is the upload's own.
+    pub linked_at: Time,
     pub from: u64,
     pub limit: u32,
 }

@@ -1,11 +1,14 @@
-//! Only the credential that opened a job, or an admin's, adds to it.
+//! Only the credential that opened a job, or an admin's, adds to it. Nor does anybody add to another's upload.
 
 use super::{Line, block_on, call};
 use crate::harness::{Cluster, DEADLINE};
 use bytes::Bytes;
 use std::sync::Arc;
+use std::time::Instant;
+use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector, Role, Service};
+use tablestack_protocol::content::{Content, PutBlock, checksum};
 use tablestack_protocol::growing::{Additions, ConstantId, Grow};
 use tablestack_protocol::jobs::{JobRefusal, OpenJob, PinBlocks, SealJob};
 use tablestack_protocol::mail::Body;
@@ -77,4 +80,28 @@ fn a_caller_cannot_sign_its_own_call() {
         line.ask(call(PartitionId(1), forged, Bytes::new())).await
     });
     assert_eq!(answer, Err(Misuse::NoSuchProcedure.into()));
+}
+
+#[test]
+fn a_reader_of_a_deleted_file_gets_no_block_that_another_has_put_in_its_place() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.issue(Role::Submitter, name));
+    block_on(async {
+        let (owner, stranger) = (connect(&alice, 1).await, connect(&bob, 2).await);
+        let (path, forged) = ("/large".parse().unwrap(), vec![2; 100_000]);
+        owner.files().write(&path, &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
+        let file = owner.files().open(&path).await.unwrap();
+
+        let content = stranger.files().stat(&path).await.unwrap().content.unwrap();
+        let Content::Large(striped) = content else { panic!("it is small") };
+        stranger.files().delete(&path, false).await.unwrap();
+        let put = PutBlock { upload: striped.upload, block: 0, checksum: checksum(&forged) };
+        // It is refused until the true block has been freed.
+        let began = Instant::now();
+        while stranger.call_with(striped.stripes[0], put.clone(), forged.clone().into()).await.is_err() {
+            assert!(began.elapsed() < DEADLINE);
+        }
+        let read = file.read(0..1).await;
+        assert!(read.as_ref().is_err_and(|error| error.is(Unreadable::Changed(path))), "{read:?}");
+    });
 }

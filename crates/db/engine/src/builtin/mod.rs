@@ -87,12 +87,11 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::UploadLinked(upload) => _ = content.unlinked.remove(&upload),
             SystemMessage::UploadFreed(upload) => content.free_blocks(upload),
             SystemMessage::RepeatUploadFreed(upload, stripes) => txn.free_upload(upload, &stripes),
-            SystemMessage::UploadDoubted(upload) if content.uploads.contains(&upload) => {}
-            SystemMessage::UploadDoubted(upload) => {
-                txn.send(from.partition, &SystemMessage::UploadAbandoned(upload))
+            SystemMessage::UploadDoubted(upload, _) if content.uploads.contains(&upload) => {}
+            SystemMessage::UploadDoubted(upload, asked_at) => {
+                txn.send(from.partition, &SystemMessage::UploadAbandoned(upload, asked_at))
             }
-            SystemMessage::UploadAbandoned(upload) if !content.unlinked.contains(&upload) => {}
-            SystemMessage::UploadAbandoned(upload) => content.free_blocks(upload),
+            SystemMessage::UploadAbandoned(upload, asked_at) => uploads::on_abandoned(txn, upload, asked_at),
             SystemMessage::Map(map) => txn.system.map = map,
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Miscounted(at) => txn.distrust_counts(at),

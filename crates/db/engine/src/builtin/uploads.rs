@@ -5,6 +5,9 @@
 //! the upload is linked. But the link is announced earlier on the same stream, so the bulk partition then ignores the
 //! answer.
 //!
+//! Any writer can put a block under any id, also one that is yet to be given out, or has been freed. So an answer counts
+//! only if no block has come since the question, and no reader is shown blocks that may have come after the link.
+//!
 //! An unsafe recovery of either partition ends the upload, since blocks that were acknowledged may be gone.
 
 use super::Builtin;
@@ -15,7 +18,7 @@ use std::time::Duration;
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_wire::limits::{BLOCK_BYTES, MAX_STRIPES, PAGE_ROWS, UPLOAD_TICKS};
-use tablestack_wire::{Misuse, Refusal, UploadId, ensure};
+use tablestack_wire::{Misuse, Refusal, Time, UploadId, ensure};
 
 const DOUBT_EVERY: Duration = Duration::from_secs(10);
 
@@ -54,12 +57,15 @@ impl Run<Builtin> for PutBlock {
         ensure(txn.is_kind(self.upload.maker(), PartitionKind::Work), Misuse::NoSuchUpload)?;
         ensure((1..=BLOCK_BYTES).contains(&(extent.len as usize)), Misuse::BlockSize)?;
         ensure(extent.checksum == self.checksum, Misuse::BlockChecksum)?;
+        let now = txn.now();
+        if txn.format().has::<10>() && txn.content.unlinked.contains(&self.upload) {
+            txn.system.content.unlinked.insert(self.upload, now);
+        }
         if let Some(earlier) = txn.content.blocks.get(&(self.upload, self.block)) {
             return ensure(earlier.checksum == self.checksum, Misuse::BlockChanged)
                 .map(|()| unsafe_recoveries);
         }
 
-        let now = txn.now();
         let content = &mut txn.system.content;
         if content.blocks_of(self.upload, 0).next().is_none() {
             content.unlinked.insert(self.upload, now);
@@ -72,8 +78,21 @@ impl Run<Builtin> for PutBlock {
 
 impl Query<Builtin> for LocateBlocks {
     fn answer(&self, _: &Builtin, system: &System) -> Result<Vec<(u64, Extent)>, Refusal> {
+        // Either the news of the link is on its way, or these blocks will be found abandoned.
+        ensure(
+            system.content.unlinked.get(&self.upload).is_none_or(|&at| at < self.linked_at),
+            Refusal::Busy,
+        )?;
         let blocks = system.content.blocks_of(self.upload, self.from);
         Ok(blocks.take(PAGE_ROWS.min(self.limit as usize)).collect())
+    }
+}
+
+/// The upload's maker had no row of it, when the question that was `asked_at` that time reached it.
+pub(super) fn on_abandoned(txn: &mut Txn, upload: UploadId, asked_at: Time) {
+    let noted_at = txn.content.unlinked.get(&upload);
+    if noted_at.is_some_and(|&at| at == asked_at || !txn.format().has::<10>()) {
+        txn.system.content.free_blocks(upload);
     }
 }
 
@@ -102,6 +121,6 @@ pub(super) fn review(txn: &mut Txn) {
     };
     for (upload, _) in txn.content.unlinked.iter().filter(is_doubtful).copied().collect::<Vec<_>>() {
         txn.system.content.unlinked.insert(upload, now);
-        txn.send(upload.maker(), &SystemMessage::UploadDoubted(upload));
+        txn.send(upload.maker(), &SystemMessage::UploadDoubted(upload, now));
     }
 }

@@ -18,7 +18,7 @@ use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::procedure::{Call, CallId, ServiceId, Subscriber};
 use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::Batch;
-use tablestack_wire::{Misuse, Name, PartitionId, Refusal, Time, UploadId, codec};
+use tablestack_wire::{Misuse, Name, PartitionId, Refusal, Since, Time, UploadId, codec};
 
 /// How many rows one entry spends on the partition's messages to itself: about ten milliseconds' worth.
 const EFFORT_AN_ENTRY: usize = 32 << 10;
@@ -50,9 +50,9 @@ pub enum SystemMessage {
     UploadFreed(UploadId),
     /// Asks the partition that linked an upload to tell these stripes again that it is freed.
     RepeatUploadFreed(UploadId, Vec<PartitionId>),
-    /// A bulk partition asks whether an upload that was never linked is still wanted.
-    UploadDoubted(UploadId),
-    UploadAbandoned(UploadId),
+    /// A bulk partition asks whether an upload that was never linked is still wanted. The answer says when it asked.
+    UploadDoubted(UploadId, #[serde(with = "Since::<10>")] Time),
+    UploadAbandoned(UploadId, #[serde(with = "Since::<10>")] Time),
     /// The cluster has a new store or partition.
     Map(Arc<ClusterMap>),
     /// One of the sender's stores has no room for more.
