@@ -10,5 +10,5 @@
 
 **Cost.** With the allowance used up, a client that pauses for 2 s in the middle of such a frame, or sends under 8 KiB a second, must connect and send it again.
 
-**Open.** `frozen-uploads-hold-up-others`: 272 frames of a block's size still hold up the others' writes. The rule was tried for those too. But of 272 plain sockets that shared a link of 200 Mbit/s, over half the frames stood still for longer, and would have been sent again.
+**Limits.** Smaller frames have [a rule of their own](frozen-uploads-hold-up-others.md).
 A holder of the file who trickles bytes on purpose still holds up the others who have that file. Nothing tells it from a slow link. The remedy is to revoke it.

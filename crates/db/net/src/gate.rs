@@ -6,6 +6,7 @@
 
 use crate::Access;
 use crate::descriptors::Share;
+use crate::standstill::Traffic;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_wire::Refusal;
@@ -69,6 +70,7 @@ pub struct Allowance {
 #[derive(Clone)]
 pub struct Budget {
     pub arriving: Arc<Semaphore>,
+    pub traffic: Arc<Traffic>,
     pub unread: Option<Arc<Semaphore>>,
     pub fetching: Arc<Semaphore>,
 }
@@ -139,6 +141,7 @@ impl Gate {
             passes: BTreeMap::new(),
             budget: Budget {
                 arriving: Semaphore::new(allowance.arriving_bytes).into(),
+                traffic: Arc::default(),
                 unread: allowance.unread_bytes.map(|bytes| Semaphore::new(bytes).into()),
                 fetching: Semaphore::new(allowance.fetching_bytes).into(),
             },

@@ -9,7 +9,7 @@
 //!
 //! - [`private`] writes secret files, `descriptors` shares out file descriptors, and `frames` cuts a stream into values.
 //! - `certificate` reads a credential, `access` is the file that holds one, and `authority` issues those.
-//! - `lobby` and `gate` bound the connections, and `tls` makes them.
+//! - `standstill`, `lobby` and `gate` bound the connections, and `tls` makes them.
 
 mod access;
 mod authority;
@@ -19,6 +19,7 @@ mod frames;
 mod gate;
 mod lobby;
 pub mod private;
+mod standstill;
 mod tls;
 
 pub use access::{Access, AccessError};
@@ -26,6 +27,7 @@ pub use authority::Authority;
 pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use gate::{Allowance, Budget, Gate, Pass, QueryFiles};
 pub use lobby::{Lobby, Seat};
+pub use standstill::{Traffic, Watched};
 pub use tablestack_wire::roles::{Credential, Right, Role};
 pub use tls::{
     Acceptor, ConnectError, Connection, Connector, Reader, Service, Writer, keep_close_watch, keep_watch,

@@ -9,7 +9,7 @@ use serde_json::json;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
-use tablestack_net::{Access, Allowance, ConnectError, Role, Service};
+use tablestack_net::{Access, Allowance, ConnectError, Connection, Role, Service};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::frames::{Ask, Request};
 use tablestack_protocol::limits::MAX_FRAME_BYTES;
@@ -133,6 +133,25 @@ fn one_credential_has_only_so_many_connections_and_unfinished_frames() {
     assert!(stores_peak(&cluster) < before + BOUND_BYTES);
 }
 
+/// These lines are in the middle of frames that take all of the credential's allowance.
+async fn check_that_they_make_way(shared: &Access, mut lines: Vec<Line>) {
+    // That is enough for a frame which is in nobody's way.
+    let creeping = async {
+        loop {
+            for line in &mut lines {
+                let _ = line.connection.writer.send_framed(&[0; 256 << 10]).await;
+            }
+            tokio::time::sleep(Duration::from_secs(15)).await;
+        }
+    };
+    let mut honest = Line::open(shared, Service::Requests).await.unwrap();
+    let large = call(PartitionId::MAP, Invocation(vec![0; 1 << 20].into()), Bytes::new());
+    tokio::select! {
+        answered = tokio::time::timeout(DEADLINE, honest.ask(large)) => assert!(answered.is_ok()),
+        _ = creeping => {}
+    }
+}
+
 #[test]
 fn frames_that_stand_still_make_way_for_others_of_their_credential() {
     let cluster = lone_store();
@@ -146,21 +165,28 @@ fn frames_that_stand_still_make_way_for_others_of_their_credential() {
             line.connection.writer.send_framed(&begun).await.unwrap();
             lines.push(line);
         }
-        // That is enough for a frame which is in nobody's way.
-        let creeping = async {
-            loop {
-                for line in &mut lines {
-                    let _ = line.connection.writer.send_framed(&[0; 256 << 10]).await;
-                }
-                tokio::time::sleep(Duration::from_secs(15)).await;
-            }
-        };
-        let mut honest = Line::open(&shared, Service::Requests).await.unwrap();
-        let large = call(PartitionId::MAP, Invocation(vec![0; 1 << 20].into()), Bytes::new());
-        tokio::select! {
-            answered = tokio::time::timeout(DEADLINE, honest.ask(large)) => assert!(answered.is_ok()),
-            _ = creeping => {}
+        check_that_they_make_way(&shared, lines).await;
+    });
+}
+
+#[test]
+fn smaller_frames_make_way_too_when_all_stand_still() {
+    const BYTES: usize = 4 << 20;
+    let cluster = lone_store();
+    let (shared, allowance) = (cluster.issue(Role::Submitter, "shared"), Allowance::of(Role::Submitter));
+    let begin = async |_| {
+        let mut line = Line::open(&shared, Service::Requests).await.unwrap();
+        let Connection { reader, writer, .. } = &mut line.connection;
+        writer.send_framed(&header(BYTES, 0)).await.unwrap();
+        // The store tells of a frame's progress once it has made room for it.
+        while tokio::time::timeout(Duration::from_millis(250), reader.receive_bytes()).await.is_err() {
+            let _ = writer.send_framed(&[0]).await;
         }
+        line
+    };
+    block_on(async {
+        let lines = join_all((0..allowance.arriving_bytes / BYTES).map(begin)).await;
+        check_that_they_make_way(&shared, lines).await;
     });
 }
 

@@ -15,7 +15,7 @@ use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::limits::MAX_REQUEST_VALUES;
 use tablestack_wire::roles::{Credential, Role};
 use tablestack_wire::{PartitionId, Refusal, Stamp, codec};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
 /// There are thousands of these connections, so they keep only small buffers.
@@ -25,10 +25,6 @@ const SMALL_BYTES: usize = 64 << 10;
 /// A large frame is given this long for each [`SLOWEST_BYTES`].
 const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES: usize = 128 << 10;
-/// While others wait for that allowance, a frame over [`HUGE_BYTES`] may stand still for only this long, which is well
-/// within a lease. Smaller ones use it up only by the hundred, and so many stand still on any congested link.
-const STANDSTILL: Duration = Duration::from_secs(2);
-const HUGE_BYTES: usize = 4 << 20;
 /// How often it is looked at meanwhile.
 const RECHECK: Duration = Duration::from_millis(500);
 
@@ -43,8 +39,8 @@ struct Client {
 }
 
 pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection, budget: Budget) {
-    let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread), connection.peer.role);
-    let fetcher = Fetcher::new(node.clone(), outbox.clone(), role, budget.fetching);
+    let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread.clone()), connection.peer.role);
+    let fetcher = Fetcher::new(node.clone(), outbox.clone(), role, budget.fetching.clone());
     let mut client = Client {
         node: node.clone(),
         id,
@@ -57,7 +53,7 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
         biased;
         () = outbox.drain_into(&mut connection.writer) => {}
         () = tell_of_maps(&node, &outbox), if role != Role::Store => {}
-        Err(error) = client.read(&mut connection.reader, &budget.arriving) => tracing::debug!(%error, "a client has gone"),
+        Err(error) = client.read(&mut connection.reader, &budget) => tracing::debug!(%error, "a client has gone"),
     }
 }
 
@@ -78,7 +74,7 @@ impl Drop for Client {
 }
 
 impl Client {
-    async fn read(&mut self, reader: &mut Reader, arriving: &Semaphore) -> Result<(), FrameError> {
+    async fn read(&mut self, reader: &mut Reader, budget: &Budget) -> Result<(), FrameError> {
         let largest = Allowance::of(self.peer.role).frame_bytes;
         loop {
             self.outbox.room().await;
@@ -86,7 +82,7 @@ impl Client {
             let (mut request, _room) = match bytes {
                 ..=SMALL_BYTES => (self.receive(reader).await?, None),
                 _ if bytes > largest => return Err(FrameError::TooLarge(bytes)),
-                _ => Box::pin(self.receive_large(reader, bytes, arriving)).await?,
+                _ => Box::pin(self.receive_large(reader, bytes, budget)).await?,
             };
             let cost = match self.node.settings.application.weigh(self.peer.role, &request.ask) {
                 Ok(cost) => cost,
@@ -155,26 +151,31 @@ impl Client {
         &self,
         reader: &mut Reader,
         bytes: usize,
-        arriving: &'a Semaphore,
+        Budget { arriving, traffic, .. }: &'a Budget,
     ) -> Result<(Request, Option<SemaphorePermit<'a>>), FrameError> {
         let room = arriving.acquire_many(bytes as u32).await.ok();
         let (mut had, mut moved_at) = (0, Instant::now());
-        let mut still_for = Duration::ZERO;
+        let mut watched = traffic.watch(bytes);
         let request = loop {
             let before = reader.unread_bytes();
             if let Ok(request) = timeout(RECHECK, self.receive(reader)).await {
                 break request?;
             }
-            still_for = if reader.unread_bytes() == before { still_for + RECHECK } else { Duration::ZERO };
             if reader.unread_bytes() >= had + SLOWEST_BYTES {
                 (had, moved_at) = (reader.unread_bytes(), Instant::now());
             }
             // The first who waits takes all the permits that are left.
-            let is_in_the_way = bytes > HUGE_BYTES && arriving.available_permits() == 0;
-            if moved_at.elapsed() >= PATIENCE || is_in_the_way && still_for >= STANDSTILL {
+            let is_used_up = arriving.available_permits() == 0;
+            if reader.unread_bytes() > before {
+                watched.note_move();
+            } else if watched.note_stillness(RECHECK, is_used_up) {
+                return Err(FrameError::TooSlow);
+            }
+            if moved_at.elapsed() >= PATIENCE {
                 return Err(FrameError::TooSlow);
             }
         };
+        watched.note_move();
         reader.shrink();
         Ok((request, room))
     }
