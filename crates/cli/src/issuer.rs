@@ -6,7 +6,6 @@ use crate::Exit;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
 use tablestack_net::{Access, Authority, Credential, Role, private};
@@ -62,17 +61,6 @@ impl Issuer {
         Ok(access)
     }
 
-    /// Has `write` make a credential's file, or the file that it links to.
-    pub fn save(&self, file: &str, write: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let (path, hidden) = (self.folder.join(file), Path::new(HIDDEN_FOLDER).join(file));
-        let saved = match self.folder.join(HIDDEN_FOLDER).is_dir() {
-            true => write(&self.folder.join(&hidden))
-                .and_then(|()| Ok(symlink(hidden, path).and_then(|()| private::sync_folder(&self.folder))?)),
-            false => write(&path),
-        };
-        saved.with_context(|| format!("cannot write {file}"))
-    }
-
     /// It comes before the file is written, so that no credential exists that is not listed.
     pub fn record(&mut self, file: &str, access: &Access) -> anyhow::Result<()> {
         self.issued.insert(file.trim_end_matches(".toml").into(), access.credential()?.to_string());
@@ -86,6 +74,20 @@ impl Issuer {
         let written = private::write(&self.folder.join(file), toml::to_string(value)?.as_bytes());
         written.with_context(|| format!("cannot write {file}"))
     }
+}
+
+/// Has `write` make or replace a credential's file, or the file that it links to.
+pub fn save(
+    folder: &Path,
+    file: &str,
+    write: impl FnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (path, hidden) = (folder.join(file), Path::new(HIDDEN_FOLDER).join(file));
+    let saved = match folder.join(HIDDEN_FOLDER).is_dir() {
+        true => write(&folder.join(&hidden)).and_then(|()| Ok(private::link(&path, &hidden)?)),
+        false => write(&path),
+    };
+    saved.with_context(|| format!("cannot write {file}"))
 }
 
 /// Where credentials will be issued, if that is in this access file's folder.

@@ -2,7 +2,7 @@
 
 use crate::bootstrap::{STORE_FILE, StoreFile};
 use crate::global::ACCESS_FILE;
-use crate::issuer::Issuer;
+use crate::issuer::{self, Issuer};
 use crate::{Exit, Global, OrExit, block_on, output, revoked};
 use futures::future::join_all;
 use serde_json::json;
@@ -88,12 +88,12 @@ fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Resu
         let mut store = StoreFile::load(&folder.join(STORE_FILE)).or_exit(Exit::Usage)?;
         store.access = issuer.authority.issue(role, store.access.stores)?;
         issuer.record(&file, &store.access)?;
-        issuer.save(&file, |path| store.save(path))?;
+        issuer::save(folder, &file, |path| store.save(path))?;
         store.access
     } else {
         let access = issuer.authority.issue(role, global.access()?.stores)?;
         issuer.record(&file, &access)?;
-        issuer.save(&file, |path| Ok(access.save(path)?))?;
+        issuer::save(folder, &file, |path| Ok(access.save(path)?))?;
         access
     };
     match global.json {

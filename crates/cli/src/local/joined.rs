@@ -1,9 +1,9 @@
 //! The stores that were added to a local cluster after its bootstrap.
 
 use super::{LocalCluster, lock, ports};
-use crate::block_on;
 use crate::bootstrap::{OBSERVER_FILE, WORKER_FILE};
-use crate::global::connect;
+use crate::global::{ACCESS_FILE, connect};
+use crate::{block_on, issuer};
 use anyhow::Context;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -35,12 +35,11 @@ impl LocalCluster {
                 let store = AddStore(Store::new(NodeId::default(), &address, ""));
                 joined.insert(client.call(PartitionId::MAP, store).await?.0, address.clone());
                 private::write(&self.folder.join(JOINED_FILE), &serde_json::to_vec_pretty(&joined)?)?;
-                for file in
-                    [self.access_file(), self.folder.join(WORKER_FILE), self.folder.join(OBSERVER_FILE)]
-                {
-                    let mut access = Access::load(&file)?;
+                for file in [ACCESS_FILE, WORKER_FILE, OBSERVER_FILE] {
+                    let mut access = Access::load(&self.folder.join(file))?;
                     access.stores.push(address.clone());
-                    access.save(&file)?;
+                    // A file that is simply replaced would be uncovered for the programs that are running.
+                    issuer::save(&self.folder, file, |path| Ok(access.save(path)?))?;
                 }
             }
             Ok(())

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, symlink};
 use std::path::Path;
 
 /// Makes a folder and its missing parents, durably.
@@ -28,6 +28,17 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     };
     file.write_all(bytes)?;
     file.sync_all()?;
+    fs::rename(&draft, path)?;
+    sync_folder(parent(path))
+}
+
+/// Replaces a file by a symbolic link, atomically and durably.
+pub fn link(path: &Path, target: &Path) -> io::Result<()> {
+    let draft = path.with_added_extension("draft");
+    symlink(target, &draft).or_else(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => fs::remove_file(&draft).and_then(|()| symlink(target, &draft)),
+        _ => Err(error),
+    })?;
     fs::rename(&draft, path)?;
     sync_folder(parent(path))
 }

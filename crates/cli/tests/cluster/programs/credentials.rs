@@ -82,6 +82,23 @@ fn a_credential_that_is_issued_while_a_program_runs_is_hidden_from_it() {
 }
 
 #[test]
+fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1"]);
+    let env = json!({"ACCESS": cluster.path("access.toml"), "NOTE": cluster.path("note")});
+    let text = format!(r#"touch "$NOTE"; until [ -e "$NOTE.go" ]; do sleep 0.05; done; {THIEF}"#);
+    cluster.with_job("submit", "early", [script("thief", &text, json!({"env": env}))]).ok();
+    eventually("the program runs", || Path::new(&cluster.path("note")).exists());
+    cluster.up_with(&["--add-stores=2"]).ok();
+    fs::write(cluster.path("note.go"), "").unwrap();
+    cluster.run(&["job", "wait", "early"]).ok();
+    assert_eq!(log(&cluster, "early", "thief")["stdout"], "end\n");
+    assert_nothing_is_stolen(&cluster, "late");
+}
+
+#[test]
 fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
     let cluster = Cluster::start(&["--workers=1", "--slots=16"]);
     let [access, guest] = ["access.toml", "guest.toml"].map(|name| cluster.path(name));
