@@ -90,13 +90,14 @@ pub fn save(
     saved.with_context(|| format!("cannot write {file}"))
 }
 
-/// Where credentials will be issued, if that is in this access file's folder.
+/// Where credentials have been or will be issued, if that is in this access file's folder.
 pub fn folder_to_hide(access_file: &Path) -> Option<PathBuf> {
     let hidden = access_file.with_file_name(HIDDEN_FOLDER);
     // A worker may have no right to write there.
     let is_ready =
         access_file.with_file_name(AUTHORITY_FILE).exists() && private::create_folder(&hidden).is_ok();
-    is_ready.then_some(hidden)
+    // The authority may have been put in a safe place since.
+    (is_ready || hidden.is_dir()).then_some(hidden)
 }
 
 fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {

@@ -99,6 +99,22 @@ fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added() {
 }
 
 #[test]
+fn issued_credentials_stay_hidden_when_the_authority_has_been_taken_away() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1"]);
+    assert_nothing_is_stolen(&cluster, "first");
+    cluster.run(&["credentials", "issue", "admin", "anna"]).ok();
+    cluster.terminate("worker-1");
+    for file in ["anna.toml", "authority.toml"] {
+        fs::remove_file(cluster.path(file)).unwrap();
+    }
+    cluster.up_with(&[]).ok();
+    assert_nothing_is_stolen(&cluster, "second");
+}
+
+#[test]
 fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
     let cluster = Cluster::start(&["--workers=1", "--slots=16"]);
     let [access, guest] = ["access.toml", "guest.toml"].map(|name| cluster.path(name));
