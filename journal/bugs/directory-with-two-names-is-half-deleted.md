@@ -11,4 +11,4 @@ In a scenario, a file that was then saved under that name was acknowledged, and 
 
 **Cost.** In such a cluster, one more message for each lent name of a deleted directory.
 
-**Limits.** A purge follows its deletion by a moment. What is saved by the other name in that moment is deleted with the rest.
+**Limits.** A purge follows its deletion by a moment. What is saved by the other name in that moment is deleted with the rest. From format 10 on, [such a directory is not purged](deleting-one-name-empties-the-other.md).

@@ -145,6 +145,16 @@ impl Storage {
         self.miscounted_at > Time::default()
     }
 
+    /// Whether such a loss was found after that time.
+    pub fn is_miscounted_since(&self, time: Time) -> bool {
+        self.miscounted_at > time
+    }
+
+    /// Whether it is still being found out if an unsafe recovery has lost such entries.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubts.iter().any(|(_, doubt)| doubt.is_open())
+    }
+
     /// Gives up counting the references to the blobs that there are now.
     pub(crate) fn keep_for_good(&mut self) {
         if !Bug::FreeAfterLoss.is_planted() {
@@ -171,7 +181,7 @@ impl Storage {
     pub(crate) fn end_doubt(&mut self, of: PartitionId, recovery: u32) {
         let doubt = self.doubts.get_or_insert_with(&of, Doubt::default);
         doubt.ended = doubt.ended.max(recovery);
-        if !self.doubts.iter().any(|(_, doubt)| doubt.is_open()) {
+        if !self.is_in_doubt() {
             self.doubted_through = None;
         }
     }

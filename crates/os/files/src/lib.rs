@@ -46,6 +46,7 @@ impl Service for Files {
             Occasion::Tick => {
                 self.return_idle_loans(txn);
                 self.return_idle_read_locks(txn);
+                self.resume_purges(txn);
                 if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS) {
                     self.review_stalls(txn);
                     if txn.format().has::<9>() {

@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_engine::Message;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{Node, Spread};
+use tablestack_protocol::files::{Mark, Node, Spread};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
-use tablestack_protocol::{Inode, PartitionId};
+use tablestack_protocol::{Inode, PartitionId, Time};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FileMessage {
@@ -91,6 +91,11 @@ pub enum FileMessage {
         /// The sender has had one too, and still waits for the answer to that.
         wants_answer: bool,
     },
+
+    /// Tells a directory's maker when it was first moved.
+    Moved(Inode, Time),
+    /// That directory has been purged.
+    ForgetMove(Inode),
 }
 
 impl FileMessage {
@@ -101,6 +106,20 @@ impl FileMessage {
             | FileMessage::Prepared { key, node, .. }
             | FileMessage::Return(key, node) => Some((key, node?)),
             FileMessage::HandOver(key, node) => Some((key, node)),
+            _ => None,
+        }
+    }
+
+    /// The directory and the time of its move, if that node is of one that has been moved.
+    pub(crate) fn moved_directory(&self) -> Option<(Inode, Time)> {
+        match self {
+            FileMessage::Lend { exclusive: true, node: Some(node), .. }
+            | FileMessage::Prepared { node: Some(node), .. }
+            | FileMessage::Return(_, Some(node))
+            | FileMessage::HandOver(_, node) => match node.mark {
+                Mark::Moved(at) => Some((node.inode, at)),
+                _ => None,
+            },
             _ => None,
         }
     }

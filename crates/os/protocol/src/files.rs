@@ -32,6 +32,8 @@ pub enum Mark {
     Watch(u64),
     /// It was written over an earlier version, or has been signed.
     Revision(Box<Revision>),
+    /// This directory has been moved, first at that time.
+    Moved(Time),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +56,7 @@ impl Node {
         match &self.mark {
             Mark::Writer(job, task) => Some((*job, *task)),
             Mark::Revision(revision) => revision.writer,
-            Mark::None | Mark::Watch(_) => None,
+            Mark::None | Mark::Watch(_) | Mark::Moved(_) => None,
         }
     }
 

@@ -1,7 +1,7 @@
 //! An unsafe recovery harms no file that was saved long before, and lets no file be saved that cannot be read.
 //!
 //! Files are saved in threes that share a blob. While a majority is lost, one of each three is deleted, another is
-//! moved, and uploads are begun. Afterwards the names that have come back are deleted again, and the uploads are linked.
+//! moved, directories are moved, and uploads are begun. Afterwards the names that have come back are deleted again, and the uploads are linked.
 
 use crate::RECOVERY;
 use crate::promise::{FILES, PROGRESS};
@@ -49,6 +49,7 @@ pub async fn story(sim: &Arc<Sim>) {
         for number in 0..THREES {
             delete(client, name("deleted", number).as_str()).await;
             delete(client, name("from", number).as_str()).await;
+            delete(client, name("here", number).as_str()).await;
         }
         sleep(DELIBERATION).await;
         read_back(client).await;
@@ -62,12 +63,17 @@ fn name(role: &str, number: usize) -> Path {
     path(&format!("/{role}{}/{number}", number % DIRECTORIES))
 }
 
+/// The file in a directory that is moved.
+fn inside(role: &str, number: usize) -> Path {
+    path(&format!("{}/file", name(role, number)))
+}
+
 fn bytes(number: usize, len: usize) -> Vec<u8> {
     vec![number as u8 + 1; len]
 }
 
 async fn save(client: &Client) {
-    for role in ["kept", "deleted", "from", "to", "large"] {
+    for role in ["kept", "deleted", "from", "to", "here", "there", "large"] {
         for number in 0..DIRECTORIES {
             let directory = path(&format!("/{role}{number}"));
             client.files().make_directory(&directory, true).await.expect("nothing has failed yet");
@@ -76,12 +82,9 @@ async fn save(client: &Client) {
     let work: Vec<_> = client.map().of_kind(PartitionKind::Work).collect();
     for number in 0..THREES {
         let mut blob = Blob::default();
-        let write = |role| FileOp::Write {
-            path: name(role, number),
-            content: blob.add(&bytes(number, 100)),
-            replace: false,
-        };
-        let ops = ["kept", "deleted", "from"].map(write).into();
+        let write = |path| FileOp::Write { path, content: blob.add(&bytes(number, 100)), replace: false };
+        let three = ["kept", "deleted", "from"].map(|role| name(role, number));
+        let ops = three.into_iter().chain([inside("here", number)]).map(write).collect();
         let saved = client.call_with(work[number % work.len()], Transact { ops }, blob.into_bytes()).await;
         saved.expect("nothing has failed yet");
     }
@@ -92,6 +95,7 @@ async fn change(client: &Client, uploads: &RefCell<Vec<(usize, Staged)>>) {
     for number in 0..THREES {
         let _ = client.files().delete(&name("deleted", number), false).await;
         let _ = client.files().rename(&name("from", number), &name("to", number), false).await;
+        let _ = client.files().rename(&name("here", number), &name("there", number), false).await;
         let blocks = stream::iter([Ok(Bytes::from(bytes(number, LARGE)))]);
         let staged = client.files().stage(&name("large", number), LARGE as u64, blocks).await;
         uploads.borrow_mut().extend(staged.map(|staged| (number, staged)));
@@ -118,6 +122,9 @@ async fn read_back(client: &Client) {
         let moved = name("to", number);
         if !client.files().stat(&moved).await.is_err_and(|error| is_not_found(&error)) {
             require_whole(client, &moved, bytes(number, 100)).await;
+        }
+        if !client.files().stat(&name("there", number)).await.is_err_and(|error| is_not_found(&error)) {
+            require_whole(client, &inside("there", number), bytes(number, 100)).await;
         }
     }
 }

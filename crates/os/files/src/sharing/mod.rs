@@ -7,8 +7,8 @@
 //! A loan is too costly for a name that one task uses once. To read the file, that task gets a [copy](copies) instead,
 //! and a [read lock](read_locks) on the whole directory keeps the copy valid. To change the name, its commit has an
 //! [intent](intents) at the home. If either fails, the task borrows. Names that many tasks are about to read are lent
-//! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge). A partition that is down
-//! may [hold names up](held_up), but not those at the [top] of all paths.
+//! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge), unless it was [moved] and
+//! may have another name. A partition that is down may [hold names up](held_up), but not those at the [top] of all paths.
 
 mod ahead;
 mod borrow;
@@ -17,6 +17,7 @@ mod forgotten_spreads;
 mod held_up;
 mod intents;
 mod lend;
+mod moved;
 mod purge;
 mod read_locks;
 mod recount;
@@ -33,7 +34,10 @@ use tablestack_engine::{Handle, Sender, Txn};
 use tablestack_protocol::Inode;
 
 impl Handle<Files> for FileMessage {
-    fn handle(self, files: &mut Files, txn: &mut Txn, Sender { partition: from, .. }: Sender) {
+    fn handle(self, files: &mut Files, txn: &mut Txn, Sender { partition: from, at }: Sender) {
+        if let Some((directory, moved_at)) = self.moved_directory() {
+            files.note_move(txn, directory, moved_at);
+        }
         match self {
             FileMessage::Borrow(key, demand) => files.on_borrow(txn, from, key, demand),
             FileMessage::Lend { key, exclusive, node } => files.on_lend(txn, from, key, exclusive, node),
@@ -57,8 +61,12 @@ impl Handle<Files> for FileMessage {
             FileMessage::RollCall(directory) => txn.send(from, &FileMessage::Present(directory)),
             FileMessage::Present(directory) => files.on_present(txn, from, directory),
             FileMessage::Spread(directory, spread) => files.on_spread(txn, directory, spread),
+            FileMessage::Purge(directory) | FileMessage::ContinuePurge(directory)
+                if files.holds_back_purge(txn, directory, at) => {}
             FileMessage::Purge(directory) => files.begin_purge(txn, directory),
             FileMessage::ContinuePurge(directory) => files.continue_purge(txn, directory),
+            FileMessage::Moved(directory, at) => files.on_moved(txn, from, directory, at),
+            FileMessage::ForgetMove(directory) => _ = files.moved.remove(&directory),
             FileMessage::Recounted => files.on_recounted(txn, from),
             FileMessage::RecountedAfter { losses_heard, wants_answer } => {
                 files.on_recounted_after(txn, from, losses_heard, wants_answer)

@@ -2,12 +2,16 @@
 //!
 //! Deleting a directory removes one row, after which no path reaches the rest. The rows below it are freed a few at a
 //! time, on whichever partitions have them.
+//!
+//! That fails after an unsafe recovery which has lost what others had acted on. A directory that was [moved](super::moved)
+//! before it may have two names, and one that was deleted before it may have its name again. Such a directory is *spared*:
+//! its rows stay, though perhaps no path reaches them.
 
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, TxnTimestamp, in_directory};
 use tablestack_engine::Txn;
-use tablestack_protocol::Inode;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, Time};
 
 const NAMES_A_STEP: usize = 1024;
 
@@ -25,10 +29,41 @@ pub(super) fn may_have_two_names(txn: &Txn) -> bool {
 }
 
 impl Files {
+    /// Whether an unsafe recovery has yet to show what it has lost, or the others have yet to repeat their moves.
+    pub(super) fn is_in_doubt(&self, txn: &Txn) -> bool {
+        txn.content.is_in_doubt() || !self.asked_for_spreads.is_empty()
+    }
+
+    /// Puts off a step of a purge that was asked for at that time, or spares the directory. Returns whether it did either.
+    pub(super) fn holds_back_purge(&mut self, txn: &Txn, directory: Inode, asked_at: Time) -> bool {
+        if directory.maker() != txn.here() || !txn.format().has::<10>() {
+            return false;
+        }
+        if self.is_in_doubt(txn) {
+            self.put_off_purges.get_or_insert_with(&directory, || asked_at);
+            return true;
+        }
+        let earliest = self.moved.get(&directory).map_or(asked_at, |moved| moved.at.min(asked_at));
+        txn.content.is_miscounted_since(earliest)
+    }
+
+    pub(crate) fn resume_purges(&mut self, txn: &mut Txn) {
+        if self.put_off_purges.is_empty() || self.is_in_doubt(txn) {
+            return;
+        }
+        for (directory, asked_at) in Vec::from_iter(self.put_off_purges.iter().take(NAMES_A_STEP).copied()) {
+            self.put_off_purges.remove(&directory);
+            if !self.holds_back_purge(txn, directory, asked_at) {
+                self.begin_purge(txn, directory);
+            }
+        }
+    }
+
     pub(crate) fn begin_purge(&mut self, txn: &mut Txn, directory: Inode) {
         let here = txn.here();
         self.visits.remove(&directory);
         self.roll_calls.remove(&directory);
+        self.forget_move(txn, directory);
         if let Some(spread) = self.spreads.remove(&directory) {
             for &partition in spread.over.iter().filter(|&&other| directory.maker() == here && other != here)
             {

@@ -27,6 +27,7 @@ impl Files {
         self.forget_what_is_held_up(txn, |_| true);
         self.revise_lent(|lent| lent.requests.clear());
         self.ask_for_spreads(txn);
+        self.recounting.iter().for_each(|&other| self.repeat_moves(txn, other));
     }
 
     /// The other partition has had an unsafe recovery, and has given back all the loans that it remembers.
@@ -34,6 +35,7 @@ impl Files {
         let wants_answer = !self.recounting.insert(recovered);
         self.on_recounted(txn, recovered);
         self.repeat_spreads(txn, recovered);
+        self.repeat_moves(txn, recovered);
         if !txn.format().has::<9>() {
             return txn.send(recovered, &FileMessage::Recounted);
         }

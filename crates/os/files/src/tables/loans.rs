@@ -3,8 +3,8 @@
 use super::key::{Demand, TxnTimestamp};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::{PartitionId, Time};
 use tablestack_tables::Row;
 
 /// How many ticks a loan may lie unused. Shared loans of directories stay longer: they are few, and many paths need
@@ -128,4 +128,13 @@ pub struct ReadLock {
     pub serial: u64,
     /// Roughly the tick at which the last copy arrived under it.
     pub(crate) used: u64,
+}
+
+/// What is known of a directory that has been moved.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
+pub struct Moved {
+    /// When that first happened.
+    pub at: Time,
+    /// At its maker, the other partitions that have such a row.
+    pub known_by: Vec<PartitionId>,
 }

@@ -10,7 +10,7 @@ mod waiting;
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
 pub(crate) use loans::IDLE_DIRECTORY_TICKS;
-pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers, SecondHand};
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, Moved, ReadLock, Readers, SecondHand};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use waiting::ParkedCalls;
@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::planted::Bug;
-use tablestack_protocol::{Inode, PartitionId};
+use tablestack_protocol::{Inode, PartitionId, Time};
 use tablestack_tables::{Tables, Tree};
 
 /// The file service's counters.
@@ -64,6 +64,14 @@ pub struct Files {
     #[table(name = "passed_on_names", key(.., reader), value(recalled))]
     #[since(9)]
     pub passed_on: Tree<(Key, PartitionId), bool>,
+    /// The directories that have been moved, and that the partition has made, moved or had the name of since.
+    #[table(name = "moved_directories", key(directory))]
+    #[since(10)]
+    pub moved: Tree<Inode, Moved>,
+    /// The deleted directories whose purge waits until it is known what an unsafe recovery has lost.
+    #[table(key(directory), value(asked_at))]
+    #[since(10)]
+    pub put_off_purges: Tree<Inode, Time>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.

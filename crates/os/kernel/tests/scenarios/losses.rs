@@ -11,7 +11,7 @@ use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, UploadId, codec};
+use tablestack_protocol::{Format, Inode, Name, NodeId, PartitionId, Refusal, UploadId, codec};
 
 /// The home of the root's names.
 const HOME: usize = 1;
@@ -22,7 +22,7 @@ const ALL: [usize; 5] = [MAP, HOME, OTHER, THIRD, BULK];
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
 
 impl Scenario {
-    fn with_bulk() -> Scenario {
+    pub fn with_bulk() -> Scenario {
         let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, 3, 1);
         let mut scenario = Scenario::new(3);
         scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
@@ -38,7 +38,7 @@ impl Scenario {
     }
 
     /// Runs a transaction, and has the names that it borrowed go home.
-    fn transact(&mut self, at: usize, ops: impl Into<Vec<FileOp>>, among: &[usize]) {
+    pub fn transact(&mut self, at: usize, ops: impl Into<Vec<FileOp>>, among: &[usize]) {
         let _parked = self.call(at, Transact { ops: ops.into() });
         self.drain(among);
         for _ in 0..10 {
@@ -425,8 +425,9 @@ fn a_loan_that_comes_back_from_the_past_ends_no_later_one() {
 
 impl Scenario {
     /// `/twice` has come back after it was moved to `/third/moved`, which is then deleted. OTHER had just read `/twice/file`.
+    /// Format 9 keeps no record of the move, so the directory is purged.
     fn with_purged_directory() -> Scenario {
-        let mut scenario = Scenario::with_bulk();
+        let mut scenario = Format(9).during(Scenario::with_bulk);
         scenario.transact(THIRD, [make("/twice/file"), make("/third/other")], &ALL);
         let earlier = scenario.databases[HOME].clone();
         let (from, to) = ("/twice".parse().unwrap(), "/third/moved".parse().unwrap());
@@ -439,7 +440,7 @@ impl Scenario {
         scenario
     }
 
-    fn sees(&mut self, at: usize, path: &str) -> bool {
+    pub fn sees(&mut self, at: usize, path: &str) -> bool {
         let stat = || Transact { ops: vec![FileOp::Stat { path: path.parse().unwrap() }] };
         let _parked = self.call(at, stat());
         self.drain(&ALL);

@@ -35,6 +35,7 @@ mod sizes;
 mod stored_tables;
 mod strangers;
 mod submissions;
+mod two_names;
 mod uploads;
 mod values;
 mod versions;

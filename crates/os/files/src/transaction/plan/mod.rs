@@ -207,7 +207,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if let Err(Halt::Missing) = source {
             let _ = self.vacate(to, replace);
         }
-        let (source, Found { node, .. }) = source?;
+        let (source, Found { mut node, .. }) = source?;
         if from == to && replace {
             return Ok(());
         }
@@ -215,6 +215,12 @@ impl<'a, 'p> Plan<'a, 'p> {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
         let (target, _) = self.vacate(to, replace && !node.is_directory())?;
+        if node.is_directory() && self.system.format().has::<10>() {
+            self.changes.directories_moved.push(node.inode);
+            if !matches!(node.mark, Mark::Moved(_) | Mark::Watch(_)) {
+                node.mark = Mark::Moved(self.system.now());
+            }
+        }
         self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
         Ok(())
