@@ -17,5 +17,5 @@ running jobs are cancelled: lost news that a prerequisite is done would hang one
 cancelled even if nothing was lost, because nobody can know that.
 
 The map partition is usually among the lost, so the command computes the new map itself and hands it to the stores, with
-a version far above any that the lost ones can have made. The survivors then rejoin and elect as always, which picks
+a version far above any that the lost ones can have made. The survivors then [all rejoin](bugs/forcing-passes-over-the-best-log.md), as if they had restarted, which picks
 the best log among them.

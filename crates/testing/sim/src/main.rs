@@ -71,7 +71,7 @@ struct Arguments {
     #[arg(long, requires = "unsafe_recovery")]
     undone: bool,
     /// Also keeps stores away, excuses them within a second, and harms disks at each step of that
-    #[arg(long, conflicts_with_all = ["unsafe_recovery", "overload", "stutter", "lone_stutter", "retired"])]
+    #[arg(long, conflicts_with_all = ["overload", "stutter", "lone_stutter", "retired"])]
     absences: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]

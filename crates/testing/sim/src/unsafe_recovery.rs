@@ -149,10 +149,10 @@ pub async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>, cut: &[(Endpoint, Endp
             .max_by_key(|it| it.version)
     };
     let Some(map) = living else { return };
-    let stuck = map.partitions.iter().filter(|(_, partition)| {
-        partition.replicas.iter().filter(|node| !stores.contains(node)).count()
-            <= partition.replicas.len() / 2
-    });
+    let stuck = map.partitions.iter().filter(|(_, it)| !it.can_commit_with(|node| !stores.contains(&node)));
+    if stuck.clone().any(|(_, partition)| !partition.excused.is_empty()) {
+        count("unsafe recovery: beside an excuse");
+    }
     let mut abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
     sim.world().replicas.begin_again();
     if sim.scenario.undone {

@@ -51,6 +51,11 @@ fn partitions_work_again_after_an_unsafe_recovery() {
 }
 
 #[test]
+fn partitions_work_again_after_an_unsafe_recovery_beside_excused_stores() {
+    sweep(8, |scenario| scenario.with_unsafe_recovery().with_absences());
+}
+
+#[test]
 fn a_disk_from_before_an_unsafe_recovery_catches_up() {
     sweep(8, Scenario::with_undone);
 }

@@ -50,6 +50,11 @@ impl Replica {
         self.leap_term(cx);
         self.reconfigure_raft(&old, new);
         self.check_for_revival(cx);
+        // A majority of the voters that are left may lack what another of them has, so each must hear from all.
+        if new.unsafe_recoveries > old.unsafe_recoveries && new.accepts_loss && !self.recovery.is_recovering()
+        {
+            self.recover_anew(cx);
+        }
         self.timer.rank(cx, self.partition);
         if let Some(leader) = &mut self.leader {
             leader.adopt(cx, &self.raft, new.configuration != old.configuration);

@@ -143,3 +143,35 @@ fn former_voters_with_empty_disks_do_not_revive_their_configuration() {
     cluster.run_until(|cluster| cluster.role(C) == Follower);
     assert_eq!(cluster.words(), ["after the moves"]);
 }
+
+/// D and E have never restarted, and are a majority of those that are left. C is slower than they.
+#[test]
+fn an_unsafe_recovery_goes_on_from_the_best_log_though_most_that_are_left_lack_it() {
+    for are_excused in [true, false] {
+        let mut cluster = Cluster::of(5);
+        [D, E].into_iter().for_each(|node| cluster.isolate(node));
+        cluster.save(A, "on A, B and C");
+        if are_excused {
+            [D, E].into_iter().for_each(|node| cluster.await_excused(node));
+        }
+        [A, B].into_iter().for_each(|node| cluster.kill(node));
+        if !are_excused {
+            cluster.restart(C);
+        }
+        cluster.run(seconds(3.0));
+        cluster.network.clear();
+        cluster.heal();
+        cluster.stays_without_leader();
+
+        let partitions = Vec::from_iter(cluster.newest_map().partitions.keys().copied());
+        let map = cluster.newest_map().abandon(&[A, B], &partitions).unwrap();
+        cluster.isolate(C);
+        for node in [C, D, E] {
+            cluster.ask(node, Ask::Impose(Box::new(map.clone())));
+        }
+        cluster.run(seconds(5.0));
+        cluster.heal();
+        cluster.run(seconds(3.0));
+        assert_eq!(cluster.words(), ["on A, B and C"]);
+    }
+}
