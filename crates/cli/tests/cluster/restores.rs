@@ -8,7 +8,7 @@ use std::process::Command;
 use tablestack_client::Error;
 use tablestack_client::mail::LostMail;
 use tablestack_protocol::mail::MailRefusal;
-use tablestack_protocol::{PartitionId, Refusal};
+use tablestack_protocol::{Inode, PartitionId, Refusal};
 
 const OUT_OF_STEP: &str = "the partitions come from different times";
 
@@ -205,4 +205,40 @@ fn a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox() {
 
     fs::write(&segment.path, intact).unwrap();
     assert!(cluster.run(&["mail", "receive", "box"]).ok().text().contains(&body));
+}
+
+#[test]
+fn a_directory_with_two_names_is_shown_under_both_and_outlasts_the_deletion_of_one() {
+    let cluster = Cluster::with_two_stores();
+    let made_on = |store: &str| {
+        let is_made_there = |path: &String| {
+            cluster.run(&["fs", "mkdir", path]).ok();
+            let inode =
+                cluster.session().query(&format!("select inode from directories where path = '{path}'"));
+            cluster.leader(Inode(inode.parse().unwrap()).maker().0.into()) == store
+        };
+        (0..200).map(|number| format!("/{store}-{number}")).find(is_made_there).unwrap() + "/it"
+    };
+    let await_returns =
+        || cluster.session().await_rows("select count(*) from sys.lent_names where exclusive", "0");
+    let (old, new) = (made_on("store-1"), made_on("store-2"));
+    cluster.put(&format!("{old}/below/file"), b"saved");
+    await_returns();
+    cluster.back_up(&["store-1"]);
+    cluster.run(&["fs", "mv", &old, &new]).ok();
+    await_returns();
+    cluster.restore(&["store-1"]);
+    cluster.await_out_of_step();
+    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.await_health();
+
+    let files = "select path from files order by 1";
+    assert_eq!(cluster.get(&format!("{old}/below/file")), b"saved");
+    assert_eq!(cluster.session().query(files), format!("{old}/below/file\n{new}/below/file"));
+
+    let circle = format!("{new}/below/circle");
+    cluster.run(&["fs", "mv", &old, &circle]).ok();
+    assert!(cluster.session().query(files).contains(&format!("{new}/below/file")));
+    cluster.run(&["fs", "rm", "--recursive", &circle]).ok();
+    assert_eq!(cluster.session().query(files), format!("{new}/below/file"));
 }

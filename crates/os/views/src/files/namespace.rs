@@ -6,10 +6,12 @@
 //!
 //! Moves can nest directories without end, so a [`Path`] is built only up to a limit, and
 //! [`Subdirectories`] answers for many levels at once.
+//!
+//! After an unsafe recovery a directory may have two names, and is shown under both. One may even lie within it.
 
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::Database;
 use tablestack_engine::streams::RawMessage;
 use tablestack_files::{FileMessage, Key};
@@ -161,18 +163,20 @@ impl Survey {
         if depth == 0 {
             return Ok(());
         }
-        let mut away = Away::gather(wanted).await?;
-        let (mut level, mut heard) = (0..1, Heard::default());
-        for _ in 0..depth {
-            let parents =
-                self.directories[level.clone()].iter().map(|(path, node)| (node.inode, path.clone()));
-            let below = self.share_out(wanted, parents.collect(), &mut away, &mut heard).await?;
-            if below.is_empty() {
+        let away = Away::gather(wanted).await?;
+        let (top, mut heard) = (self.directories[0].clone(), Heard::default());
+        let mut level = vec![Step { landmark: top.1.inode, path: top.0, node: top.1 }];
+        for steps in 1..=depth {
+            level = self.share_out(wanted, level, &away, &mut heard).await?;
+            level.retain(|step| step.node.inode != step.landmark);
+            if level.is_empty() {
                 break;
             }
-            wanted.charge(2 * below.len(), below.iter().map(|(path, _)| 2 * path.bytes()).sum())?;
-            level = level.end..level.end + below.len();
-            self.directories.extend(below);
+            if steps.is_power_of_two() {
+                level.iter_mut().for_each(|step| step.landmark = step.node.inode);
+            }
+            wanted.charge(2 * level.len(), level.iter().map(|step| 2 * step.path.bytes()).sum())?;
+            self.directories.extend(level.iter().map(|step| (step.path.clone(), step.node.clone())));
         }
         Ok(())
     }
@@ -181,30 +185,46 @@ impl Survey {
     async fn share_out(
         &mut self,
         wanted: &Wanted,
-        parents: BTreeMap<Inode, Path>,
-        away: &mut Away,
+        mut parents: Vec<Step>,
+        away: &Away,
         heard: &mut Heard,
-    ) -> Result<Vec<(Path, Node)>> {
-        let (mut below, mut places) = (Vec::new(), Vec::new());
-        for (&inode, path) in &parents {
-            for home in away.spreads.remove(&inode).unwrap_or_else(|| vec![inode.maker()]) {
-                self.shares.entry(home).or_default().directories.push((inode, path.clone()));
-                places.push((home, inode));
+    ) -> Result<Vec<Step>> {
+        parents.sort_by_key(|parent| parent.node.inode);
+        let (mut below, mut places) = (Vec::new(), BTreeSet::new());
+        for parent @ Step { path, node: Node { inode, .. }, .. } in &parents {
+            for &home in away.spreads.get(inode).map_or(&[inode.maker()][..], Vec::as_slice) {
+                self.shares.entry(home).or_default().directories.push((*inode, path.clone()));
+                places.insert((home, *inode));
             }
-            for (name, node) in away.strays.remove(&inode).unwrap_or_default() {
+            for (name, node) in away.strays.get(inode).into_iter().flatten().cloned() {
                 match node.is_directory() {
-                    true => below.push((path.join(&name), node)),
+                    true => below.push(parent.down(&name, node)),
                     false => {
                         self.shares.entry(inode.maker()).or_default().strays.push((path.clone(), name, node))
                     }
                 }
             }
         }
-        let found = heard.subdirectories(wanted, places).await?.into_iter();
-        below.extend(
-            found.filter_map(|(key, node)| Some((parents.get(&key.directory)?.join(&key.name), node))),
-        );
+        for (key, node) in heard.subdirectories(wanted, places).await? {
+            let first = parents.partition_point(|parent| parent.node.inode < key.directory);
+            let named = parents[first..].iter().take_while(|parent| parent.node.inode == key.directory);
+            below.extend(named.map(|parent| parent.down(&key.name, node.clone())));
+        }
         Ok(below)
+    }
+}
+
+/// A directory, as one path reaches it.
+struct Step {
+    path: Path,
+    node: Node,
+    /// A directory on that path. To come to it again is to go in a circle (Brent, 1980).
+    landmark: Inode,
+}
+
+impl Step {
+    fn down(&self, name: &str, node: Node) -> Step {
+        Step { path: self.path.join(name), node, landmark: self.landmark }
     }
 }
 
@@ -217,7 +237,7 @@ impl Heard {
     async fn subdirectories(
         &mut self,
         wanted: &Wanted,
-        places: Vec<(PartitionId, Inode)>,
+        places: BTreeSet<(PartitionId, Inode)>,
     ) -> Result<Vec<(Key, Node)>> {
         let (mut found, mut questions) = (Vec::new(), BTreeMap::<_, Subdirectories>::new());
         for (home, inode) in places {
