@@ -371,7 +371,7 @@ def test_put_takes_no_folder_for_empty(files, name, tmp_path, monkeypatch):
         files.put(f"{tmp_path}/other", f"/{name}", recursive=True)
     files.put(f"{tmp_path}/links/link", f"/{name}", recursive=True)
     files.put(f"{tmp_path}/links", f"/{name}", recursive=True, maxdepth=1)
-    assert contents(files, f"/{name}") == {"/x": b"real/x", "/y": b"links/y"}
+    assert contents(files, f"/{name}") == {"/x": b"real/x", "/links/y": b"links/y"}
 
 
 def test_a_mapping_that_is_made_from_a_url_passes_an_outage_on(cluster, name, monkeypatch):
@@ -393,3 +393,58 @@ def test_a_mapping_stays_ours_when_it_is_pickled_and_those_of_others_stay_theirs
     mapping.clear()
     assert not mapping
     assert type(fsspec.get_mapper(f"memory://{name}")) is fsspec.FSMap
+
+
+@pytest.fixture(params=["copy", "get", "put"])
+def copier(request, files, name, tmp_path):
+    """One of the three ways to copy, the folder of its sources, and that of its targets with what it then holds."""
+    make_local(tmp_path / "from", "a", "b", "one/f", "deep/only/f", "deep/only/g")
+    files.put(f"{tmp_path}/from", f"/{name}/from", recursive=True)
+    top = f"{tmp_path}/from" if request.param == "put" else f"/{name}/from"
+    system, to = (
+        (fsspec.filesystem("file"), f"{tmp_path}/to") if request.param == "get" else (files, f"/{name}/to")
+    )
+    return getattr(files, request.param), top, to, lambda: contents(system, to)
+
+
+@pytest.mark.parametrize("kinds", [(tuple, tuple), (list, tuple), (tuple, list), (iter, list)])
+def test_each_source_goes_to_its_own_target_whatever_holds_them(copier, kinds):
+    copy, top, to, copied = copier
+    copy(kinds[0]([f"{top}/b", f"{top}/a"]), kinds[1]([f"{to}/of-b", f"{to}/of-a"]))
+    assert copied() == {"/of-a": b"a", "/of-b": b"b"}
+
+
+def test_a_recursive_copy_between_two_lists_takes_the_trees_along(copier):
+    copy, top, to, copied = copier
+    copy([f"{top}/one", f"{top}/one/f", f"{top}/a"], [f"{to}/x", f"{to}/x/f", f"{to}/y"], recursive=True)
+    copy([f"{top}/deep"], [f"{to}/z"], recursive=True)
+    assert copied() == {
+        "/x/f": b"one/f",
+        "/y": b"a",
+        "/z/only/f": b"deep/only/f",
+        "/z/only/g": b"deep/only/g",
+    }
+
+
+def test_a_copy_to_a_depth_keeps_the_shape_of_its_tree(copier):
+    copy, top, to, copied = copier
+    copy(f"{top}/one/", f"{to}/x", recursive=True, maxdepth=1)
+    copy(f"{top}/one", f"{to}/y/", recursive=True, maxdepth=1)
+    copy(f"{top}/deep", f"{to}/z", recursive=True, maxdepth=2)
+    assert sorted(copied()) == ["/x/f", "/y/one/f", "/z/only/f", "/z/only/g"]
+
+
+def test_a_copy_overwrites_nothing_that_it_has_yet_to_read(files, name):
+    folder, before = f"/{name}", {"/a": b"new", "/old/a": b"old"}
+    files.pipe({folder + path: data for path, data in before.items()})
+    both = [f"{folder}/a", f"{folder}/old/a"]
+    for sources, targets in [
+        (f"{folder}/", f"{folder}/old"),
+        (f"{folder}/*", f"{folder}/old"),
+        (both, both[::-1]),
+    ]:
+        with pytest.raises(OSError, match="before it has read it"):
+            files.copy(sources, targets, recursive=True)
+    assert contents(files, folder) == before
+    files.copy(both[::-1], [f"{folder}/older", f"{folder}/old/a"])
+    assert contents(files, folder) == {"/a": b"new", "/old/a": b"new", "/older": b"old"}

@@ -27,6 +27,7 @@ from fsspec.spec import AbstractFileSystem
 
 from . import _native
 from .client import find_access_file
+from .copying import ends_of_copy, path_or_list
 from .errors import Error
 from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
 
@@ -74,25 +75,6 @@ def _require_whole_tree(folder: str, depth: int | None) -> None:
         if entry.is_symlink():
             raise OSError(errno.EINVAL, "it is a link to a folder, which must be put by itself", entry.path)
         _require_whole_tree(entry.path, depth and depth - 1)
-
-
-def _ends_of_copy(
-    system: AbstractFileSystem, sources: Any, targets: Any, recursive: bool, maxdepth: int | None
-) -> tuple[Any, Any]:
-    """fsspec stops at the end of the shorter of two lists. It copies all that one list holds, at any depth, to
-    the top of the target. And it treats a `Path` as a list.
-    """
-    sources, targets = (os.fspath(it) if isinstance(it, os.PathLike) else it for it in (sources, targets))
-    if isinstance(sources, list) and isinstance(targets, list) and len(sources) != len(targets):
-        raise ValueError(f"there are {len(sources)} sources for {len(targets)} targets")
-    if not isinstance(sources, str) and isinstance(targets, str):
-        sources, namesakes = list(sources), collections.defaultdict(list)
-        for path in system.expand_path(sources, recursive=recursive, maxdepth=maxdepth):
-            namesakes[posixpath.basename(path)].append(path)
-        for paths in namesakes.values():
-            if len(paths) > 1 and len(files := [path for path in paths if not system.isdir(path)]) > 1:
-                raise OSError(errno.EINVAL, f"its copy would overwrite that of {files[0]}", files[1])
-    return sources, targets
 
 
 class FileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -284,7 +266,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Unless it is told otherwise, fsspec leaves out a file that has gone meanwhile, and says nothing."""
-        path1, path2 = _ends_of_copy(self, path1, path2, recursive, maxdepth)
+        path1, path2 = ends_of_copy(self, path1, self, path2, recursive, maxdepth)
         super().copy(path1, path2, recursive, maxdepth, on_error or "raise", **options)
 
     def get(
@@ -296,7 +278,7 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        rpath, lpath = _ends_of_copy(self, rpath, lpath, recursive, maxdepth)
+        rpath, lpath = ends_of_copy(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
         super().get(rpath, lpath, recursive, callback, maxdepth, **options)
 
     def put(
@@ -308,13 +290,14 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        local = LocalFileSystem()
-        lpath, rpath = _ends_of_copy(local, lpath, rpath, recursive, maxdepth)
-        if not (isinstance(lpath, list) and isinstance(rpath, list)):
-            _require_sources(local, paths := _listed(local, lpath), recursive)
-            tops = _outermost(local.expand_path(paths, maxdepth=maxdepth)) if recursive else []
-            for folder in filter(os.path.isdir, tops):
-                _require_whole_tree(folder, maxdepth)
+        local, lpath, rpath = LocalFileSystem(), path_or_list(lpath), path_or_list(rpath)
+        paths = _listed(local, lpath)
+        if isinstance(lpath, str) or isinstance(rpath, str):
+            _require_sources(local, paths, recursive)
+            paths = _outermost(local.expand_path(paths, maxdepth=maxdepth)) if recursive else []
+        for folder in filter(os.path.isdir, paths if recursive else []):
+            _require_whole_tree(folder, maxdepth)
+        lpath, rpath = ends_of_copy(local, lpath, self, rpath, recursive, maxdepth)
         super().put(lpath, rpath, recursive, callback, maxdepth, **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
