@@ -68,13 +68,13 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 
 const rest = new Loop(
   [...Object.values(otherPanels), failures.panel],
-  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events]) => {
+  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, "commit"].join(";\n"),
+  ([[{ now }], activity, jobs, workers, events, failing]) => {
     live.drawActivity(activity, moment(now), span, workers);
     live.drawJobs(jobs, moment(now));
     live.drawWorkers(workers);
     live.drawEvents(events);
-    failures.follow(jobs);
+    failures.follow(failing);
   },
 );
 

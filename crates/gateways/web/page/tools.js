@@ -20,12 +20,16 @@ export class Failures {
   #log;
   #note;
 
-  /** Reads them again, but only if these jobs or their counts have changed. A name can pass to a new job. */
-  async follow(jobs) {
-    const failing = jobs.filter((job) => job.failed > 0);
-    const read = failing.slice(0, FAILED_JOBS_READ);
-    const counts = JSON.stringify(read.map((job) => [job.job, job.submitted_at, job.failed, job.finished_at]));
-    this.#note = failing.length ? `${count(total(failing, (job) => job.failed), "task")} in ${count(failing.length, "job")}` : "";
+  /** A name can pass to a new job, and after a retry as many tasks can fail as before. */
+  static JOBS = `select job, submitted_at, failed, finished_at, retries, sum(failed) over () as all_failed, count(*) over () as all_jobs
+from jobs left join (select name as job, sum(round) as retries from sys.job_names join sys.parts using (job) where round > 0 group by name) as retried using (job)
+where failed > 0 order by state = 'running' desc, submitted_at desc limit ${FAILED_JOBS_READ}`;
+
+  /** Takes the rows of `JOBS`. It reads their failures again only if those rows have changed. */
+  async follow(read) {
+    const counts = JSON.stringify(read.map((job) => [job.job, job.submitted_at, job.failed, job.finished_at, job.retries]));
+    this.#note = read.length ? `${count(read[0].all_failed, "task")} in ${count(read[0].all_jobs, "job")}` : "";
+    this.panel.note.textContent = this.#note;
     if (counts === this.#read || performance.now() < this.#restsUntil) return;
     const queries = read.map(({ job }) => Failures.#query(`job = ${quote(job)} and `));
     this.panel.query = queries.join(";\n") || Failures.#query("");
@@ -33,8 +37,9 @@ export class Failures {
     this.#restsUntil = Infinity;
     const { tables, error } = read.length ? await ask(this.panel.query) : { tables: [] };
     this.#restsUntil = performance.now() + REST_FACTOR * (performance.now() - began);
+    this.#read = error ? undefined : counts;
     if (error) return this.panel.show(this.#note, problem(error));
-    [this.#read, this.#rows] = [counts, tables.flatMap(records)];
+    this.#rows = tables.flatMap(records);
     // It is null if the reader has closed it.
     await this.#open(this.#opened === null ? null : (this.#rows.find(this.#isOpen) ?? this.#rows[0]));
   }

@@ -68,6 +68,21 @@ def kill(is_own):
     return store["name"]
 
 
+def tablestack(*words, input=""):
+    command = [os.environ["TABLESTACK"], "--cluster", f"{FOLDER}/access.toml", "--json", *words]
+    return subprocess.check_output(command, input=input, text=True)
+
+
+def submit(job, tasks, **outcome):
+    """Returns once the job's report has that outcome."""
+    tablestack("submit", "-", f"--name={job}", input="\n".join(map(json.dumps, tasks)))
+    await_report(job, **outcome)
+
+
+def await_report(job, **outcome):
+    eventually(outcome, lambda: outcome.items() <= json.loads(tablestack("job", "show", job)).items())
+
+
 def sign_in():
     browser.get(ORIGIN)
     expect("body", "^Sign in with the link")
@@ -172,10 +187,6 @@ def see_a_worker_set_aside():
 
 
 def replace_a_job_while_the_page_is_hidden():
-    def tablestack(*words, input=""):
-        command = [os.environ["TABLESTACK"], "--cluster", f"{FOLDER}/access.toml", "--json", *words]
-        return subprocess.check_output(command, input=input, text=True)
-
     def run_on_after_one_failure(id):
         tasks = [{"id": id, "sim": {"reads": ["/missing"]}}, {"id": "long", "sim": {"sleep_ms": 3_600_000}}]
         tablestack("submit", "-", "--name=job", input="\n".join(map(json.dumps, tasks)))
@@ -189,6 +200,37 @@ def replace_a_job_while_the_page_is_hidden():
     run_on_after_one_failure("new")
     browser.execute_script("delete document.hidden")
     expect("#failures", "job / new")
+
+
+def retry_a_job_while_the_page_is_hidden():
+    def gate(id, **fields):
+        script = f"until [ -e {FOLDER}/{id}-may-end ]; do sleep 0.1; done"
+        return {"id": id, "exec": {"argv": ["sh", "-c", script]}, **fields}
+
+    first, second = ({"id": id, "sim": {"reads": [f"/{id}"]}} for id in ("first", "second"))
+    submit("job", [first, gate("early"), {**second, "after": ["first"]}, gate("late", after=["first"])], failed=1)
+    expect("#failures", "job / first")
+    browser.execute_script("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
+    open(f"{FOLDER}/early-may-end", "w").close()
+    await_report("job", state="failed")
+    tablestack("fs", "put", "-", "/first")
+    tablestack("job", "retry", "job")
+    await_report("job", state="running", done=2, failed=1)
+    browser.execute_script("delete document.hidden")
+    expect("#failures", "job / second")
+
+
+def count_the_failures_of_jobs_that_are_not_listed():
+    failure = [{"id": "task", "sim": {"reads": ["/missing"]}}]
+    for number in range(4):
+        submit(f"failed-{number}", failure, state="failed")
+    expect("#failures", "4 tasks in 4 jobs")
+    tablestack("job", "rm", "failed-0")
+    expect("#failures", "3 tasks in 3 jobs")
+    for number in range(50):
+        submit(f"done-{number}", [{"id": "task", "sim": {}}])
+    submit("latest", failure, state="failed")
+    expect("#failures", "4 tasks in 4 jobs.*latest / task.*failed-3 / task")
 
 
 def paste_its_commands():

@@ -59,6 +59,20 @@ fn the_failures_of_a_removed_job_do_not_pass_for_those_of_its_namesake() {
     browse(&cluster, &said, "replace_a_job_while_the_page_is_hidden");
 }
 
+#[test]
+fn the_failures_from_before_a_retry_do_not_pass_for_those_after_it() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--slots=4", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "retry_a_job_while_the_page_is_hidden");
+}
+
+#[test]
+fn the_failures_of_all_jobs_are_counted_however_many_have_come_since() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "count_the_failures_of_jobs_that_are_not_listed");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
