@@ -76,14 +76,18 @@ impl Volume {
         if node.first_version() == entry.identity { Ok((path, node)) } else { Err(Errno::ESTALE.into()) }
     }
 
+    /// Fails with `ESTALE` if another machine has moved or removed the directory.
+    pub async fn require_in_place(&self, directory: &Entry) -> Result<()> {
+        let _paths = self.paths.read().await;
+        self.newest(directory).await.map(drop)
+    }
+
     pub async fn list(&self, directory: &Entry) -> Result<Vec<(Name, FileType)>> {
-        let (path, node) = {
-            let _paths = self.paths.read().await;
-            self.newest(directory).await?
-        };
+        // Programs take `ENOENT` for the end of a listing.
+        let path = directory.path().map_err(|_| Errno::ESTALE)?;
         let kind =
             |node: &Node| if node.is_directory() { FileType::Directory } else { FileType::RegularFile };
-        let entries = self.client.files().list_found(&path, node.inode);
+        let entries = self.client.files().list_found(&path, directory.identity);
         let listed = entries.map_ok(|entry| (entry.name, kind(&entry.node))).try_collect().await;
         listed.map_err(|error| Failure::from(error).or_stale())
     }

@@ -29,8 +29,8 @@ type Listing = Vec<(Name, FileType)>;
 pub struct Requests {
     volume: Arc<Volume>,
     runtime: Handle,
-    /// The listing of each open directory, and whether it has been read from.
-    listings: Arc<Mutex<HashMap<FileHandle, (Listing, bool)>>>,
+    /// The listing of each open directory that has been read from. A program may open one long before it reads it.
+    listings: Arc<Mutex<HashMap<FileHandle, Listing>>>,
     directories_opened: AtomicU64,
 }
 
@@ -288,12 +288,10 @@ impl Filesystem for Requests {
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let (entry, listings) = (self.entry(number), self.listings.clone());
+        let entry = self.entry(number);
         let handle = FileHandle(self.directories_opened.fetch_add(1, Ordering::Relaxed));
-        answer!(self, reply, |volume| volume.list(&*entry?).await, |listing| {
-            listings.lock().insert(handle, (listing, false));
-            reply.opened(handle, FopenFlags::empty())
-        })
+        answer!(self, reply, |volume| volume.require_in_place(&*entry?).await, |()| reply
+            .opened(handle, FopenFlags::empty()))
     }
 
     fn readdir(
@@ -305,14 +303,24 @@ impl Filesystem for Requests {
         mut reply: ReplyDirectory,
     ) {
         let (entry, listings) = (self.entry(number), self.listings.clone());
-        let is_rewound = offset == 0 && listings.lock().get(&handle).is_some_and(|&(_, was_read)| was_read);
+        let was_read = listings.lock().contains_key(&handle);
         answer!(
             self,
             reply,
-            |volume| if is_rewound { volume.list(&*entry?).await.map(Some) } else { Ok(None) },
-            |fresh| {
-                if let Some((listing, was_read)) = listings.lock().get_mut(&handle) {
-                    (*listing, *was_read) = (fresh.unwrap_or_else(|| std::mem::take(listing)), true);
+            |volume| {
+                if was_read && offset > 0 {
+                    return Ok(());
+                }
+                let entry = entry?;
+                if was_read {
+                    volume.require_in_place(&entry).await?;
+                }
+                let listing = volume.list(&entry).await?;
+                listings.lock().insert(handle, listing);
+                Ok(())
+            },
+            |()| {
+                if let Some(listing) = listings.lock().get(&handle) {
                     fill(&mut reply, listing, offset);
                 }
                 reply.ok()

@@ -88,6 +88,11 @@ fn names_and_times_behave() {
     play("names_and_times");
 }
 
+#[test]
+fn a_directory_is_listed_as_it_is_when_it_is_read_and_not_when_it_was_opened() {
+    play("open_directories");
+}
+
 /// Otherwise nothing that was saved through a mount could be read while partition 1 is down.
 #[test]
 fn directories_at_the_top_are_made_on_all_partitions() {

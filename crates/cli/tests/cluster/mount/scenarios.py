@@ -139,6 +139,27 @@ def names_and_times():
     assert modified("empty") == past
 
 
+def open_directories():
+    (HERE / "folder").mkdir()
+    (HERE / "folder/gone").touch()
+    first, second, third = (os.open(HERE / "folder", os.O_RDONLY) for _ in range(3))
+    os.close(os.open("own", os.O_WRONLY | os.O_CREAT, dir_fd=first))
+    (THERE / "folder/gone").rename(THERE / "folder/theirs")
+    assert sorted(os.listdir(first)) == ["own", "theirs"]
+    os.unlink("own", dir_fd=first)
+    assert os.listdir(first) == ["theirs"]
+
+    # No descriptor comes to list another directory of the same name.
+    (THERE / "folder").rename(THERE / "moved")
+    (THERE / "folder").mkdir()
+    fails(errno.ESTALE, os.listdir, first)
+    assert os.listdir(second) == ["theirs"]
+    (THERE / "moved/theirs").unlink()
+    (THERE / "moved").rmdir()
+    (THERE / "folder/new").touch()
+    assert outcome(os.listdir, third) in ([], "ESTALE")
+
+
 def buried():
     long = "/".join(["x" * 250] * 9)
     (HERE / "run" / long).mkdir(parents=True)
