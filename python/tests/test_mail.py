@@ -82,3 +82,18 @@ def test_a_message_whose_body_is_lost_is_reported_and_holds_up_no_other(tmp_path
                 letters = cluster.mailbox(name).receive().letters
             assert (len(letters), letters[-1].body) == (waiting, b"later")
         assert reported
+
+
+def test_a_buffer_that_is_used_again_sends_what_it_held_each_time(cluster, name):
+    def refilled():
+        buffer = bytearray(1)
+        for buffer[0] in b"ab":
+            yield buffer
+
+    cluster.mailbox(name).send_all(refilled())
+    with cluster.mailbox(name).receive() as step:
+        assert [letter.body for letter in step.letters] == [b"a", b"b"]
+        for body in refilled():
+            step.send(f"{name}-next", body)
+    with cluster.mailbox(f"{name}-next").receive(1) as step:
+        assert step.letters[0].body == b"a"

@@ -23,7 +23,10 @@ class Letter(NamedTuple):
 
 
 def _bytes(body: bytes | str) -> bytes:
-    return body.encode() if isinstance(body, str) else body
+    """A copy, if it is a buffer that its owner may fill again before it is sent."""
+    return (
+        body.encode() if isinstance(body, str) else body if type(body) is bytes else bytes(memoryview(body))
+    )
 
 
 class Step:
