@@ -448,3 +448,19 @@ def test_a_copy_overwrites_nothing_that_it_has_yet_to_read(files, name):
     assert contents(files, folder) == before
     files.copy(both[::-1], [f"{folder}/older", f"{folder}/old/a"])
     assert contents(files, folder) == {"/a": b"new", "/old/a": b"new", "/older": b"old"}
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["w", "wb", "a"])
+def test_a_file_that_is_collected_with_a_cycle_is_saved_whole(files, name, mode, compression):
+    # A collection in between would put the objects in another order.
+    gc.disable()
+    try:
+        cycle = [files.open(name, mode, compression=compression)]
+        cycle[0].write(b"whole" if "b" in mode else "whole")
+        cycle.append(cycle)
+        del cycle
+        gc.collect()
+    finally:
+        gc.enable()
+    assert files.read_text(name, compression=compression) == "whole"

@@ -68,6 +68,7 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         self._writer: _native.Writer | None = None
         self._spool: IO[bytes] | None = None
         self._has_failed = False
+        self.compressor: IO[bytes] | None = None
         # Known once the file's own `with` block has ended.
         self._block_has_raised: bool | None = None
         self._handled_at_open = sys.exc_info()[1]
@@ -178,6 +179,12 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         finally:
             self._writer = None
 
+    def __del__(self) -> None:
+        """In a cycle of garbage, this may come before the finalizers of what is wrapped around the file."""
+        if not self.closed and self.compressor:
+            self.compressor.close()
+        super().__del__()
+
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self.end_block(self, has_raised=kind is not None)
 
@@ -188,8 +195,10 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
 
 
 class Text(io.TextIOWrapper):
+    """It keeps no bytes back, since a file that is never closed may be finalized, and so saved, before it."""
+
     def __init__(self, buffer: File | Compressed, **options: Any) -> None:
-        super().__init__(buffer, **options)  # type: ignore[arg-type]
+        super().__init__(buffer, write_through=True, **options)  # type: ignore[arg-type]
         self._end_block = buffer.end_block
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
@@ -201,6 +210,7 @@ class Compressed(io.BufferedIOBase):
 
     def __init__(self, compressor: IO[bytes], file: File) -> None:
         self._compressor, self._file, self.end_block = compressor, file, file.end_block
+        file.compressor = compressor
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self.end_block(self, has_raised=kind is not None)
@@ -224,6 +234,8 @@ class Compressed(io.BufferedIOBase):
         except BaseException:
             self._file.discard()
             raise
+        finally:
+            self._file.compressor = None
         self._file.close()
 
 
