@@ -434,6 +434,12 @@ def test_a_copy_to_a_depth_keeps_the_shape_of_its_tree(copier):
     assert sorted(copied()) == ["/x/f", "/y/one/f", "/z/only/f", "/z/only/g"]
 
 
+def test_a_put_of_the_folder_above_stays_within_its_target(files, name, tmp_path):
+    make_local(tmp_path, "inner/f")
+    files.put(f"{tmp_path}/inner/..", f"/{name}/to/", recursive=True)
+    assert contents(files, f"/{name}") == {"/to/inner/f": b"inner/f"}
+
+
 def test_a_copy_overwrites_nothing_that_it_has_yet_to_read(files, name):
     folder, before = f"/{name}", {"/a": b"new", "/old/a": b"old"}
     files.pipe({folder + path: data for path, data in before.items()})

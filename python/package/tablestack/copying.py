@@ -71,7 +71,8 @@ def _to_one_path(
         found = _expanded(origin, sources, recursive, maxdepth)
         return list(zip(found, other_paths(found, place, exists=len(found) == 1))) if found else []
     is_tree = origin.isdir(top)
-    if not (is_tree and sources.endswith("/")) and (target.endswith("/") or destination.isdir(place)):
+    means_contents = is_tree and (sources.endswith("/") or top.endswith("/.."))
+    if not means_contents and (target.endswith("/") or destination.isdir(place)):
         place = posixpath.join(place, posixpath.basename(top))
     if is_tree:
         return _tree(origin, top, place, maxdepth) if recursive else []
