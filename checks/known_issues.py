@@ -90,7 +90,9 @@ def inside(script):
     while used_memory() < MEMORY and free_memory() > RESERVE:
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
             if ended[0] == child.pid:
-                return {0: 0, 1: 1}.get(os.waitstatus_to_exitcode(ended[1]), 2)
+                if (code := os.waitstatus_to_exitcode(ended[1])) not in (0, 1, 2):
+                    print(f"it ended with {f'signal {-code}' if code < 0 else code}", flush=True)
+                return code if code in (0, 1) else 2
         time.sleep(0.1)
     print("it was stopped for want of memory", flush=True)
     return 2

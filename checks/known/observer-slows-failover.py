@@ -25,7 +25,7 @@ NUMBER = rb"[\x80-\xff]*[\0-\x7f]"
 # A stamp, the kind of frame and an id, and then the start of the answer.
 ANSWER = re.compile(rb"(?s)%s%s\0%s(..)" % (NUMBER, NUMBER, NUMBER))
 NOT_LEADER, SUCCESS, PARKED = b"\1\0", b"\0", b"\1\6"
-taken = threading.Event()
+taken, over = threading.Event(), threading.Event()
 
 
 def lookup(partition):
@@ -49,7 +49,8 @@ def observe(dial, ports, partition):
                 if answer[1].startswith((SUCCESS, PARKED)):
                     taken.set()
                 time.sleep(0.02)
-        time.sleep(0.1)
+        if over.wait(0.1):
+            return
 
 
 def status():
@@ -73,8 +74,10 @@ with cluster_folder() as folder:
     stores = {node["name"]: node["pid"] for node in nodes if node["role"] == "store"}
     ports = [int(node["address"].split(":")[-1]) for node in status()["nodes"]]
     dial = dialer(f"{folder}/watch.toml")
-    for partition in [] if CONTROL else [1, 2] * LANES:
-        threading.Thread(target=observe, args=(dial, ports, partition), daemon=True).start()
+    partitions = [] if CONTROL else [1, 2] * LANES
+    lanes = [threading.Thread(target=observe, args=(dial, ports, it), daemon=True) for it in partitions]
+    for lane in lanes:
+        lane.start()
     assert CONTROL or taken.wait(20), "no lookup was taken"
     leader = status()["partitions"][1]["leader"]
 
@@ -87,4 +90,9 @@ with cluster_folder() as folder:
     took = time.monotonic() - began
     for spinner in spinners:
         spinner.terminate()
+# The exit code is the verdict, so no thread may be left to disturb the exit.
+over.set()
+for lane in lanes:
+    lane.join(30)
+assert saved == len(sends) or took >= 8, "a send was refused"
 conclude(took >= 8, f"after the death of a leader, 4 sends took {took:.1f} s, and {saved} of them succeeded")
