@@ -16,4 +16,4 @@ A task needs two attempts, or three if it is beaten in its turn. The simulator a
 **Only a task that would have changed the file queues.** Otherwise one new reference file would make ten thousand readers run one after another. So a slow reader can still be starved by writers, and so can
 any task by clients or by tasks that replace the file without reading it.
 
-**The price.** A turn passes in two hops, and the queue waits while the partition of its first task is down. Turns are advice, so after an unsafe recovery they are simply forgotten.
+**The price.** A turn passes in two hops, and the queue waits [for 5 s](bugs/turns-wait-for-a-down-partition.md) if the partition of its first task is down. Turns are advice, so after an unsafe recovery they are simply forgotten.

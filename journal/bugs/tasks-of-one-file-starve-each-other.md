@@ -8,4 +8,4 @@
 
 **Test.** [`quick_newcomers_do_not_starve_a_slow_task()`](../../crates/os/kernel/tests/scenarios/file_turns.rs).
 
-**Cost.** A turn passes in two hops, and the queue waits while the partition of its first task is down.
+**Cost.** A turn passes in two hops, and the queue waits [for 5 s](turns-wait-for-a-down-partition.md) if the partition of its first task is down.

@@ -91,6 +91,8 @@ pub enum TurnMessage {
     },
     /// Whether the path is guarded from now on.
     Guard(Name, bool),
+    /// Asks for nothing but to be confirmed, like any partition message.
+    Probe,
 }
 
 impl engine::Message for TurnMessage {

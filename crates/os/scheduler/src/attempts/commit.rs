@@ -90,7 +90,9 @@ impl Scheduler {
         let has_succeeded = finished.has_succeeded();
         let ops = staged.iter().flat_map(|part| &part.files).chain(&finished.effects.files);
         let ops = ops.take_while(|_| has_succeeded);
-        if let Some(position) = self.file_turns.out_of_turn(part, (lease.job, lease.task), ops.clone()) {
+        if let Some(position) =
+            self.file_turns.out_of_turn(cx.txn, part, (lease.job, lease.task), ops.clone())
+        {
             cx.files.unpark(cx.txn, finished.parked);
             return Some(Err(Unapplied::InputChanged(position)));
         }

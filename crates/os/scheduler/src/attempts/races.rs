@@ -6,11 +6,14 @@
 //! task needs two attempts, or three if it is the one that was beaten.
 //!
 //! Turns are only advice, and block no reader and no client. Validation alone keeps commits serializable, so a turn can
-//! be dropped at any time. A task has at most one, so turns cannot deadlock.
+//! be dropped at any time. A task has at most one, so turns cannot deadlock. Nor does a task wait for a partition that
+//! seems down: it does without a queue that is there, and tasks lose their turns if they are there, or their commits wait for it.
 
 use crate::messages::TurnMessage;
 use crate::tables::{Contender, FileTurns, Part, PartMut, Scheduler, Turn};
-use tablestack_engine::Txn;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tablestack_engine::{System, Txn};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
@@ -20,6 +23,17 @@ use tablestack_protocol::{JobId, Name, PartitionId, Path, TaskNumber};
 /// A task that has found no slot for this many ticks gives its turn up.
 const UNUSED_TURN_TICKS: u64 = 100;
 const LOST: &str = "a file that it read has changed";
+/// A partition seems down when it has confirmed nothing for this long, which outlasts an election.
+const DOWN_AFTER: Duration = Duration::from_secs(5);
+const PROBE_EVERY_TICKS: u64 = 10;
+
+fn seems_down(system: &System, partition: PartitionId) -> bool {
+    system.format().has::<10>() && partition != system.here() && system.silence(partition) > DOWN_AFTER
+}
+
+fn has_queue_in_reach(system: &System, path: &str) -> bool {
+    !seems_down(system, system.map().home_of(path))
+}
 
 impl PartMut<'_> {
     /// The attempt's read at `position` no longer names what it did. `ops` are the changes that it would have made.
@@ -34,7 +48,7 @@ impl PartMut<'_> {
         let is_changed =
             |path: &&str| ops.iter().flat_map(FileOp::paths).any(|changed| changed.as_str() == *path);
         let contested = read.map(|(path, _)| path).filter(is_changed).map(Name::new);
-        let Some(path) = contested.filter(|_| self.is_open()) else {
+        let Some(path) = contested.filter(|path| self.is_open() && has_queue_in_reach(txn, path)) else {
             self.file_turns.end(txn, self.job, number);
             return self.repeat_attempt(txn, number, LOST);
         };
@@ -49,6 +63,7 @@ impl FileTurns {
     /// Where among a task's reads it has a guarded path that it is about to change out of turn.
     pub(super) fn out_of_turn<'a>(
         &self,
+        system: &System,
         part: &Part,
         (job, number): (JobId, TaskNumber),
         ops: impl Iterator<Item = &'a FileOp<Content>>,
@@ -56,7 +71,9 @@ impl FileTurns {
         if self.guarded.is_empty() || self.held.contains(&(job, number)) {
             return None;
         }
-        let is_guarded = |path: &&Path| self.guarded.contains(&Name::new(path.as_str()));
+        let is_guarded = |path: &&Path| {
+            self.guarded.contains(&Name::new(path.as_str())) && has_queue_in_reach(system, path.as_str())
+        };
         let guarded = ops.flat_map(FileOp::paths).find(is_guarded)?;
         let (_, pending) = part.unfinished(number)?;
         part.reads(number, pending).position(|(path, _)| path == guarded.as_str())
@@ -146,6 +163,7 @@ impl Scheduler {
                 self.file_turns.on_end(txn, path, contender(job, number))
             }
             TurnMessage::Guard(path, is_guarded) => self.file_turns.on_guard(path, is_guarded),
+            TurnMessage::Probe => {}
         }
     }
 
@@ -175,6 +193,36 @@ impl Scheduler {
         let unused: Vec<_> =
             self.file_turns.held.iter().filter(|row| !is_in_use(row)).map(|row| row.0).collect();
         unused.into_iter().for_each(|(job, number)| self.file_turns.end(txn, job, number));
+        if txn.format().has::<10>() && txn.is_time_for(PROBE_EVERY_TICKS) {
+            self.bypass_outages(txn);
+        }
+    }
+
+    /// Waits no longer for the partitions that seem down, and probes the others: only what is sent can go unconfirmed.
+    fn bypass_outages(&mut self, txn: &mut Txn) {
+        let (before, mut awaited) = (self.file_turns.clone(), BTreeSet::new());
+        for &((job, number), ref path) in before.awaited.iter() {
+            awaited.insert(txn.map().home_of(path));
+            if !has_queue_in_reach(txn, path) {
+                self.stop_awaiting(txn, job, number);
+            }
+        }
+        for ((path, _), contender) in before.queues.iter() {
+            awaited.insert(contender.task_partition);
+            // Only the first is dropped. It has been sent its grant, and so will not wait for one when it is back.
+            if seems_down(txn, contender.task_partition) {
+                self.file_turns.on_end(txn, path.clone(), *contender);
+            }
+        }
+        let leases = self.sessions.iter().flat_map(|(_, session)| &session.leases);
+        for lease in leases.filter(|lease| lease.is_stuck) {
+            let parked = lease.finished.as_ref().and_then(|finished| finished.parked);
+            if parked.is_some_and(|it| txn.now().since(it.parked_at) > DOWN_AFTER) {
+                self.file_turns.end(txn, lease.job, lease.task);
+            }
+        }
+        awaited.retain(|&other| other != txn.here() && txn.silence(other).is_zero());
+        awaited.into_iter().for_each(|other| txn.send(other, &TurnMessage::Probe));
     }
 
     /// Starts afresh with the partitions that `which` picks, after an unsafe recovery there or here.

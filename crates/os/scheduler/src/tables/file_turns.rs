@@ -49,6 +49,10 @@ impl FileTurns {
         rows.map_while(move |((other, serial), contender)| (other == path).then_some((*serial, *contender)))
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.queues.is_empty() && self.awaited.is_empty() && self.held.is_empty()
+    }
+
     pub(crate) fn rows(&self) -> usize {
         self.queues.len() + self.awaited.len() + self.held.len() + self.guarded.len()
     }

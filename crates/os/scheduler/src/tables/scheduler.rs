@@ -253,7 +253,7 @@ impl Scheduler {
         self.active.is_empty()
             && self.deferred.is_empty()
             && self.referrals.is_empty()
-            && self.file_turns.held.is_empty()
+            && self.file_turns.is_idle()
             && self.sessions.iter().all(|(_, session)| session.leases.is_empty() && !session.draining)
     }
 }
