@@ -7,10 +7,10 @@ use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Report, Worker};
 use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::jobs::{OpenJob, StopJob};
-use tablestack_protocol::limits::TICK;
+use tablestack_protocol::limits::{MAX_LOSSES, TICK};
 use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
-use tablestack_protocol::{JobId, Refusal, Time, codec};
+use tablestack_protocol::{JobId, Refusal, SessionId, Time, codec};
 
 const ROOT: usize = 1;
 const HERE: usize = 2;
@@ -92,6 +92,37 @@ fn stuck_commits_give_up_their_slots_and_still_take_effect_once() {
     assert!(scheduler.sessions.iter().all(|(_, session)| session.free() == 2));
     assert_eq!(scheduler.parts[&JOB].busy_slots, 0);
     assert_eq!(scenario.databases[DOWN].os().files.names.entries().len(), 5);
+}
+
+#[test]
+fn a_task_is_not_blamed_for_workers_that_are_lost_after_it_has_ended() {
+    let scenario = &mut two_directories();
+    submit(scenario, JOB, 1, &[]);
+    for stay in 1..=u64::from(MAX_LOSSES) + 1 {
+        let (session, worker) = (
+            SessionId { stay, ..session_proof().session },
+            Worker { name: "w".into(), node: "n".into(), slots: 1 },
+        );
+        let exchange = |reports| Exchange {
+            session,
+            opening: Some(Opening { worker: worker.clone(), at: Time(0) }),
+            lent: 1,
+            reserve: 0,
+            leaving: false,
+            goes_on: false,
+            resend_from: None,
+            renewals: 0,
+            reports,
+        };
+        scenario.call(HERE, exchange(Vec::new())).unwrap();
+        let state = scenario.databases[HERE].os().scheduler.task(JOB, 0).unwrap().state;
+        assert_eq!(state, TaskState::Running, "at worker {stay}");
+        let effects = Effects { files: vec![write("/down/new", false)], ..Effects::default() };
+        let report = Report { lease_id: 0, part: 0, effects, outcome: DONE, worked: None };
+        scenario.call(HERE, exchange(vec![report])).unwrap();
+        // Its session expires, and then a poison task's delay would be over.
+        (0..2).for_each(|_| pass(scenario, HERE, 60));
+    }
 }
 
 /// A worker runs ahead with slots that are still lent to its last session. If it is sent on meanwhile, it never lends them here.

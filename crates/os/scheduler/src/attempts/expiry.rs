@@ -7,7 +7,7 @@
 //! is forgotten, one time, the *horizon*, guards against such repeats from all forgotten workers.
 
 use crate::context::Context;
-use crate::tables::{Presence, Scheduler, Session, WorkerRow};
+use crate::tables::{Lease, Presence, Scheduler, Session, WorkerRow};
 use crate::tasks::Loss;
 use std::time::Duration;
 use tablestack_engine::{OrBroken, System};
@@ -67,9 +67,15 @@ impl Scheduler {
         let last_heard = cx.txn.now().before(TICK.saturating_mul((cx.txn.ticks() - session.heard) as u32));
         for &lease_id in &lease_ids {
             let has_reported = self.lease(id, lease_id).is_some_and(|lease| lease.finished.is_some());
+            let has_ended =
+                self.lease(id, lease_id).is_some_and(Lease::is_committing) && cx.txn.format().has::<10>();
             let loss = Loss { last_heard, is_outage, has_reported };
             match self.end_lease(cx, id, lease_id) {
                 Some((lease, mut part)) if lease.is_reserved => part.strand(cx.txn, lease.task),
+                // It was only waiting for names, so it is not what killed its worker.
+                Some((lease, mut part)) if has_ended => {
+                    part.repeat_attempt(cx.txn, lease.task, "its worker was lost while its commit waited")
+                }
                 Some((lease, mut part)) => part.lose_attempt(cx.txn, lease.task, loss),
                 None => {}
             }
