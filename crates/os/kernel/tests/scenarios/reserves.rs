@@ -57,6 +57,15 @@ fn work_that_was_timed_by_a_clock_a_day_ahead_has_ended_when_it_is_reported() {
 }
 
 #[test]
+fn work_that_was_timed_by_a_fast_clock_has_not_outlasted_its_lease() {
+    let (mut crew, tasks) = backlog();
+    let leased_at = crew.task(tasks[0]).leased_at;
+    crew.report(tasks[0], DONE, Some(Worked { started_at: leased_at, micros: 60_000_000 }));
+    let task = crew.task(tasks[0]);
+    assert_eq!([task.started_at(), task.ended_at()], [Some(leased_at), Some(task.finished_at)]);
+}
+
+#[test]
 fn a_returned_task_has_had_no_attempt_and_no_reserve_is_filled_until_it_has_a_slot() {
     let (mut crew, tasks) = backlog();
     crew.report(tasks[1], Outcome::Returned, None);

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
 use std::mem;
 use std::time::Duration;
-use tablestack_engine::{OrBroken, invariant};
+use tablestack_engine::{OrBroken, System, invariant};
 use tablestack_files::{Attempt, Unapplied};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
@@ -116,8 +116,12 @@ impl Scheduler {
 
 impl PartMut<'_> {
     /// The job's waits count each task once: its first attempt, and of that the step with the last message.
-    fn record_times(&mut self, lease: &Lease, worked: Worked) {
+    fn record_times(&mut self, system: &System, lease: &Lease, mut worked: Worked) {
         let task = self.tasks.edit(lease.task);
+        // Work that was timed by a fast clock may not fit between its lease and now.
+        if system.format().has::<10>() {
+            worked.micros = worked.micros.min(system.now().since(task.leased_at).as_micros() as u64);
+        }
         task.note_work(worked);
         let is_last =
             |pending: &Pending| pending.spec.messages.checked_sub(pending.consumed) == Some(lease.messages);
@@ -132,7 +136,7 @@ impl PartMut<'_> {
         let Finished { mut effects, outcome, worked, parked, .. } = finished;
         let number = lease.task;
         if let Some(worked) = worked {
-            self.record_times(lease, worked);
+            self.record_times(cx.txn, lease, worked);
         }
         if let Some(log) = effects.log.take() {
             self.keep_log(cx.txn, number, *log);
