@@ -3,10 +3,13 @@
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use crate::{Climate, Scenario, checks, simulate, workloads};
+use futures::future::{join_all, pending};
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::files::WriteOptions;
+use tablestack_client::submit::{Pace, submit};
+use tablestack_client::task::Owned;
 use tablestack_client::{Client, Error, Result};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Transact};
@@ -16,6 +19,7 @@ use tablestack_sim_core::checks::{await_emptiness, await_rest};
 use tablestack_sim_core::faults::await_bootstrap;
 use tablestack_sim_core::record::violate;
 use tablestack_sim_core::{RECOVERY, STORM, world};
+use tablestack_worker::{Host, Settings};
 use tokio::time::{sleep, timeout};
 
 const HERE: PartitionId = PartitionId(2);
@@ -142,4 +146,37 @@ fn the_first_new_file_of_a_client_that_was_idle_keeps_off_a_partition_that_is_do
         });
         assert_eq!(outcome.violation, None);
     }
+}
+
+#[test]
+fn uploads_of_tasks_whose_partition_is_down_hold_up_no_other_tasks() {
+    let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
+        await_bootstrap(sim).await;
+        let connect = || sim.connect(sim.new_process(), Duration::from_secs(30));
+        let (client, host) = (connect().await, Host::new(connect().await, Settings::new("host", 4)));
+        let workers = join_all((0..2).map(|index| host.worker(index).run(pending())));
+        let _workers = Owned::spawn(async { drop(workers.await) });
+        let begin = async |name: &str, tasks: u32, bytes: u64| {
+            let line = |id| {
+                let sim = format!(r#""sleep_ms":2000,"writes":[{{"path":"/{name}/{id}","bytes":{bytes}}}]"#);
+                format!("{{\"id\":\"{id}\",\"group\":\"{name}\",\"sim\":{{{sim}}}}}\n")
+            };
+            let file: String = (0..tasks).map(line).collect();
+            let job = submit(&client, name, file.as_bytes(), Pace::default()).await.unwrap();
+            sleep(Duration::from_millis(700)).await;
+            let task = client.jobs().explain(&job, "0").await.unwrap();
+            assert_eq!(task.explanation.task.attempts, 1);
+            (job, task.partition)
+        };
+        // Two of these fill the process's throttle, and the third is the first in its line.
+        let (_, down) = begin("large", 3, 20 << 20).await;
+        let (small, up) = begin("small", 1, 100_000).await;
+        assert!(down != up && down != PartitionId(1), "the small task must not need {down}");
+        let node = store_of(sim, down);
+        sim.world().crash(node, true);
+        let began = sim.now();
+        client.jobs().wait(&small, |_| {}).await.unwrap();
+        assert!(sim.now() - began < Duration::from_secs(4), "it took {:?}", sim.now() - began);
+    });
+    assert_eq!(outcome.violation, None);
 }

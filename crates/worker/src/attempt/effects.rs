@@ -237,7 +237,8 @@ impl Attempt {
         size: u64,
         blocks: impl Stream<Item = tablestack_client::Result<Bytes>>,
     ) -> Result<NewContent, AttemptError> {
-        let _admitted = self.workshop.client.throttle().admit(size.min(WINDOW_BYTES) as usize).await;
+        let _admitted =
+            self.workshop.client.throttle().admit(self.partition, size.min(WINDOW_BYTES) as usize).await;
         let begin =
             || Box::new(Uploads::new(&self.workshop.client, self.partition).waiting_for_room(WINDOW_BYTES));
         let uploads = self.draft.uploads.get_or_insert_with(begin);
