@@ -18,12 +18,14 @@ use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, ListWorkers, Obstacle, TaskFilter, TaskPage, TaskReport, Workforce,
 };
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The name that stands for the newest job, unless a job is really called that.
 pub const LAST: &str = "last";
 /// How often [`Jobs::wait`] reports progress.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
+/// How often a cancellation that has not settled asks whether the job's partitions are there.
+const OUTAGE_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// The most blocking tasks that an explanation names.
 const BLOCKERS_NAMED: usize = 20;
 
@@ -114,10 +116,26 @@ impl<'a> Jobs<'a> {
     }
 
     /// Cancels a job, and returns it once it has settled: until then, partitions that have not heard go on with
-    /// its tasks. If that wait fails, the error is [`Halfway`](Error::Halfway): the job is cancelled all the same.
+    /// its tasks. If one cannot be reached, the error is [`Halfway`](Error::Halfway): the job is cancelled all the same.
     pub async fn cancel_and_wait(self, job: &Job) -> Result<Job> {
         self.cancel(job.id).await?;
-        self.wait(job, |_| {}).await.map_err(|error| Error::Halfway(error.into()))
+        let settled = tokio::select! {
+            biased;
+            settled = self.wait(job, |_| {}) => settled,
+            outage = self.await_outage(job) => Err(outage),
+        };
+        settled.map_err(|error| Error::Halfway(error.into()))
+    }
+
+    /// Returns when one of the job's partitions has not answered for the client's timeout.
+    async fn await_outage(self, job: &Job) -> Error {
+        let ask = |&partition| self.0.wait_for(partition, AwaitRound { job: job.id, round: 0 });
+        loop {
+            sleep(OUTAGE_CHECK_EVERY).await;
+            if let Err(error) = try_join_all(job.partitions.iter().map(ask)).await {
+                return error;
+            }
+        }
     }
 
     /// Runs again what failed or was skipped. It returns when all the job's partitions have heard, so that

@@ -180,3 +180,18 @@ fn uploads_of_tasks_whose_partition_is_down_hold_up_no_other_tasks() {
     });
     assert_eq!(outcome.violation, None);
 }
+
+#[test]
+fn a_cancellation_that_a_partition_cannot_hear_says_so_in_time() {
+    let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
+        await_bootstrap(sim).await;
+        let client = sim.connect(sim.new_process(), Duration::from_secs(5)).await;
+        let job = submit(&client, "job", br#"{"id":"t","sim":{}}"#, Pace::default()).await.unwrap();
+        let cancel = timeout(Duration::from_secs(10), client.jobs().cancel_and_wait(&job));
+        let ((), cancelled) = tokio::join!(biased; take_down(sim, DOWN, Duration::from_secs(20)), cancel);
+        let Ok(Err(Error::Halfway(cause))) = cancelled else { panic!("{cancelled:?}") };
+        assert!(matches!(*cause, Error::Unavailable { partition: DOWN, .. }), "{cause}");
+        assert!(client.jobs().cancel_and_wait(&job).await.unwrap().settled);
+    });
+    assert_eq!(outcome.violation, None);
+}
