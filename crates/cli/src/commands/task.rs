@@ -180,6 +180,9 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
             "its probation: workers keep dying under it, so it begins apart from other such tasks".into()
         }
         Obstacle::FileTurn => "its turn on a file that it reads and changes, as other tasks do".into(),
+        Obstacle::Outage(partition) => {
+            format!("partition {partition}, which is down and has some of what it reads")
+        }
         Obstacle::Congestion => "a partition or mailbox that it sends to, which is not taking mail".into(),
     }
 }

@@ -126,6 +126,8 @@ pub enum Outcome {
     Abandoned,
     /// The worker has not started it, and never will. This is no attempt at all.
     Returned,
+    /// Like `Abandoned`, because this partition did not answer for something that the task reads.
+    CutOffFrom(PartitionId),
 }
 
 /// Whose fault a failure is, as far as its worker can tell.

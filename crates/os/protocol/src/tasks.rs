@@ -4,7 +4,7 @@ use crate::codec::{self, Encoded};
 use crate::path::Paths;
 use crate::programs::Program;
 use crate::workers::{SetAside, Worker};
-use crate::{JobId, Name, Path, SessionId, TaskNumber, TaskRef, Time, WorkerId};
+use crate::{JobId, Name, PartitionId, Path, SessionId, TaskNumber, TaskRef, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -263,6 +263,8 @@ pub enum Obstacle {
     Probation,
     /// It has lost a race to change a file, and waits for those that lost before it.
     FileTurn,
+    /// Something that it reads is on this partition, which is down.
+    Outage(PartitionId),
 }
 
 /// Reads what a work partition knows of the workers that have come to it.

@@ -34,6 +34,7 @@ impl Scheduler {
         vec![
             ("parts of jobs", self.parts.len() + self.empty_parts.len()),
             ("deferred tasks", self.deferred.len()),
+            ("outages", self.outages.len()),
             ("rows about turns on files", self.file_turns.rows()),
             ("claims on slots", self.claims.queues.len() + self.claims.holds.len()),
             ("referred tasks", self.referrals.waiting()),

@@ -38,6 +38,9 @@ pub enum SchedulerMessage {
     ContinueRetry { job: JobId, from: TaskNumber },
     /// The next step of a job's removal, likewise.
     ContinueRemoval(JobId),
+
+    /// Asks for nothing but to be confirmed, like any partition message.
+    Probe,
 }
 
 impl engine::Message for SchedulerMessage {
@@ -91,8 +94,6 @@ pub enum TurnMessage {
     },
     /// Whether the path is guarded from now on.
     Guard(Name, bool),
-    /// Asks for nothing but to be confirmed, like any partition message.
-    Probe,
 }
 
 impl engine::Message for TurnMessage {

@@ -175,6 +175,7 @@ impl Handle<Scheduler> for SchedulerMessage {
                 }
             }
             Self::ContinueRemoval(job) => scheduler.continue_removal(cx.txn, job),
+            Self::Probe => {}
         }
     }
 }

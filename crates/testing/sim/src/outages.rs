@@ -13,6 +13,7 @@ use tablestack_client::task::Owned;
 use tablestack_client::{Client, Error, Result};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Transact};
+use tablestack_protocol::tasks::{Obstacle, TaskState};
 use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::Config;
 use tablestack_sim_core::checks::{await_emptiness, await_rest};
@@ -192,6 +193,70 @@ fn a_cancellation_that_a_partition_cannot_hear_says_so_in_time() {
         let Ok(Err(Error::Halfway(cause))) = cancelled else { panic!("{cancelled:?}") };
         assert!(matches!(*cause, Error::Unavailable { partition: DOWN, .. }), "{cause}");
         assert!(client.jobs().cancel_and_wait(&job).await.unwrap().settled);
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+#[test]
+fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others() {
+    const BULK: PartitionId = PartitionId(5);
+    let scenario = Scenario { config: Config::default(), workers: vec![(1, 4)], ..apart(0) };
+    let outcome = simulate(&scenario, false, async |sim| {
+        await_bootstrap(sim).await;
+        let _workers = Workers::start(sim);
+        let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
+        client.files().write(&path("/large"), &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
+        let node = store_of(sim, BULK);
+        sim.world().crash(node, true);
+        let line = |id: u32| {
+            let reads = if id.is_multiple_of(20) { r#""reads":["/large"]"# } else { "" };
+            format!("{{\"id\":\"{id}\",\"group\":\"all\",\"sim\":{{{reads}}}}}\n")
+        };
+        let file: String = (0..400).map(line).collect();
+        let doomed = submit(&client, "doomed", file.as_bytes(), Pace::default()).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(client.jobs().get("doomed").await.unwrap().progress.done, 380);
+        let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(client.jobs().get("job").await.unwrap().progress.done, 380);
+        let last = client.jobs().explain(&job, "380").await.unwrap().explanation;
+        assert_eq!((last.task.state, last.task.attempts), (TaskState::Ready, 0));
+        assert_eq!(last.obstacle, Some(Obstacle::Outage(BULK)));
+
+        client.jobs().cancel_and_wait(&doomed).await.unwrap();
+        let deferred =
+            || sim.world().work_databases().map(|it| os(it).scheduler.deferred.len()).sum::<usize>();
+        assert_eq!(deferred(), 20, "what waits goes with its job");
+        sim.world().restart(node);
+        let ended = timeout(Duration::from_secs(10), client.jobs().wait(&job, |_| {})).await;
+        assert_eq!(ended.unwrap().unwrap().progress.done, 400);
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+#[test]
+fn a_task_whose_upload_meets_an_outage_goes_to_another_partition() {
+    let scenario = Scenario {
+        config: Config::default(),
+        stores: 7,
+        bulk_partitions: 2,
+        workers: vec![(1, 4)],
+        ..apart(0)
+    };
+    let outcome = simulate(&scenario, false, async |sim| {
+        await_bootstrap(sim).await;
+        let _workers = Workers::start(sim);
+        let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
+        let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
+        let job = submit(&client, "job", line, Pace::default()).await.unwrap();
+        while sim.world().databases().all(|it| it.content.blocks.is_empty()) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let node = store_of(sim, PartitionId(5));
+        sim.world().crash(node, true);
+        let ended = timeout(Duration::from_secs(60), client.jobs().wait(&job, |_| {})).await;
+        let progress = ended.unwrap().unwrap().progress;
+        assert_eq!((progress.done, progress.reruns), (1, 1));
     });
     assert_eq!(outcome.violation, None);
 }

@@ -248,6 +248,8 @@ impl Attempt {
                 let written = self.draft.uploaded >> 20;
                 Err(AttemptError::Failed(format!("its files do not fit: after {written} MiB of them, {why}")))
             }
+            // The next upload can keep off that partition.
+            Err(error @ Error::Unavailable { .. }) => Err(AttemptError::Hindered(error.to_string())),
             written => Ok(written?),
         }
     }

@@ -93,6 +93,8 @@ pub enum AttemptError {
     Blamed(Blame, String),
     /// The cluster is to blame, and the task should run again at no cost.
     Hindered(String),
+    /// Likewise, but not before this partition is back, which has something that the task reads.
+    CutOff(PartitionId, String),
 }
 
 impl AttemptError {
@@ -111,6 +113,7 @@ impl From<Error> for AttemptError {
                 AttemptError::Failed("no replica has the bytes of an input".into())
             }
             Error::Refused(Refusal::Malformed(why)) => AttemptError::Failed(why.to_string()),
+            Error::Unavailable { partition, .. } => AttemptError::CutOff(partition, error.to_string()),
             error => AttemptError::Hindered(error.to_string()),
         }
     }
@@ -217,6 +220,12 @@ impl Attempt {
         work.await
     }
 
+    async fn give_back(&mut self, why: &str, outcome: Outcome) -> Outcome {
+        tracing::warn!(task = %self.assignment.id, why, "giving a task back");
+        tokio::time::sleep(COOL_OFF).await;
+        outcome
+    }
+
     pub async fn run(mut self) -> Ending {
         let workshop = self.workshop.clone();
         // A panic would leave no report, and the lease would be renewed for ever.
@@ -238,11 +247,8 @@ impl Attempt {
             Ok(outcome) => outcome,
             Err(AttemptError::Failed(error)) => Outcome::Failed { error, blame: Blame::Task },
             Err(AttemptError::Blamed(blame, error)) => Outcome::Failed { error, blame },
-            Err(AttemptError::Hindered(why)) => {
-                tracing::warn!(task = %self.assignment.id, why, "giving a task back");
-                tokio::time::sleep(COOL_OFF).await;
-                Outcome::Abandoned
-            }
+            Err(AttemptError::Hindered(why)) => self.give_back(&why, Outcome::Abandoned).await,
+            Err(AttemptError::CutOff(silent, why)) => self.give_back(&why, Outcome::CutOffFrom(silent)).await,
         };
         let piece = self.draft.finish(self.assignment.lease_id, outcome.abridged());
         Ending { session: self.session_proof.session, piece, stopwatch: self.stopwatch, length: self.length }

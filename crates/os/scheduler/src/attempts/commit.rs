@@ -161,7 +161,8 @@ impl PartMut<'_> {
                 self.lose_race(cx.txn, number, position, &effects.files)
             }
             (Err(Unapplied::Refused(error)), _) => self.fail_attempt(cx.txn, number, &error.to_string()),
-            (Err(Unapplied::Parked(_)), _) | (Ok(_), Some(Outcome::Abandoned | Outcome::Returned) | None) => {
+            (Err(Unapplied::Parked(_)), _)
+            | (Ok(_), Some(Outcome::Abandoned | Outcome::Returned | Outcome::CutOffFrom(_)) | None) => {
                 invariant::report("a commit that ends has an outcome, and does not wait");
                 self.run_again(cx.txn, number);
             }

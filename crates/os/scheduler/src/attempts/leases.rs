@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::messages::notify;
-use crate::tables::{Lease, PartMut, Scheduler, Stopped};
+use crate::tables::{Lease, PartMut, Scheduler, Stopped, Until};
 use tablestack_engine::OrBroken;
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::{JobId, LeaseId, SessionId};
@@ -97,6 +97,11 @@ impl Scheduler {
             part.parked_starts = 0;
         }
         cx.files.unpark_starts(cx.txn, job);
+        // An outage may outlast the job.
+        for &(silent, _) in self.outages.iter() {
+            let until = Until::Back(silent);
+            self.deferred.drain_from(&(until, job, 0), |key| (key.0, key.1) == (until, job), |_, _| {});
+        }
         for id in self.sessions_where(|session| session.leases.iter().any(|lease| lease.job == job)) {
             self.cancel_leases(cx, id, job);
         }

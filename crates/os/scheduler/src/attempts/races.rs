@@ -9,7 +9,7 @@
 //! be dropped at any time. A task has at most one, so turns cannot deadlock. Nor does a task wait for a partition that
 //! seems down: it does without a queue that is there, and tasks lose their turns if they are there, or their commits wait for it.
 
-use crate::messages::TurnMessage;
+use crate::messages::{SchedulerMessage, TurnMessage};
 use crate::tables::{Contender, FileTurns, Part, PartMut, Scheduler, Turn};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -163,7 +163,6 @@ impl Scheduler {
                 self.file_turns.on_end(txn, path, contender(job, number))
             }
             TurnMessage::Guard(path, is_guarded) => self.file_turns.on_guard(path, is_guarded),
-            TurnMessage::Probe => {}
         }
     }
 
@@ -222,7 +221,7 @@ impl Scheduler {
             }
         }
         awaited.retain(|&other| other != txn.here() && txn.silence(other).is_zero());
-        awaited.into_iter().for_each(|other| txn.send(other, &TurnMessage::Probe));
+        awaited.into_iter().for_each(|other| txn.send(other, &SchedulerMessage::Probe));
     }
 
     /// Starts afresh with the partitions that `which` picks, after an unsafe recovery there or here.

@@ -21,6 +21,7 @@ const SEARCHES_ASKED_FOR: usize = 4;
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self, cx: &mut Context) -> Shortage {
+        self.end_outages(cx.txn);
         self.release_deferred(cx.txn);
         if cx.txn.has_ticked() {
             self.staging = 0;
@@ -166,6 +167,9 @@ impl Scheduler {
                 Until::Tick(tick) if tick > system.ticks() => from = Until::Room(PartitionId(0)),
                 Until::Room(to) if system.streams.is_congested(to) => {
                     from = Until::Room(PartitionId(to.0 + 1))
+                }
+                Until::Back(silent) if self.outages.contains(&silent) => {
+                    from = Until::Back(PartitionId(silent.0 + 1))
                 }
                 _ => {
                     self.deferred.remove(&key);

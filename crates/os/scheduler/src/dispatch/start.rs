@@ -1,5 +1,6 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
+use crate::attempts::first_with_bytes;
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
@@ -46,6 +47,7 @@ impl Scheduler {
         self.pack_if_swollen(cx);
         let number = place.number;
         let serial = self.leases_granted + 1;
+        let silent = self.silent_partitions();
         let mut part = self.edit_part(job).or_broken("a queued task has a part")?;
         part.ready.remove(&place);
         if part.put_aside(cx.txn, number, congested)? {
@@ -60,6 +62,10 @@ impl Scheduler {
             }
             Found::Refused => return None,
         };
+        if let Some(partition) = first_with_bytes(&silent, &inputs) {
+            part.deferred.insert((Until::Back(partition), job, number), ());
+            return None;
+        }
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);
         part.last_lease = serial;

@@ -104,6 +104,10 @@ impl Scheduler {
             let mut receivers = pending.spec.receivers.iter();
             receivers.any(|to| self.deferred.contains(&(Until::Room(to.partition), job, number)))
         };
+        let outage = || {
+            let mut silent = self.outages.iter().map(|row| row.0);
+            silent.find(|&it| self.deferred.contains(&(Until::Back(it), job, number)))
+        };
         let is_referred = || Need::of(task).is_some_and(|need| self.referrals.has_task(&need, job, number));
         let was_postponed = task.history().is_some_and(|history| history.postponed > 0);
         let waits_for_tick = || {
@@ -118,6 +122,7 @@ impl Scheduler {
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
             TaskState::Ready if self.file_turns.awaited.contains(&(job, number)) => Some(Obstacle::FileTurn),
+            TaskState::Ready if outage().is_some() => outage().map(Obstacle::Outage),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
             TaskState::Ready if is_queued() && part.has_too_many_stuck() => Some(Obstacle::Names),
             TaskState::Ready if is_queued() && (task.slots > 1 || self.knows_of_set_aside()) => {

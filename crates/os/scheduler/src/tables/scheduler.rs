@@ -45,9 +45,13 @@ pub struct Scheduler {
     /// An index of `workers` by name.
     #[table(name = "worker_names", key(name, worker))]
     pub(crate) worker_row_names: WorkerNames,
-    /// The ready tasks that are kept out of their queues until a tick, or until an outbox has room.
+    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until a partition is back.
     #[table(name = "deferred_tasks", key(until, job, number))]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
+    /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
+    #[table(key(silent), value(since))]
+    #[since(10)]
+    pub(crate) outages: Tree<PartitionId, Time>,
     #[tables]
     #[since(9)]
     pub claims: Claims,
@@ -81,6 +85,8 @@ pub enum Until {
     Tick(u64),
     /// Until the outbox to this partition has room.
     Room(PartitionId),
+    /// Until this partition's outage is over.
+    Back(PartitionId),
 }
 
 /// A job's part for changing, with the other tables that the fate of its tasks can touch. Passing this down saves each
@@ -252,6 +258,7 @@ impl Scheduler {
     pub(crate) fn is_idle(&self) -> bool {
         self.active.is_empty()
             && self.deferred.is_empty()
+            && self.outages.is_empty()
             && self.referrals.is_empty()
             && self.file_turns.is_idle()
             && self.sessions.iter().all(|(_, session)| session.leases.is_empty() && !session.draining)
