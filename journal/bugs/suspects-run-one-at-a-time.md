@@ -15,4 +15,5 @@ Assignments and the histories of tasks have a new field in format 9.
 
 **What is left.** `fifth-death-delays-tasks`: after five deaths, the tasks still do not all start within 10 s. With one process, no rule can do that and also spare the sound ones. If all run together again,
 the sixth death says no more than the first about which of them is the cause, so either all fail or the culprit never does.
-Nor would it help to start them a moment apart: a task that kills its worker after a minute still has all the others beside it.
+Nor does it help to start them a moment apart: a task that kills its worker after a minute still has all the others beside it.
+That was tried, with each kept apart for 100 ms. In `a_task_that_kills_its_workers_fails_and_takes_no_other_with_it`, a task with a fuse of one second then took three of the eight sound ones with it.
