@@ -5,6 +5,7 @@
 **Cause.** The worker quotes the end of a dead interpreter's standard error, which all its tasks share.
 
 **Fix.** The interpreter prints a NUL there as it begins a task, and the worker quotes only what follows the last.
+The worker now [reads the pipes itself](function-log-lacks-raw-output.md), which needs no NUL, and wakes no keeper.
 
 **Test.** `python/tests/test_isolation.py`: `a_crash_is_not_explained_by_what_an_earlier_task_printed`.
 

@@ -26,7 +26,5 @@ mod _native {
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
     #[pymodule_export]
-    const LOG_BYTES: usize = tablestack_protocol::limits::LOG_BYTES;
-    #[pymodule_export]
     const MAX_ID_BYTES: usize = tablestack_protocol::limits::MAX_ID_BYTES;
 }

@@ -55,6 +55,8 @@ impl Worker {
         let socket = || io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
         let mut worker = Worker { reader: BufReader::new(socket()?), writer: BufWriter::new(socket()?) };
         worker.tell(&ToWorker::Hello { version: INTERPRETER_VERSION })?;
+        // A worker of another version may send nothing until it has heard this.
+        worker.writer.flush()?;
         Ok(worker)
     }
 
@@ -136,11 +138,6 @@ impl Worker {
 
     fn add(&mut self, id: &str, what: What<'_>, after: Vec<PyBackedStr>, needs: &Needs) -> PyResult<()> {
         Ok(self.tell(&ToWorker::Spawn(needs.task(id, what, after)?))?)
-    }
-
-    /// For each stream, how many bytes were printed, and those that are kept.
-    fn log(&mut self, stdout: (u64, Vec<u8>), stderr: (u64, Vec<u8>)) -> io::Result<()> {
-        self.tell(&ToWorker::Printed([stdout, stderr].map(|(size, kept)| (size, kept.into()))))
     }
 
     fn end(&mut self, error: Option<String>, value: &[u8], is_spent: bool) -> io::Result<()> {

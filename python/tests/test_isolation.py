@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import gc
 import gzip
 import io
@@ -413,3 +414,34 @@ def test_what_one_task_keeps_and_another_drops_is_freed_in_the_end(executor):
         return sys.watched() is None
 
     until(lambda: executor.submit(is_freed).result())
+
+
+def test_the_log_has_what_children_and_c_print_in_order_and_nothing_of_another_task(executor):
+    def speak(word):
+        print("own", word)
+        os.write(1, b"raw\n")
+        subprocess.run("echo child; echo reopened > /dev/stderr", shell=True, check=True)
+        child = multiprocessing.get_context("fork").Process(target=print, args=["forked"])
+        child.start()
+        child.join()
+        ctypes.CDLL(None).printf(b"buffered by C")
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
+
+    for word in range(3):
+        (future := executor.submit(speak, word)).result()
+        printed = b"own %d\nraw\nchild\nforked\nbuffered by C" % word
+        assert executor.log(future) == (0, printed, b"reopened\n")
+    (silent := executor.submit(int)).result()
+    assert executor.log(silent) is None
+
+
+def test_the_log_keeps_both_ends_of_a_flood_and_outlives_a_crash(executor):
+    def flood():
+        subprocess.run("echo first; head -c 50000000 /dev/zero", shell=True)
+        os.set_blocking(1, False)
+        print("x" * 5_000_000, "last")
+        os._exit(3)
+
+    assert "exited with code 3" in str((future := executor.submit(flood)).exception())
+    printed = executor.log(future).stdout
+    assert printed.startswith(b"first\n") and printed.endswith(b"x last\n") and len(printed) <= 256 << 10

@@ -10,6 +10,7 @@
 //! - `pool` is the worker's side. Keepers are used again, so a task costs no process but its own.
 //! - `talk` is what the two say to each other.
 //! - `timer` tells the keeper when the lease may have ended.
+//! - `printout` holds what a resident program prints.
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
@@ -18,6 +19,7 @@
 mod keeper;
 mod litter;
 mod pool;
+mod printout;
 mod reaper;
 mod remains;
 mod secrets;

@@ -2,6 +2,7 @@
 //! shrinks when they are idle.
 
 use crate::keeper::cannot;
+use crate::printout::Pipes;
 use crate::reaper::Process;
 use crate::secrets::Survey;
 use crate::talk::{self, Request};
@@ -133,6 +134,7 @@ impl Sandboxes for Keepers {
 
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
+        let printout = Pipes::send(&line, self.0.user).map_err(cannot("make pipes for its program"))?;
         let secrets = Box::new(Survey::of(&self.0.settings));
         let mut hired = self.0.hire_new(Some(&theirs)).await?;
         let watchdog = hired.watchdog();
@@ -141,7 +143,7 @@ impl Sandboxes for Keepers {
             drop(hired.keeper.take());
             ended
         });
-        Ok(Resident { line: Box::new(line), ended, watchdog, secrets })
+        Ok(Resident { line: Box::new(line), printout: Box::new(printout), ended, watchdog, secrets })
     }
 
     fn uptime(&self) -> Duration {

@@ -6,7 +6,7 @@
 
 use crate::attempt::{Attempt, AttemptError};
 use crate::relay::Relay;
-use crate::sandbox::{Duplex, Ended, Resident, SandboxError, Sandboxes, Secrets, Watchdog};
+use crate::sandbox::{Duplex, Ended, Printout, Resident, SandboxError, Sandboxes, Secrets, Watchdog};
 use bytes::Bytes;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -54,6 +54,9 @@ pub(crate) struct Interpreter {
     job: Owner,
     secrets: Box<dyn Secrets>,
     line: BufReader<Box<dyn Duplex>>,
+    /// Is cleared as it is given a task.
+    pub printout: Box<dyn Printout>,
+    has_greeted: bool,
     ended: Owned<Result<Ended, SandboxError>>,
     watchdog: Arc<dyn Watchdog>,
 }
@@ -77,6 +80,7 @@ impl Interpreters {
                 continue;
             }
             attempt.watch_program(interpreter.watchdog.clone())?;
+            interpreter.printout.clear();
             if interpreter.line.write_all(&task).await.is_ok() {
                 return Ok(interpreter);
             }
@@ -113,11 +117,12 @@ impl Interpreters {
     async fn start(&self, sandboxes: &dyn Sandboxes, job: Owner) -> Result<Interpreter, AttemptError> {
         let program = &self.python.program;
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
-        let Resident { line, ended, watchdog, secrets } =
+        let Resident { line, printout, ended, watchdog, secrets } =
             sandboxes.start_resident(Command { argv, ..Command::default() }).await?;
-        let mut interpreter = Interpreter { job, secrets, line: BufReader::new(line), ended, watchdog };
+        let line = BufReader::new(line);
+        let mut interpreter = Interpreter { job, secrets, line, printout, has_greeted: false, ended, watchdog };
         let why = match interpreter.hear().await {
-            Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => return Ok(interpreter),
+            Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => return Ok(Interpreter { has_greeted: true, ..interpreter }),
             Ok(_) => "its package tablestack is of another version".into(),
             Err(AttemptError::Failed(why) | AttemptError::Blamed(_, why)) => why,
             Err(hindered) => return Err(hindered),
@@ -175,8 +180,9 @@ impl Interpreter {
                 return AttemptError::Failed(why.into());
             }
         };
-        // It prints a NUL as it begins a task. What came before is another task's.
-        let words = stderr.kept.rsplit(|&byte| byte == 0).next().unwrap_or_default().trim_ascii_end();
+        let [_, of_task] = self.printout.so_far();
+        let words = if self.has_greeted { of_task } else { stderr }.kept;
+        let words = words.trim_ascii_end();
         let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);
         AttemptError::Failed(format!(
             "the interpreter {exit}{}{words}",

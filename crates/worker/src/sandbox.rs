@@ -36,10 +36,18 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 pub struct Resident {
     /// The other end of its standard input, which is a socket.
     pub line: Box<dyn Duplex>,
+    pub printout: Box<dyn Printout>,
     /// Dropping this ends all its processes.
     pub ended: Owned<Result<Ended, SandboxError>>,
     pub watchdog: Arc<dyn Watchdog>,
     pub secrets: Box<dyn Secrets>,
+}
+
+/// What a resident program has printed into two pipes. It gets those with the first byte on its line, and is to make
+/// them its standard output and standard error. What it prints before that is in [`Ended`].
+pub trait Printout: Send + Sync {
+    fn so_far(&self) -> [Captured; 2];
+    fn clear(&self);
 }
 
 /// The secrets that a program was kept from when it started.

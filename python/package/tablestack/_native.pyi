@@ -15,12 +15,10 @@ __all__ = [
     "Mailbox",
     "Worker",
     "VERSION",
-    "LOG_BYTES",
     "MAX_ID_BYTES",
 ]
 
 VERSION: str
-LOG_BYTES: int
 MAX_ID_BYTES: int
 
 _Stat: TypeAlias = tuple[int | None, int, float]
@@ -131,5 +129,4 @@ class Worker:
     def send(self, mailbox: str, body: bytes) -> None: ...
     def add_constant(self, id: bytes, bytes: bytes) -> None: ...
     def add(self, id: str, what: bytes | str, after: list[str], needs: Needs) -> None: ...
-    def log(self, stdout: tuple[int, bytes], stderr: tuple[int, bytes]) -> None: ...
     def end(self, error: str | None, value: bytes, is_spent: bool) -> None: ...

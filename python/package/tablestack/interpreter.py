@@ -13,11 +13,14 @@ import gc
 import io
 import os
 import pickle
+import select
 import signal
+import socket
 import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from typing import Any
 
 from . import _native, pickling, task
@@ -36,10 +39,10 @@ _LEFTOVER_SECONDS = 10
 
 
 class _Stream(io.RawIOBase):
-    """Keeps the end of what a task prints, for its log."""
+    """Standard output or standard error, which no task can close."""
 
     def __init__(self, descriptor: int) -> None:
-        self._descriptor, self._kept, self.size = descriptor, bytearray(), 0
+        self._descriptor = descriptor
 
     def writable(self) -> bool:
         return True
@@ -51,18 +54,63 @@ class _Stream(io.RawIOBase):
         """The next task needs it."""
 
     def write(self, data: Any) -> int:
-        size = memoryview(data).nbytes
-        self._kept += data
-        self.size += size
-        del self._kept[: -_native.LOG_BYTES]
-        return size
+        left = whole = memoryview(bytes(memoryview(data)))
+        while left:
+            try:
+                left = left[os.write(self._descriptor, left) :]
+            except BlockingIOError:
+                # A child may have made the pipe so.
+                select.select([], [self._descriptor], [])
+        return len(whole)
 
     def text(self) -> io.TextIOWrapper:
-        return io.TextIOWrapper(self, "utf-8", "backslashreplace", write_through=True)  # type: ignore[arg-type]
+        return io.TextIOWrapper(self, "utf-8", "backslashreplace", line_buffering=True)  # type: ignore[arg-type]
 
-    def take(self) -> tuple[int, bytes]:
-        taken, self._kept, self.size = (self.size, bytes(self._kept)), bytearray(), 0
-        return taken
+
+class _Log:
+    """The two pipes from which the worker makes each task's log. They take the place of descriptors 1 and 2."""
+
+    def __init__(self) -> None:
+        with socket.socket(fileno=os.dup(0)) as line:
+            self._pipes = socket.recv_fds(line, 1, 2)[1]
+        for pipe in self._pipes:
+            os.set_inheritable(pipe, False)
+        self._nowhere = [os.open(os.devnull, os.O_WRONLY)] * 2
+        self._flush_c = _flusher_of_c()
+        self._texts: tuple[Any, ...] = ()
+
+    def flush(self) -> None:
+        """A task may have replaced the streams, or had them buffer. What they hold belongs in its log."""
+        for stream in (*self._texts, sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__):
+            try:
+                stream.flush()
+            except Exception:
+                continue
+        self._flush_c()
+
+    def open(self) -> None:
+        self._lead_to(self._pipes)
+
+    def close(self) -> None:
+        self._lead_to(self._nowhere)
+
+    def _lead_to(self, targets: list[int]) -> None:
+        self.flush()
+        if (sys.stdout, sys.stderr) != self._texts:
+            self._texts = sys.stdout, sys.stderr = _Stream(1).text(), _Stream(2).text()
+        os.dup2(targets[0], 1)
+        os.dup2(targets[1], 2)
+
+
+def _flusher_of_c() -> Callable[[], object]:
+    """C holds back what is printed into a pipe. A Python may have been built without `ctypes`."""
+    try:
+        import ctypes
+
+        library = ctypes.CDLL(None)
+        return functools.partial(library.fflush, ctypes.c_void_p.in_dll(library, "stdout"))
+    except (ImportError, OSError, ValueError):
+        return lambda: None
 
 
 class _Garbage:
@@ -163,14 +211,7 @@ def _may_have_processes() -> bool:
         return True
 
 
-def _flush_streams() -> None:
-    """A task may have replaced them, or had them buffer. What they hold belongs in its log."""
-    for stream in (sys.stdout, sys.stderr):
-        with contextlib.suppress(Exception):
-            stream.flush()
-
-
-def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
+def _serve(worker: _native.Worker, log: _Log) -> None:
     pickled_function, is_spent = functools.lru_cache(_FUNCTIONS)(worker.constant), False
 
     def run(id: str, attempt: int, slots: int, call: bytes, sizes: list[int]) -> bytes:
@@ -187,32 +228,24 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
         task.require_no_forked_use()
         return value
 
-    process, texts, garbage = os.getpid(), (sys.stdout, sys.stderr), _Garbage()
-    to_keeper = os.dup(2)
+    process, garbage = os.getpid(), _Garbage()
     while (next_task := worker.next()) is not None:
         began = time.monotonic()
-        # If this process dies, the worker quotes its standard error from the last NUL on.
-        with contextlib.suppress(OSError):
-            os.write(to_keeper, b"\0")
         try:
             error, value = None, run(*next_task)
         except BaseException as raised:
             error, value = _account_of(raised)
         if os.getpid() != process:
             # The function has forked, and only its parent may speak for it.
+            log.flush()
             os._exit(1 if error else 0)
         garbage.collect()
-        _flush_streams()
-        if (sys.stdout, sys.stderr) != texts:
-            texts = sys.stdout, sys.stderr = stdout.text(), stderr.text()
         with task.lock:
             task.end()
-            if stdout.size or stderr.size:
-                worker.log(stdout.take(), stderr.take())
+        # Nobody can tell whose objects print in a sweep.
+        log.close()
         garbage.put_away(time.monotonic() - began)
-        if stdout.size or stderr.size:
-            # Nobody can tell whose objects have printed this.
-            stdout.take(), stderr.take()
+        log.open()
         # What a failed attempt has started must not run beside the next.
         is_spent = is_spent or (error is not None and _may_have_processes())
         worker.end(error, value, is_spent or _is_still_active())
@@ -220,12 +253,12 @@ def _serve(worker: _native.Worker, stdout: _Stream, stderr: _Stream) -> None:
 
 def main() -> None:
     worker = _native.Worker()
+    log = _Log()
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
-    stdout, stderr = _Stream(1), _Stream(2)
-    sys.stdout, sys.stderr = stdout.text(), stderr.text()
+    log.open()
     try:
-        _serve(worker, stdout, stderr)
+        _serve(worker, log)
     finally:
         sys.stdout, sys.stderr = sys.__stdout__, sys.__stderr__
 

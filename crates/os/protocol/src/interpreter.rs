@@ -3,6 +3,9 @@
 //! The interpreter has no credentials. It runs one task at a time, and asks the worker for all that the
 //! task reads or does. Each frame is its length, in four bytes little-endian, and an encoded message.
 //! Bytes of any size follow their message raw.
+//!
+//! Before any frame, the worker sends one byte with two pipes, for standard output and standard error. What is
+//! printed into those between a task's `Run` and its `End` is its log.
 
 use crate::growing::{ConstantId, NamedTask, ValueName};
 use crate::limits::MAX_NAMED_TASK_BYTES;
@@ -11,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 2;
+pub const INTERPRETER_VERSION: u32 = 3;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -76,8 +79,6 @@ pub enum ToWorker {
         size: u64,
     },
     Spawn(NamedTask),
-    /// For standard output and standard error: how many bytes the task printed, and those that are kept.
-    Printed([(u64, Bytes); 2]),
     /// The task has ended, and `size` bytes of its value follow.
     End {
         error: Option<String>,

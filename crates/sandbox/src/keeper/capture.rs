@@ -8,7 +8,7 @@ const HALF: usize = LOG_BYTES / 2;
 /// Room for the note.
 const NOTE_BYTES: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Capture {
     size: u64,
     start: Vec<u8>,

@@ -8,6 +8,8 @@ mod measures;
 mod program;
 mod writers;
 
+pub(crate) use capture::Capture;
+
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings};
 use bytes::Bytes;

@@ -4,7 +4,6 @@ use super::derived::hasher_of;
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
 use crate::interpreters::Interpreter;
-use crate::sandbox::Captured;
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -15,7 +14,7 @@ use tablestack_client::growing::Value;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{ToInterpreter, ToWorker};
-use tablestack_protocol::limits::{BLOCK_BYTES, LOG_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::limits::{BLOCK_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Receiver;
 
 pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptError> {
@@ -46,18 +45,15 @@ async fn serve(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
 ) -> Result<(Outcome, bool), AttemptError> {
-    // An attempt that prints nothing needs a log only to replace that of an earlier one.
-    let mut printed = (attempt.assignment.attempt > 1).then(Default::default);
     loop {
         match interpreter.hear().await {
-            Ok(ToWorker::Printed(streams)) => printed = Some(streams),
             Ok(ToWorker::End { error, size, is_spent }) => {
-                keep_log(attempt, printed, error.is_some());
+                keep_log(attempt, interpreter, error.is_some());
                 return Ok((end(attempt, interpreter, error, size).await?, is_spent));
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, request)).await?,
             Err(death @ AttemptError::Failed(_)) => {
-                keep_log(attempt, printed, true);
+                keep_log(attempt, interpreter, true);
                 return Err(death);
             }
             Err(error) => return Err(error),
@@ -65,10 +61,10 @@ async fn serve(
     }
 }
 
-fn keep_log(attempt: &mut Attempt, printed: Option<[(u64, Bytes); 2]>, has_failed: bool) {
-    if let Some(streams) = printed {
-        let [stdout, stderr] =
-            streams.map(|(size, kept)| Captured { size, kept: kept.slice(..kept.len().min(LOG_BYTES)) });
+fn keep_log(attempt: &mut Attempt, interpreter: &Interpreter, has_failed: bool) {
+    let [stdout, stderr] = interpreter.printout.so_far();
+    // An attempt that prints nothing needs a log only to replace that of an earlier one.
+    if stdout.size > 0 || stderr.size > 0 || attempt.assignment.attempt > 1 {
         attempt.keep_log(has_failed.into(), stdout, stderr);
     }
 }
