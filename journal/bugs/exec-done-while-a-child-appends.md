@@ -15,3 +15,4 @@ The programs of `faults --real-work` leave such a daemon, so fewer of them run i
 **Open.** `exec-done-though-a-child-sleeps`: a child that first does nothing for over 10 s. No wait can mend that. For any limit, `(sleep LONGER; echo >> out) &` and `(sleep LONGER; true) &` do the same until it is up,
 and the second is the idle daemon that the manual promises to kill. Only to fail every task that leaves a process would, and with it `server & client > out`.
 A child that computes meanwhile can be told apart, and [now is](exec-done-while-a-child-computes.md). To spare only those that have called `setsid` would fail that `server` too, and still miss `setsid sh -c 'sleep 15; echo >> out' &`.
+Subshells, and children that are told an output's name, [now fail their task](exec-done-while-a-subshell-sleeps.md).

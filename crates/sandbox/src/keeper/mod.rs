@@ -6,6 +6,7 @@ mod confine;
 mod folder;
 mod measures;
 mod program;
+mod sleepers;
 mod writers;
 
 pub(crate) use capture::Capture;
@@ -163,10 +164,10 @@ impl Keeper {
             .custom_flags(OFlag::O_NONBLOCK.bits())
             .open(self.folder.path().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
-            Ok((found, file)) if found.is_file() => match self.watch.unfinished.doubt_about(&found) {
+            Ok((found, file)) if found.is_file() => match self.watch.unfinished.doubt_about(name, &found) {
                 None => Ok(file),
                 Some(doubt) => Err(SandboxError::Failed(format!(
-                    "the program exited with code 0, but a process that it left {doubt} the output {name:?}; have it wait for that"
+                    "the program exited with code 0, but a process that it left {doubt} the output {name:?}; have it wait for that, or kill it"
                 ))),
             },
             Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),

@@ -4,6 +4,7 @@
 //! A process that opens a file anew for each line mostly does not have it open. It shows only in that the file changes.
 //! One that first computes what it will write shows only in that it uses a processor.
 
+use super::sleepers::Sleepers;
 use crate::remains::{self, living};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
@@ -29,15 +30,19 @@ pub struct Unfinished {
     files: BTreeSet<(u64, u64)>,
     /// Whether what was left was at work, and so might yet have written to any file.
     is_at_work: bool,
+    sleepers: Sleepers,
 }
 
 impl Unfinished {
     /// What a process that was left was doing to this output, if that may lack its end.
-    pub fn doubt_about(&self, output: &Metadata) -> Option<&'static str> {
+    pub fn doubt_about(&self, name: &str, output: &Metadata) -> Option<&'static str> {
         if self.files.contains(&(output.dev(), output.ino())) {
             return Some("was still writing");
         }
-        self.is_at_work.then_some("was still at work, and might yet have written")
+        if self.is_at_work {
+            return Some("was still at work, and might yet have written");
+        }
+        self.sleepers.may_write(Path::new(name)).then_some("had not ended, and might yet have written")
     }
 }
 
@@ -120,7 +125,8 @@ impl Outputs {
                 self.0.iter().filter(|output| output.changed_at.is_some_and(|at| at.elapsed() < quiet));
             files.extend(lively.filter_map(|output| Some(output.version?.0)));
         }
-        Unfinished { files, is_at_work: effort.is_at_work() && !left.is_empty() }
+        let sleepers = if left.is_empty() { Sleepers::default() } else { Sleepers::find() };
+        Unfinished { files, is_at_work: effort.is_at_work() && !left.is_empty(), sleepers }
     }
 }
 

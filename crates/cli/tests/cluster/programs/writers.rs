@@ -85,6 +85,40 @@ os.close(out), open("ready", "w").write("\n"), time.sleep(1000)'"#;
 }
 
 #[test]
+fn an_idle_subshell_or_a_child_that_was_told_of_an_output_is_not_taken_for_a_daemon() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=8"]);
+    let leave = |id: &str, child: &str| {
+        let text = format!("echo 0 > out; mkfifo ready never; {child} & cat ready");
+        script(id, &text, json!({"outputs": {"out": format!("/{id}")}}))
+    };
+    let python = |code: &str| {
+        format!("python3 -c 'import os, socket, time; {code}; open(\"ready\", \"w\"); time.sleep(1000)'")
+    };
+    let serve = |family: &str, address: &str| {
+        python(&format!("s = socket.socket(socket.{family}); s.bind({address}); s.listen()"))
+    };
+    // In a file, the subshell's commands are among no process's arguments.
+    let in_a_file = "echo '(echo > ready; read _ < never; echo 1 >> $1t) &' > late; exec sh late ou";
+    let sleepers = [
+        leave("sleeps", "(echo > ready; sleep 1000; echo 1 >> out)"),
+        leave("waits", &format!("({in_a_file})")),
+        leave("detached", "setsid sh -c 'echo > ready; sleep 1000; echo 1 >>out'"),
+        leave("told", &format!("{} --to=./out", python("pass"))),
+    ];
+    let daemons = [
+        leave("tcp", &format!("({}; echo 1 >> out)", serve("AF_INET", r#"("127.0.0.1", 0)"#))),
+        leave("unix", &format!("({}; echo 1 >> out)", serve("AF_UNIX", r#""socket""#))),
+        leave("forked", &python("os.fork() and os._exit(0); os.setsid()")),
+        leave("other", &format!("{} --timeout out.log", python("pass"))),
+    ];
+    cluster.with_job("run", "left", sleepers.iter().chain(&daemons).cloned()).fails(1, "failed");
+    for task in sleepers.iter().map(|task| task["id"].as_str().unwrap()) {
+        assert!(error(&cluster, "left", task).contains("had not ended, and might yet have written"), "{task}");
+    }
+    assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text(), "forked\nother\ntcp\nunix\n");
+}
+
+#[test]
 fn an_output_that_tells_no_size_is_not_saved_empty() {
     let cluster = Cluster::start(&["--workers=1"]);
     let task = script("links", "ln -s /proc/version out", json!({"outputs": {"out": "/out"}}));
