@@ -19,6 +19,7 @@ use folder::Folder;
 use measures::Measures;
 use nix::fcntl::OFlag;
 use nix::sys::prctl;
+use nix::sys::signal::SigSet;
 use program::Watch;
 use serde::Serialize;
 use std::fmt::Display;
@@ -29,6 +30,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Blame;
 use tablestack_worker::sandbox::SandboxError;
@@ -41,6 +43,7 @@ pub fn keep() -> io::Result<()> {
     prctl::set_name(c"task-keeper")?;
     prctl::set_child_subreaper(true)?;
     close_inherited_files()?;
+    renounce_inherited_signals()?;
     let timer = take_timer()?;
     let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
     let Request::Begin { settings, folder } = line.hear()? else { return Ok(()) };
@@ -64,6 +67,20 @@ pub(crate) fn close_inherited_files() -> io::Result<()> {
     let open: Vec<i32> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
     open.into_iter().filter(|&file| file > 2).for_each(|file| _ = nix::unistd::close(file));
     Ok(())
+}
+
+/// `nohup` and a script's `&` have the worker ignore signals, and its programs would inherit that, as they would a mask.
+/// The keeper catches those instead, to no effect, since a program starts with the default for a signal that was caught.
+fn renounce_inherited_signals() -> io::Result<()> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let ignored = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    for signal in (1..=64).filter(|signal| ignored.unwrap_or(0) >> (signal - 1) & 1 == 1) {
+        if !signal_hook::consts::FORBIDDEN.contains(&signal) {
+            // The C library refuses those that it keeps for itself.
+            let _ = signal_hook::flag::register(signal, Arc::default());
+        }
+    }
+    Ok(SigSet::empty().thread_set_mask()?)
 }
 
 /// The keeper keeps no copy, so the worker sees the socket close when the program has gone.

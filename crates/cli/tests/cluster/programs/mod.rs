@@ -9,10 +9,12 @@ pub mod pipeline;
 mod trees;
 mod writers;
 
+use crate::driving::Background;
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::fs;
+use std::process::Command;
 use tablestack_protocol::limits::LOG_BYTES;
 
 /// A task that runs a shell script, with `more` added to its `exec`.
@@ -119,6 +121,26 @@ fn each_failure_has_a_clear_reason_and_leaves_no_file() {
             {"id": "slow", "exit_code": 137, "stderr": ""},
         ])
     );
+}
+
+#[test]
+fn a_program_inherits_no_ignored_or_blocked_signal_from_its_worker() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let deafen = "import os, sys; from signal import *
+for number in SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGRTMAX: signal(number, SIG_IGN)
+pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGALRM]); os.execv(sys.argv[1], sys.argv[1:])";
+    let (worker, mut python) = (cluster.command(&["worker"]), Command::new("python3"));
+    python.args(["-c", deafen]).arg(worker.get_program()).args(worker.get_args());
+    python.envs(worker.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let _worker = Background::start(python.env("TABLESTACK_LOG", "error"));
+    let signals = [1, 2, 3, 10, 13, 14, 15, 25, 64];
+    let raise = |signal| {
+        script(&format!("{signal}"), &format!("ulimit -c 0; kill -{signal} $$; echo survived"), json!({}))
+    };
+    cluster.with_job("run", "deaf", signals.map(raise)).fails(1, "failed");
+    for signal in signals {
+        assert_eq!(error(&cluster, "deaf", &signal.to_string()), format!("sh was killed by signal {signal}"));
+    }
 }
 
 #[test]
