@@ -15,6 +15,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_jobfile::threads;
+use tablestack_protocol::limits::MAX_ID_BYTES;
 
 /// Run a command, or an array of them, as a job
 ///
@@ -24,9 +25,9 @@ use tablestack_jobfile::threads;
 #[derive(clap::Args)]
 #[command(verbatim_doc_comment)]
 pub struct Args {
-    /// One task for each of these numbers, which is also its id
+    /// One task for each of these numbers, which is also its id. 008-010 keeps its zeros
     #[arg(long, value_name = "FIRST-LAST", value_parser = range, conflicts_with = "each")]
-    array: Option<RangeInclusive<u64>>,
+    array: Option<Array>,
     /// One task for each line of this file that is not empty, or of - for standard input. Its id is the
     /// line's number
     #[arg(long, value_name = "FILE")]
@@ -63,8 +64,22 @@ pub struct Args {
     command: Vec<String>,
 }
 
+#[derive(Clone)]
+struct Array {
+    numbers: RangeInclusive<u64>,
+    /// Shorter numbers get zeros in front.
+    width: usize,
+}
+
+impl Array {
+    fn items(&self) -> impl Iterator<Item = String> + Clone + use<> {
+        let width = self.width;
+        self.numbers.clone().map(move |number| format!("{number:0width$}"))
+    }
+}
+
 /// Each task's id, and what `{}` stands for in it.
-type Items = Box<dyn Iterator<Item = (u64, Option<String>)> + Send>;
+type Items = Box<dyn Iterator<Item = (String, Option<String>)> + Send>;
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let items = args.items()?;
@@ -84,9 +99,9 @@ impl Args {
     fn items(&self) -> anyhow::Result<Items> {
         self.check_names([None].into_iter())?;
         Ok(match (&self.array, &self.each) {
-            (Some(numbers), _) => {
-                self.check_names(numbers.clone().map(|number| Some(number.to_string())))?;
-                Box::new(numbers.clone().map(|number| (number, Some(number.to_string()))))
+            (Some(array), _) => {
+                self.check_names(array.items().map(Some))?;
+                Box::new(array.items().map(|number| (number.clone(), Some(number))))
             }
             // All are read first, lest a list that cannot be read pass for a shorter one.
             (_, Some(path)) => {
@@ -94,10 +109,10 @@ impl Args {
                 let lines = lines.with_context(|| format!("cannot read {}", path.display()));
                 let lines = lines.or_exit(Exit::Usage)?;
                 self.check_names(lines.iter().filter(|line| !line.is_empty()).cloned().map(Some))?;
-                let lines = (1..).zip(lines).filter(|(_, line)| !line.is_empty());
-                Box::new(lines.map(|(number, line)| (number, Some(line))))
+                let lines = (1_u64..).zip(lines).filter(|(_, line)| !line.is_empty());
+                Box::new(lines.map(|(number, line)| (number.to_string(), Some(line))))
             }
-            (None, None) => Box::new([(1, None)].into_iter()),
+            (None, None) => Box::new([("1".into(), None)].into_iter()),
         })
     }
 
@@ -118,11 +133,11 @@ impl Args {
 
     fn write(&self, mut items: Items, to: impl Write) -> io::Result<()> {
         let mut to = BufWriter::new(to);
-        items.try_for_each(|(id, item)| writeln!(to, "{}", self.task(id, item.as_deref())))?;
+        items.try_for_each(|(id, item)| writeln!(to, "{}", self.task(&id, item.as_deref())))?;
         to.flush()
     }
 
-    fn task(&self, id: u64, item: Option<&str>) -> Value {
+    fn task(&self, id: &str, item: Option<&str>) -> Value {
         let fill = |text: &String| fill(text, item);
         let mut exec = json!({"argv": self.command.iter().map(fill).collect::<Vec<_>>()});
         for (field, pairs) in [("inputs", &self.input), ("outputs", &self.output), ("env", &self.env)] {
@@ -134,7 +149,7 @@ impl Args {
         if let Some(limit) = self.time_limit {
             exec["timeout_s"] = limit.as_secs_f64().into();
         }
-        json!({"id": id.to_string(), "slots": self.slots, "retries": self.retries, "exec": exec})
+        json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec})
     }
 }
 
@@ -142,10 +157,16 @@ fn fill(text: &str, item: Option<&str>) -> String {
     item.map_or_else(|| text.into(), |item| text.replace("{}", item))
 }
 
-fn range(text: &str) -> Result<RangeInclusive<u64>, String> {
-    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
-    let range = text.split_once('-').and_then(parse).filter(|range| !range.is_empty());
-    range.ok_or_else(|| "expected two numbers, such as 1-100".into())
+/// As in a shell's `{008..010}`, a zero in front of either end makes all the numbers as wide as the wider end.
+fn range(text: &str) -> Result<Array, String> {
+    let parse = |(first, last): (&str, &str)| {
+        let is_padded = [first, last].iter().any(|end| end.len() > 1 && end.starts_with('0'));
+        let width = if is_padded { first.len().max(last.len()) } else { 0 };
+        Some(Array { numbers: first.parse().ok()?..=last.parse().ok()?, width })
+    };
+    let array = text.split_once('-').and_then(parse);
+    let array = array.filter(|array| !array.numbers.is_empty() && array.width <= MAX_ID_BYTES);
+    array.ok_or_else(|| "expected two numbers, such as 1-100".into())
 }
 
 fn pair(text: &str) -> Result<(String, String), String> {

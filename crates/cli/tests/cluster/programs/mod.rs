@@ -245,6 +245,18 @@ fn an_array_of_commands_needs_no_job_file() {
 }
 
 #[test]
+fn an_array_keeps_the_zeros_in_front_of_its_numbers() {
+    let cluster = Cluster::unstarted();
+    for (array, items) in [("008-010", "008 009 010"), ("09-11", "09 10 11"), ("9-11", "9 10 11")] {
+        let lines = cluster.run(&["exec", "--print", "--array", array, "echo", "{}"]).ok().text();
+        let tasks: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert!(tasks.iter().all(|task| task["id"] == task["exec"]["argv"][1]));
+        assert_eq!(tasks.iter().map(|task| task["id"].as_str().unwrap()).collect::<Vec<_>>().join(" "), items);
+    }
+    assert!(cluster.run(&["exec", "--print", "--array=0-10", "true"]).ok().text().contains(r#""id":"0""#));
+}
+
+#[test]
 fn exec_refuses_names_that_an_item_makes_equal() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     let names = ["--print", "--output=part{}=/parts/{}", "--output=part7=/extra/{}", "true"];
