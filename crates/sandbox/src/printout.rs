@@ -3,22 +3,21 @@
 //! The keeper could not hand it over meanwhile: it must never wait for a worker while a program runs.
 
 use crate::keeper::Capture;
-use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
-use std::io::{self, IoSlice, PipeReader, PipeWriter, Read};
+use std::io::{self, IoSlice, PipeWriter};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::fchown;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_client::task::Owned;
 use tablestack_worker::sandbox::{Captured, Printout};
 use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use tokio::net::unix::pipe::Receiver;
 
 /// Standard output and standard error, each with the task that keeps it from filling.
 pub struct Pipes([(Arc<Pipe>, Owned<()>); 2]);
 
 struct Pipe {
-    reader: AsyncFd<PipeReader>,
+    reader: Receiver,
     capture: Mutex<Capture>,
 }
 
@@ -49,31 +48,40 @@ impl Pipe {
         if user.is_some() {
             fchown(&writer, user, None)?;
         }
-        // The program can open this end too, and take what was about to be read.
-        fcntl(&reader, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
-        let reader = AsyncFd::with_interest(reader, Interest::READABLE)?;
+        let reader = Receiver::from_owned_fd(reader.into())?;
         Ok((Arc::new(Pipe { reader, capture: Mutex::default() }), writer))
     }
 
     async fn follow(self: Arc<Pipe>) {
-        while let Ok(mut event) = self.reader.readable().await
-            && !event.ready().is_read_closed()
-        {
-            event.clear_ready();
-            drop(self.catch_up());
+        while let Ok(ready) = self.reader.ready(Interest::READABLE).await {
+            let read = self.reader.try_io(|| match self.read(&mut self.capture()) {
+                0 => Err(io::ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            });
+            if read.is_err() && ready.is_read_closed() {
+                return;
+            }
             tokio::task::yield_now().await;
         }
     }
 
-    /// Reads all that the pipe holds now, and no more, however fast the program prints.
+    fn capture(&self) -> MutexGuard<'_, Capture> {
+        self.capture.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn catch_up(&self) -> MutexGuard<'_, Capture> {
-        let mut capture = self.capture.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut reader = self.reader.get_ref();
-        if let Ok(held @ 1..) = rustix::io::ioctl_fionread(reader) {
-            let mut bytes = vec![0; held as usize];
-            let len = reader.read(&mut bytes).unwrap_or(0);
-            capture.add(&bytes[..len]);
-        }
+        let mut capture = self.capture();
+        self.read(&mut capture);
         capture
+    }
+
+    /// Reads all that the pipe holds now, and no more, however fast the program prints. The runtime may not have
+    /// heard of those bytes yet, so it is not asked.
+    fn read(&self, capture: &mut Capture) -> usize {
+        let Ok(held @ 1..) = rustix::io::ioctl_fionread(&self.reader) else { return 0 };
+        let mut bytes = vec![0; held as usize];
+        let len = rustix::io::read(&self.reader, &mut bytes).unwrap_or(0);
+        capture.add(&bytes[..len]);
+        len
     }
 }

@@ -120,9 +120,12 @@ impl Interpreters {
         let Resident { line, printout, ended, watchdog, secrets } =
             sandboxes.start_resident(Command { argv, ..Command::default() }).await?;
         let line = BufReader::new(line);
-        let mut interpreter = Interpreter { job, secrets, line, printout, has_greeted: false, ended, watchdog };
+        let mut interpreter =
+            Interpreter { job, secrets, line, printout, has_greeted: false, ended, watchdog };
         let why = match interpreter.hear().await {
-            Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => return Ok(Interpreter { has_greeted: true, ..interpreter }),
+            Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => {
+                return Ok(Interpreter { has_greeted: true, ..interpreter });
+            }
             Ok(_) => "its package tablestack is of another version".into(),
             Err(AttemptError::Failed(why) | AttemptError::Blamed(_, why)) => why,
             Err(hindered) => return Err(hindered),

@@ -81,7 +81,8 @@ class _Log:
 
     def flush(self) -> None:
         """A task may have replaced the streams, or had them buffer. What they hold belongs in its log."""
-        for stream in (*self._texts, sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__):
+        streams: tuple[Any, ...] = (*self._texts, sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__)
+        for stream in streams:
             try:
                 stream.flush()
             except Exception:

@@ -73,7 +73,8 @@ pub(crate) fn close_inherited_files() -> io::Result<()> {
 /// The keeper catches those instead, to no effect, since a program starts with the default for a signal that was caught.
 fn renounce_inherited_signals() -> io::Result<()> {
     let status = fs::read_to_string("/proc/self/status")?;
-    let ignored = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    let ignored =
+        status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
     for signal in (1..=64).filter(|signal| ignored.unwrap_or(0) >> (signal - 1) & 1 == 1) {
         if !signal_hook::consts::FORBIDDEN.contains(&signal) {
             // The C library refuses those that it keeps for itself.

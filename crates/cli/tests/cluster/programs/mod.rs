@@ -251,7 +251,10 @@ fn an_array_keeps_the_zeros_in_front_of_its_numbers() {
         let lines = cluster.run(&["exec", "--print", "--array", array, "echo", "{}"]).ok().text();
         let tasks: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         assert!(tasks.iter().all(|task| task["id"] == task["exec"]["argv"][1]));
-        assert_eq!(tasks.iter().map(|task| task["id"].as_str().unwrap()).collect::<Vec<_>>().join(" "), items);
+        assert_eq!(
+            tasks.iter().map(|task| task["id"].as_str().unwrap()).collect::<Vec<_>>().join(" "),
+            items
+        );
     }
     assert!(cluster.run(&["exec", "--print", "--array=0-10", "true"]).ok().text().contains(r#""id":"0""#));
 }

@@ -113,7 +113,10 @@ fn an_idle_subshell_or_a_child_that_was_told_of_an_output_is_not_taken_for_a_dae
     ];
     cluster.with_job("run", "left", sleepers.iter().chain(&daemons).cloned()).fails(1, "failed");
     for task in sleepers.iter().map(|task| task["id"].as_str().unwrap()) {
-        assert!(error(&cluster, "left", task).contains("had not ended, and might yet have written"), "{task}");
+        assert!(
+            error(&cluster, "left", task).contains("had not ended, and might yet have written"),
+            "{task}"
+        );
     }
     assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text(), "forked\nother\ntcp\nunix\n");
 }
