@@ -69,6 +69,8 @@ class Executor(RemoteExecutor):
 
     def run_jobs(self, jobs):
         jobs = list(jobs)
+        if self.batches_made == 0 and self.workflow.remote_execution_settings.immediate_submit:
+            self.require_no_order()
         for job in jobs:
             self.run_job_pre(job)
         self.batches_made += 1
@@ -80,6 +82,18 @@ class Executor(RemoteExecutor):
             self.report_job_submission(SubmittedJobInfo(job, f"{batch} {task['id']}", where))
         self.logger.info(f"Submitted as Tablestack job {batch}.")
         self.warn_if_too_wide(max(task["slots"] for task in tasks))
+
+    def require_no_order(self):
+        """Snakemake leaves the order to the cluster then. A job would begin while its inputs are half written."""
+        dag = self.workflow.dag
+        remote = {job: dag.get_job_group(job) or job for job in dag.needrun_jobs() if not job.is_local}
+        for job, task in remote.items():
+            for earlier in dag.dependencies[job]:
+                if earlier in remote and remote[earlier] is not task:
+                    raise WorkflowError(
+                        f"With --immediate-submit, rule {job.name} would not wait for rule {earlier.name}. "
+                        "Leave that flag out."
+                    )
 
     def task(self, job) -> dict:
         # The PATH goes along so that rules find the tools of the environment that Snakemake was run in.

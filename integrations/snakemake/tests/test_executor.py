@@ -215,3 +215,22 @@ def test_a_job_that_waits_in_a_workers_reserve_has_not_failed(lab):
     eventually(lambda: answers.read_text().count("reserved") >= 2 or snakemake.poll() is not None)
     (lab.work / "go").touch()
     assert snakemake.wait(DEADLINE) == 0
+
+
+def test_jobs_are_submitted_all_at_once_only_if_none_must_wait_for_another(lab):
+    snakefile = """
+        rule second:
+            input: "first"
+            output: "second"
+            shell: "cp {input} {output}"
+        rule first:
+            output: "first"
+            shell: "echo one > {output}"
+    """
+    at_once = ["--immediate-submit", "--notemp"]
+    assert lab.start(snakefile, *at_once).wait(DEADLINE) == 1
+    assert "rule second would not wait for rule first" in lab.log()
+    assert lab.query("select count(*) from tasks") == [(0,)]
+    assert lab.start(snakefile, *at_once, "--groups", "first=both", "second=both").wait(DEADLINE) == 0
+    lab.run("tablestack", "job", "wait", "last")
+    assert (lab.work / "second").read_text() == "one\n"
