@@ -11,6 +11,7 @@ use pyo3::types::PyBytes;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::process;
 use tablestack_protocol::codec;
 use tablestack_protocol::growing::{ConstantId, ValueName};
 use tablestack_protocol::interpreter::{INTERPRETER_VERSION, ToInterpreter, ToWorker, frame};
@@ -20,6 +21,8 @@ use tablestack_protocol::limits::{self, MAX_ID_BYTES};
 pub struct Worker {
     reader: BufReader<UnixStream>,
     writer: BufWriter<UnixStream>,
+    /// How many bytes of a file are yet to be poured.
+    owed: u64,
 }
 
 /// A task's id, attempt and slots; its call; and the size of each of its reads.
@@ -27,6 +30,14 @@ type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>);
 
 impl Worker {
     fn tell(&mut self, message: &ToWorker) -> io::Result<()> {
+        if self.owed > 0 {
+            // The worker would take this message for the file's bytes. An exception might be caught, or ignored.
+            let _ = writeln!(
+                io::stderr(),
+                "a signal's handler or a finalizer has broken into the writing of a file"
+            );
+            process::exit(1);
+        }
         self.writer.write_all(&frame(message))
     }
 
@@ -53,7 +64,8 @@ impl Worker {
     #[new]
     fn new() -> io::Result<Worker> {
         let socket = || io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
-        let mut worker = Worker { reader: BufReader::new(socket()?), writer: BufWriter::new(socket()?) };
+        let mut worker =
+            Worker { reader: BufReader::new(socket()?), writer: BufWriter::new(socket()?), owed: 0 };
         worker.tell(&ToWorker::Hello { version: INTERPRETER_VERSION })?;
         // A worker of another version may send nothing until it has heard this.
         worker.writer.flush()?;
@@ -108,10 +120,13 @@ impl Worker {
 
     /// Exactly `size` bytes must be [poured](Worker::pour) next.
     fn write(&mut self, at: &str, size: u64, replace: bool) -> PyResult<()> {
-        Ok(self.tell(&ToWorker::Write { path: path(at)?, size, replace })?)
+        self.tell(&ToWorker::Write { path: path(at)?, size, replace })?;
+        self.owed = size;
+        Ok(())
     }
 
     fn pour(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.owed = self.owed.saturating_sub(bytes.len() as u64);
         self.writer.write_all(bytes)
     }
 

@@ -445,3 +445,26 @@ def test_the_log_keeps_both_ends_of_a_flood_and_outlives_a_crash(executor):
     assert "exited with code 3" in str((future := executor.submit(flood)).exception())
     printed = executor.log(future).stdout
     assert printed.startswith(b"first\n") and printed.endswith(b"x last\n") and len(printed) <= 256 << 10
+
+
+@pytest.mark.parametrize("handler_sends", [False, True])
+def test_a_handler_that_breaks_into_a_write_fails_its_task(lone, name, handler_sends):
+    def write():
+        def handle(frame, event, called):
+            """It runs where a signal's handler does, if the signal came during that call."""
+            if event == "c_return" and called.__qualname__ == "Worker.write":
+                sys.setprofile(None)
+                if not handler_sends:
+                    raise TimeoutError
+                current_task().send(name, "late")
+
+        sys.setprofile(handle)
+        with contextlib.suppress(TimeoutError):
+            current_task().write(f"/{name}", bytes(1000))
+
+    executor = lone.executor()
+    try:
+        assert "broken into the writing" in str(executor.submit(write).exception(60))
+    finally:
+        executor.cancel()
+    assert not lone.files.exists(name)
