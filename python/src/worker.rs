@@ -54,7 +54,13 @@ impl Worker {
         let ToInterpreter::Bytes(size) = python.detach(|| self.hear())? else {
             return Err(io::Error::other("the worker did not send the bytes that were asked for").into());
         };
-        PyBytes::new_with(python, size as usize, |room| Ok(self.reader.read_exact(room)?))
+        let mut source = (&mut self.reader).take(size);
+        let bytes = PyBytes::new_with(python, size as usize, |room| Ok(source.read_exact(room)?));
+        if bytes.is_err() {
+            // After a `MemoryError` they would be taken for the next message.
+            io::copy(&mut source, &mut io::sink())?;
+        }
+        bytes
     }
 }
 
@@ -104,7 +110,9 @@ impl Worker {
         ids: Vec<PyBackedStr>,
     ) -> PyResult<Vec<Bound<'py, PyBytes>>> {
         self.tell(&ToWorker::Get(ids.iter().map(|id| ValueName::Task((&**id).into())).collect()))?;
-        ids.iter().map(|_| self.hear_bytes(python)).collect()
+        // All must be heard, also after an error.
+        let values: Vec<_> = ids.iter().map(|_| self.hear_bytes(python)).collect();
+        values.into_iter().collect()
     }
 
     fn read<'py>(

@@ -8,6 +8,7 @@ import gzip
 import io
 import multiprocessing
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -468,3 +469,21 @@ def test_a_handler_that_breaks_into_a_write_fails_its_task(lone, name, handler_s
     finally:
         executor.cancel()
     assert not lone.files.exists(name)
+
+
+def test_a_function_can_go_on_after_an_input_has_not_fitted_its_memory(lone, executor, name):
+    def read():
+        with open("/proc/self/statm") as pages:
+            used = int(pages.read().split()[0]) * resource.getpagesize()
+        limits = resource.getrlimit(resource.RLIMIT_AS)
+        with current_task().open(f"/{name}") as file:
+            resource.setrlimit(resource.RLIMIT_AS, (used + (16 << 20), limits[1]))
+            try:
+                return len(file.read())
+            except MemoryError:
+                return file.read(5)
+            finally:
+                resource.setrlimit(resource.RLIMIT_AS, limits)
+
+    lone.files.pipe(name, b"first" + bytes(40 << 20))
+    assert executor.options(reads=[f"/{name}"]).submit(read).result(120) == b"first"
