@@ -210,6 +210,26 @@ def test_a_forked_child_that_uses_the_task_after_the_function_has_returned_fails
     executor.submit(lambda: setattr(sys, "manager", multiprocessing.Manager())).result()
 
 
+def test_a_child_by_a_bare_fork_is_waited_for_unless_it_is_a_daemon_or_another_program(executor, name):
+    def fork(work):
+        if os.fork() == 0:
+            try:
+                work()
+            finally:
+                os._exit(0)
+
+    def write_late():
+        time.sleep(1)
+        current_task().write(f"/{name}", "late")
+
+    with pytest.raises(tablestack.Error, match="a forked process cannot"):
+        executor.submit(fork, write_late).result()
+    with pytest.raises(tablestack.Error, match="that it left still ran"):
+        executor.submit(fork, lambda: time.sleep(1000)).result()
+    executor.submit(fork, lambda: (os.setsid(), time.sleep(1000))).result()
+    executor.submit(fork, lambda: os.execvp("sleep", ["sleep", "1000"])).result()
+
+
 def test_a_made_up_id_is_no_users(executor):
     def plan():
         task = current_task()

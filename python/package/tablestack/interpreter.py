@@ -23,7 +23,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from . import _native, pickling, task
+from . import _native, forks, pickling, task
 from .errors import Error
 
 # How many functions' pickles are kept. Each may hold much data.
@@ -189,6 +189,8 @@ def _await_leftovers() -> None:
     threading._shutdown()  # type: ignore[attr-defined]
     if _has_processes_to_await():
         sys.modules["multiprocessing.util"]._exit_function()
+    while forks.are_left():
+        time.sleep(0.01)
     signal.alarm(0)
     if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
         raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
@@ -224,7 +226,8 @@ def _serve(worker: _native.Worker, log: _Log) -> None:
         args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
         task.begin((worker, id, attempt, slots, reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
-        if is_spent := (_has_threads_to_await() or _has_processes_to_await()) and os.getpid() == process:
+        has_leftovers = _has_threads_to_await() or _has_processes_to_await() or forks.are_left()
+        if is_spent := has_leftovers and os.getpid() == process:
             _await_leftovers()
         task.require_no_forked_use()
         return value
@@ -258,6 +261,7 @@ def main() -> None:
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     log.open()
+    forks.watch()
     try:
         _serve(worker, log)
     finally:
