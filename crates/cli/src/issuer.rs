@@ -100,6 +100,12 @@ pub fn folder_to_hide(access_file: &Path) -> Option<PathBuf> {
     (is_ready || hidden.is_dir()).then_some(hidden)
 }
 
+/// The place of the link to this file, if it lies in the hidden folder. The other credentials are beside that.
+pub fn link_to(access_file: &Path) -> Option<PathBuf> {
+    let folder = access_file.parent().filter(|folder| folder.ends_with(HIDDEN_FOLDER))?;
+    Some(folder.with_file_name(access_file.file_name()?))
+}
+
 fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {
     match fs::read(folder.join(ISSUED_FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),

@@ -3,7 +3,7 @@
 use crate::{Exit, Global, OrExit, issuer};
 use std::num::NonZeroU32;
 use std::path::{self, PathBuf};
-use std::{env, thread};
+use std::{env, mem, thread};
 use tablestack_sandbox::{Confinement, Keepers, Settings};
 use tablestack_worker::Python;
 
@@ -59,7 +59,10 @@ impl Programs {
     }
 
     pub fn keepers(&self, global: &Global) -> anyhow::Result<Keepers> {
-        let (access_file, mut hidden) = (global.access_file()?, self.hide.clone());
+        let (mut access_file, mut hidden) = (path::absolute(global.access_file()?)?, self.hide.clone());
+        if let Some(link) = issuer::link_to(&access_file) {
+            hidden.push(mem::replace(&mut access_file, link));
+        }
         let confinement = match &self.run_as {
             Some(user) => Confinement::User(user.clone()),
             None if self.trust_programs => Confinement::None,

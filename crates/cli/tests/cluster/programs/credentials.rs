@@ -115,6 +115,19 @@ fn issued_credentials_stay_hidden_when_the_authority_has_been_taken_away() {
 }
 
 #[test]
+fn a_worker_that_is_given_the_real_path_of_an_issued_file_hides_the_clusters_folder_too() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1"]);
+    assert_nothing_is_stolen(&cluster, "first");
+    cluster.run(&["credentials", "issue", "worker", "zoe"]).ok();
+    cluster.terminate("worker-1");
+    let _worker = cluster.start_worker(&["--cluster", &cluster.path("issued-credentials/zoe.toml")]);
+    assert_nothing_is_stolen(&cluster, "second");
+}
+
+#[test]
 fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
     let cluster = Cluster::start(&["--workers=1", "--slots=16"]);
     let [access, guest] = ["access.toml", "guest.toml"].map(|name| cluster.path(name));
