@@ -3,6 +3,7 @@
 //! One that stands alone is run first, and a fragment is sent its value as a constant. Those that
 //! [depend on the row](super::dependent) are gone by then.
 
+use super::once;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -78,7 +79,8 @@ pub struct Prepare;
 
 impl AnalyzerRule for Prepare {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(|plan| rewrite(plan, admit_null)).data()
+        let mut drawing = 0;
+        plan.transform_up_with_subqueries(|plan| rewrite(plan, |it| admit_null(it, &mut drawing))).data()
     }
 
     fn name(&self) -> &str {
@@ -104,12 +106,19 @@ fn rewrite(
 
 /// DataFusion takes a subquery for never null if its column is, though it may have no row at all. A column
 /// that can be null now may turn out never to be, once it has been simplified, so every subquery is padded.
-fn admit_null(subquery: &Subquery) -> Result<Option<Expr>> {
+///
+/// It also runs only one of two subqueries that look alike, so those that call `random()` are numbered.
+fn admit_null(subquery: &Subquery, drawing: &mut usize) -> Result<Option<Expr>> {
     if subquery.subquery.schema().fields().len() != 1 {
         return Ok(None);
     }
     let rows = LogicalPlan::clone(&subquery.subquery);
-    let rows = LogicalPlanBuilder::empty(true).join_on(rows, JoinType::Left, [true.lit()])?.build()?;
+    let mut one_row = LogicalPlanBuilder::empty(true);
+    if once::is_random(&rows) {
+        *drawing += 1;
+        one_row = one_row.alias(format!("draw {drawing}"))?;
+    }
+    let rows = one_row.join_on(rows, JoinType::Left, [true.lit()])?.build()?;
     // What it lists as outer references were those of a `LATERAL` inside it.
     Ok(Some(Expr::ScalarSubquery(Subquery {
         outer_ref_columns: Vec::new(),

@@ -9,6 +9,7 @@ use std::cmp::Ordering;
 pub fn add(catalog: &mut Catalog) {
     catalog.add_variadic("greatest", &[Type::ALL], Type::ALL, |all| first_that(all, Ordering::is_gt));
     catalog.add_variadic("least", &[Type::ALL], Type::ALL, |all| first_that(all, Ordering::is_lt));
+    catalog.add_variadic("first known", &[Type::ALL], Type::ALL, |all| first_that(all, |_| false));
 
     // Its result has the type of its first argument, wherever PostgreSQL can compare the two as they are.
     catalog.add(&["nullif"], &[Type::ALL, Type::ALL], Type::ALL, nullif);

@@ -1,7 +1,8 @@
 //! `random()`, which DataFusion would draw for other rows than PostgreSQL does.
 
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Result, not_impl_err};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::*;
 
 /// A key would be drawn once to group or sort by, and again to be shown.
@@ -23,7 +24,7 @@ pub fn check(operator: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
-/// DataFusion would move a condition that draws below a grouping or a window, or to one side of a join. So those are
+/// DataFusion would make a condition that draws the key of a join. So those are
 /// applied last, above a `fence`.
 pub fn keep_in_place(filter: Filter, fence: fn(LogicalPlan) -> Result<LogicalPlan>) -> Result<LogicalPlan> {
     if !draws(&filter.predicate) || (is_table(&filter.input) && !filter.predicate.contains_outer()) {
@@ -36,6 +37,45 @@ pub fn keep_in_place(filter: Filter, fence: fn(LogicalPlan) -> Result<LogicalPla
         None => Ok(rows),
     };
     apply(drawing, fence(apply(others, LogicalPlan::clone(&filter.input))?)?)
+}
+
+/// A key of a sort or a window would be drawn anew each time that it is looked at. So it is made a column of their input.
+pub fn draw_keys_first(operator: LogicalPlan) -> Result<LogicalPlan> {
+    if !operator.expressions().iter().any(draws) {
+        return Ok(operator);
+    }
+    let (shown, input) = (operator.schema().columns(), operator.inputs()[0].clone());
+    let (name, mut drawn) = (|at: usize| format!("\0drawn {at}"), Vec::new());
+    let mut as_column = |key: &mut Expr| {
+        if draws(key) {
+            let at = drawn.iter().position(|other| other == key).unwrap_or(drawn.len());
+            drawn.extend((at == drawn.len()).then(|| key.clone()));
+            *key = Column::from_name(name(at)).into();
+        }
+    };
+    let (names, is_sort) = (NamePreserver::new(&operator), matches!(operator, LogicalPlan::Sort(_)));
+    let with_columns = |mut whole: Expr| {
+        if is_sort {
+            as_column(&mut whole);
+            return Ok(Transformed::yes(whole));
+        }
+        let name = names.save(&whole);
+        let whole = whole.transform_up(|mut part| {
+            if let Expr::WindowFunction(call) = &mut part {
+                let order = call.params.order_by.iter_mut().map(|sort| &mut sort.expr);
+                order.chain(&mut call.params.partition_by).for_each(&mut as_column);
+            }
+            Ok(Transformed::yes(part))
+        });
+        Ok(whole?.update_data(|whole| name.restore(whole)))
+    };
+    let operator = operator.map_expressions(with_columns).data()?;
+    let keys = drawn.into_iter().enumerate().map(|(at, key)| key.alias(name(at)));
+    let all: Vec<_> = input.schema().columns().into_iter().map(Expr::from).chain(keys).collect();
+    let input = LogicalPlan::Projection(Projection::try_new(all, input.into())?);
+    let operator =
+        operator.map_children(|_| Ok(Transformed::yes(input.clone()))).data()?.recompute_schema()?;
+    LogicalPlanBuilder::from(operator).project(shown.into_iter().map(Expr::from))?.build()
 }
 
 fn is_table(rows: &LogicalPlan) -> bool {

@@ -60,6 +60,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
             count_repeats(join)
         }
         LogicalPlan::Filter(filter) => draws::keep_in_place(filter, fence),
+        sorting @ (LogicalPlan::Sort(_) | LogicalPlan::Window(_)) => draws::draw_keys_first(sorting),
         LogicalPlan::Aggregate(aggregate) => {
             let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
             let grouped = group_synonyms(aggregate)?;

@@ -65,6 +65,10 @@ impl Scope<'_> {
         }
         if name == "coalesce" {
             self.unify(&mut arguments)?;
+            // DataFusion would draw once to see whether a value is null, and again to give it.
+            if arguments.iter().rev().skip(1).any(Expr::is_volatile) {
+                return self.call("first known", arguments);
+            }
             return Ok(datafusion::functions::core::coalesce().call(arguments));
         }
         if let (MATCHES, [shown, other]) = (name, &arguments[..]) {
@@ -91,8 +95,8 @@ impl Scope<'_> {
         }
     }
 
-    /// Wraps a condition in a call that does nothing. The optimizer would make an `IN` list of an `OR`, and
-    /// merge two such lists without regard to nulls. Among several joins, it would take `IS NOT DISTINCT FROM` for `=`.
+    /// Wraps a condition in a call that does nothing. The optimizer would look into an `OR` for a join's keys,
+    /// and among several joins take `IS NOT DISTINCT FROM` for `=`.
     pub(super) fn hide(self, condition: Expr) -> Result<Expr> {
         self.call("bool", vec![condition])
     }

@@ -236,3 +236,9 @@ select * from (select l.c, r.c as d from (select * from (select 1::int8 from tas
 select * from (select slots as a, slots as b from tasks where false union all select * from (select a as b, b as a from (values (1::int8, 2::int8)) v(a, b)) t) u where a = 1
 select * from (select slots as a, slots as b from tasks where false union all select * from (select 1::int8 as b, 2::int8 as a) t(a, b)) u where a = 1
 select * from (select slots as a from tasks where false union all select * from (select * from (values (1), (2)) v(a) where a = 2) t) u where a = 2
+-- A draw is made once, for a key, for coalesce and for each subquery.
+select count(*) from (select id from tasks order by random() limit 3) t
+select count(*) from (select id, count(*) over (partition by floor(random() * 2)) as n from tasks, generate_series(1, 20)) t where n < 300
+select count(*), max(n) from (select row_number() over (order by random()) as n from tasks) t
+select count(n) from (select coalesce(nullif(floor(random() * 2), 0), 5) as n from generate_series(1, 1000)) t
+select (select random()) = (select random())
