@@ -1,5 +1,6 @@
 //! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
 
+use super::words;
 use super::{psql, size};
 use crate::dialect::headings;
 use crate::error::{Error, Result};
@@ -9,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use std::ops::ControlFlow;
 
 #[derive(Clone)]
@@ -46,7 +48,10 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let translated = psql::translate(text);
     let text = translated.as_deref().unwrap_or(text);
     size::check_text(text)?;
-    let statements = Parser::parse_sql(&PostgreSqlDialect {}, text)?;
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let tokens = words::without_bare_from(tokens.map_err(ParserError::from)?);
+    let statements =
+        Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements()?;
     statements.into_iter().map(classify).collect()
 }
 

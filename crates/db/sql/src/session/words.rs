@@ -1,7 +1,7 @@
 //! Words that the parser would read otherwise than PostgreSQL does, and of which its tree keeps no trace.
 
 use crate::error::{Error, Result};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use std::collections::HashMap;
 
 /// PostgreSQL cuts a name off after so many bytes.
@@ -20,6 +20,23 @@ pub fn check(tokens: &[Token]) -> Result<()> {
         }
     }
     check_long_names(&tokens)
+}
+
+/// The parser does not know `trim(both from x)`, which means the same without that word.
+pub fn without_bare_from(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut before = Vec::<String>::new();
+    tokens.retain(|TokenWithSpan { token, .. }| {
+        let last: Vec<_> = before.iter().rev().take(3).map(String::as_str).collect();
+        let is_in_trim =
+            matches!(last[..], ["(", "trim", ..] | ["both" | "leading" | "trailing", "(", "trim"]);
+        match token {
+            Token::Whitespace(_) => {}
+            Token::LParen => before.push("(".into()),
+            other => before.push(word(other)),
+        }
+        !(is_in_trim && word(token) == "from")
+    });
+    tokens
 }
 
 fn misread(first: &str, rest: &[&Token]) -> Option<&'static str> {

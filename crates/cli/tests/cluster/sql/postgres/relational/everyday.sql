@@ -242,3 +242,5 @@ select count(*) from (select id, count(*) over (partition by floor(random() * 2)
 select count(*), max(n) from (select row_number() over (order by random()) as n from tasks) t
 select count(n) from (select coalesce(nullif(floor(random() * 2), 0), 5) as n from generate_series(1, 1000)) t
 select (select random()) = (select random())
+-- Both ends, with no letters named.
+select trim(both from ' ' || id || ' '), trim(leading from ' x '), TRIM( TRAILING FROM ' x '), trim(from ' x '), trim(both 't' from id) from tasks
