@@ -1,6 +1,7 @@
 # SQL: the shapes of queries
 
 The choice for subqueries has been overturned: [all forms are answered now](bugs/correlated-subquery-wrong-rows.md), most by option 2.
+And most of the optimizer [is now left out](sql-optimizer.md), rather than made to forget.
 
 **Problem.** With [expressions of our own](sql-expressions.md), queries written by hand still found silent wrong answers, at an undiminished rate, in how a query is put
 together. The first grammar varies expressions inside a few fixed shapes, so it could not find them. A second one, `shapes.txt`, nests joins, set operations, groupings,

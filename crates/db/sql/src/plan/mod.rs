@@ -2,13 +2,17 @@
 //!
 //! [`scan`] gives it the views, and [`remote`] moves the bottom of each plan to where the rows are,
 //! as far as it is [`tame`], and once its [`subqueries`] have their values.
+//! Its optimizer is left out, but for the few rules in [`rewriting`] and [`operators`].
 
-mod bounds;
+mod conditions;
+mod constants;
 mod dependent;
+mod ignorance;
 mod memory;
 mod once;
-mod padding;
+mod operators;
 mod remote;
+mod rewriting;
 mod scan;
 mod subqueries;
 mod tame;
@@ -29,7 +33,6 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::Analyzer;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
@@ -54,29 +57,13 @@ impl Engine {
         let mut analysis = Analyzer::new().rules;
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
-        let mut rewriting = uniqueness::optimizer_rules();
-        // Where this leaves one side of a union, a condition may take its columns for another type.
-        rewriting.retain(|rule| rule.name() != "propagate_empty_relation");
-        for rule in rewriting.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
-            *rule = Arc::new(bounds::PushDownTidily::default());
-        }
-        let mut optimization = PhysicalOptimizer::new().rules;
-        // These match columns by their bare names, and so apply a condition to both sides of a join.
-        optimization.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-        // This takes an aggregate with a `FILTER` for another one that is further down.
-        optimization.retain(|rule| rule.name() != "aggregate_statistics");
-        for rule in optimization.iter_mut().filter(|rule| rule.name() == "EnsureRequirements") {
-            *rule = Arc::new(padding::PinLimitedSorts(rule.clone()));
-        }
-        optimization.insert(0, Arc::new(padding::MarkPadding));
-        optimization.push(Arc::new(remote::PushDown));
         let state = SessionStateBuilder::new_with_default_features()
             .with_config(configuration())
             .with_runtime_env(runtime.build_arc()?)
             .with_query_planner(Arc::new(dependent::Planner))
             .with_analyzer_rules(analysis)
-            .with_optimizer_rules(rewriting)
-            .with_physical_optimizer_rules(optimization);
+            .with_optimizer_rules(rewriting::rules())
+            .with_physical_optimizer_rules(operators::rules());
         let context = SessionContext::new_with_state(dialect::install(state).build());
         context.register_catalog(DATABASE, provide(catalog)?);
         Ok(Engine { catalog, state: context.state() })
@@ -155,9 +142,6 @@ fn configuration() -> SessionConfig {
     optimizer.enable_topk_dynamic_filter_pushdown = false;
     optimizer.enable_join_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    // This allocates for ten times its LIMIT at once, and does not count it.
-    optimizer.enable_topk_aggregation = false;
-    // This fails on some orders.
-    optimizer.enable_distinct_aggregation_soft_limit = false;
+    optimizer.max_passes = 1;
     config
 }

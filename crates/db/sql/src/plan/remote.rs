@@ -5,6 +5,7 @@
 //! operators above it is a *fragment*. It is encoded once, and run by each store that holds the snapshot of one of
 //! those partitions, so only what is left of the rows travels.
 
+use super::ignorance::RowsExec;
 use super::memory;
 use super::scan::{Local, Reach, ScanExec};
 use super::subqueries::AsConstants;
@@ -17,12 +18,10 @@ use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err, internal_err};
-use datafusion::config::ConfigOptions;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::ScalarUDF;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricBuilder, MetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -43,25 +42,8 @@ const DECODED_FACTOR: usize = 4;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// The last rule of the optimizer: it puts a [`RemoteExec`] above every fragment.
-#[derive(Debug)]
-pub struct PushDown;
-
-impl PhysicalOptimizerRule for PushDown {
-    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        push_down(plan)
-    }
-
-    fn name(&self) -> &str {
-        "push_down_to_partitions"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
-}
-
-fn push_down(plan: Plan) -> Result<Plan> {
+/// Puts a [`RemoteExec`] above every fragment.
+pub fn push_down(plan: Plan) -> Result<Plan> {
     let send = |plan: Plan| match tame::scan_under(&plan) {
         Some(_) => Ok(Transformed::new(RemoteExec::above(plan), true, TreeNodeRecursion::Jump)),
         None => Ok(Transformed::no(plan)),
@@ -70,7 +52,7 @@ fn push_down(plan: Plan) -> Result<Plan> {
 }
 
 #[derive(Debug)]
-struct RemoteExec {
+pub struct RemoteExec {
     fragment: Plan,
     /// Set when it first runs, since only then have its subqueries been run.
     encoded: OnceLock<Bytes>,
@@ -169,7 +151,7 @@ pub fn run_fragment(
 /// A filter would gather rows until it has a full batch, however wide they are, and not count them.
 fn pass_rows_on(operator: Plan) -> Result<Transformed<Plan>> {
     Ok(match operator.downcast_ref::<FilterExec>() {
-        Some(filter) => Transformed::yes(Arc::new(filter.with_batch_size(1)?)),
+        Some(filter) => Transformed::yes(RowsExec::above(Arc::new(filter.with_batch_size(1)?))),
         None => Transformed::no(operator),
     })
 }

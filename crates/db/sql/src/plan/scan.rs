@@ -15,7 +15,7 @@ use datafusion::common::{Result, Statistics, internal_datafusion_err, internal_e
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
@@ -46,11 +46,6 @@ impl TableProvider for Provider {
 
     fn table_type(&self) -> TableType {
         TableType::Base
-    }
-
-    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
-        use TableProviderFilterPushDown::{Inexact, Unsupported};
-        Ok(filters.iter().map(|filter| if Keys::is_key(filter) { Inexact } else { Unsupported }).collect())
     }
 
     async fn scan(
@@ -99,6 +94,7 @@ pub struct ScanExec {
     properties: Arc<PlanProperties>,
 }
 
+#[derive(Clone)]
 pub enum Reach {
     /// On the coordinator, with an output for each piece. It is never run there.
     Planned(Arc<Wanted>, Vec<Piece<Bytes>>),
@@ -131,6 +127,10 @@ impl ScanExec {
         );
         let properties = Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative));
         ScanExec { view, columns, keys, limit, reach, properties }
+    }
+
+    pub fn limited_to(&self, rows: usize) -> ScanExec {
+        ScanExec::new(self.view, self.columns.clone(), self.keys.clone(), Some(rows), self.reach.clone())
     }
 }
 

@@ -6,25 +6,10 @@ use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Join, LogicalPlan, Projection, SubqueryAlias, Union, Window,
 };
-use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
-use std::sync::Arc;
-
-type Rule = Arc<dyn OptimizerRule + Send + Sync>;
-
-const BELIEVERS: [&str; 4] =
-    ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
-
-/// DataFusion's rules, with [`Forget`] before each that would act on what it remembers.
-pub fn optimizer_rules() -> Vec<Rule> {
-    let guard = |rule: Rule| {
-        let forget = BELIEVERS.contains(&rule.name()).then(|| Arc::new(Forget) as Rule);
-        forget.into_iter().chain([rule])
-    };
-    Optimizer::new().rules.into_iter().flat_map(guard).collect()
-}
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 #[derive(Debug)]
-struct Forget;
+pub struct Forget;
 
 impl OptimizerRule for Forget {
     fn rewrite(

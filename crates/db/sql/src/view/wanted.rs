@@ -25,6 +25,7 @@ pub struct Wanted {
 }
 
 /// The part of a scan that one partition does.
+#[derive(Clone)]
 pub struct Piece<G = ()> {
     pub partition: PartitionId,
     /// What the scan cannot see in its own partition's snapshot.

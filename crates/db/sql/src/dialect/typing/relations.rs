@@ -5,7 +5,7 @@ use super::scope::Scope;
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, not_impl_err};
 use datafusion::functions::core::coalesce;
 use datafusion::functions_window::expr_fn::row_number;
@@ -24,7 +24,6 @@ pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = operator {
         let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
-        let input = if aggr_expr.iter().any(joins_as_given) { keep_order(input)? } else { input };
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
     draws::check(&operator)?;
@@ -70,24 +69,6 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
-fn joins_as_given(aggregate: &Expr) -> bool {
-    let is_unordered = |part: &Expr| matches!(part, Expr::AggregateFunction(call) if call.func.name() == "string_agg" && call.params.order_by.is_empty());
-    aggregate.exists(|part| Ok(is_unordered(part))).unwrap_or(true)
-}
-
-/// DataFusion would drop the sort of a subquery under an aggregate, unless it has a limit.
-fn keep_order(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
-    use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};
-    let fence_sort = |operator| match operator {
-        Sort(_) | LogicalPlan::Distinct(Distinct::On(DistinctOn { sort_expr: Some(_), .. })) => {
-            Ok(Transformed::new(fence(operator)?, true, TreeNodeRecursion::Jump))
-        }
-        Filter(_) | Projection(_) | SubqueryAlias(_) => Ok(Transformed::no(operator)),
-        _ => Ok(Transformed::new(operator, false, TreeNodeRecursion::Jump)),
-    };
-    Arc::unwrap_or_clone(rows).transform_down(fence_sort).data().map(Arc::new)
-}
-
 /// An expression that can be made from either of two keys is null in other rows for each, and PostgreSQL may take the other.
 /// It takes no other constant for a key that is one.
 fn check_sets(operator: &LogicalPlan) -> Result<()> {
@@ -121,8 +102,7 @@ fn count_repeats(mut join: Join) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(LogicalPlan::Join(join).recompute_schema()?).project(shown)?.build()
 }
 
-/// No filter is moved below a limit. DataFusion would move one that names no column below a total, which has a
-/// row even so.
+/// No filter is moved below a limit. None may be below a total, which has a row even so.
 fn fence(total: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(total).limit_by_expr(None, Some(lit(MORE_THAN_ALL_ROWS)))?.build()
 }
@@ -147,7 +127,7 @@ fn resolve_expressions(operator: LogicalPlan, scope: Scope) -> Result<LogicalPla
 
 fn resolve_limit(Limit { skip, fetch, .. }: &mut Limit, scope: Scope) -> Result<()> {
     scope.coerce_all(skip.iter_mut().chain(&mut *fetch).map(|it| &mut **it), Type::Int8)?;
-    // DataFusion would drop or replace the sort under an OFFSET that has no LIMIT.
+    // So that `OFFSET 0` stays, and keeps conditions out of its subquery as in PostgreSQL.
     if skip.is_some() {
         let limits = fetch.take().map(|it| *it).into_iter().chain([lit(MORE_THAN_ALL_ROWS)]);
         *fetch = Some(coalesce().call(limits.collect()).into());

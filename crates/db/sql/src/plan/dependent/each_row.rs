@@ -28,7 +28,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::cmp::Ordering;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -80,10 +80,6 @@ impl UserDefinedLogicalNodeCore for EachRow {
 
     fn expressions(&self) -> Vec<Expr> {
         Vec::new()
-    }
-
-    fn prevent_predicate_push_down_columns(&self) -> HashSet<String> {
-        self.subquery.schema().fields().iter().map(|field| field.name().clone()).collect()
     }
 
     fn necessary_children_exprs(&self, wanted: &[usize]) -> Option<Vec<Vec<usize>>> {

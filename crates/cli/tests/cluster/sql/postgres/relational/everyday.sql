@@ -244,3 +244,11 @@ select count(n) from (select coalesce(nullif(floor(random() * 2), 0), 5) as n fr
 select (select random()) = (select random())
 -- Both ends, with no letters named.
 select trim(both from ' ' || id || ' '), trim(leading from ' x '), TRIM( TRAILING FROM ' x '), trim(from ' x '), trim(both 't' from id) from tasks
+-- A join's condition that names several tables before it, and a WHERE that suggests another order.
+select count(*) from jobs j cross join workers w join tasks t on j.failed + w.slots / 64 = t.slots where t.job = j.job
+select * from (values (1), (2)) a(x) cross join (values (10), (20)) b(y) join (values (1, 11), (2, 12)) c(x, z) on a.x + b.y = c.z where a.x = c.x
+-- A sort whose first key is constant.
+select * from (select nullif(slots % 4, 3) as a, nullif(slots % 3, 0) as b, nullif(slots % 5, 4) as c from tasks where job = 'good') t where a = 1 order by a desc, c, b nulls first -- in order
+-- A condition that guards another.
+select id, job from tasks where slots <> 1 and 100 / (slots - 1) > 60
+select * from (select slots - 1 as n from tasks where slots % 10 <> 1) t where 100 / n > 60
