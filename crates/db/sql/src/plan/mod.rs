@@ -11,6 +11,7 @@ mod ignorance;
 mod memory;
 mod once;
 mod operators;
+mod recursion;
 mod remote;
 mod rewriting;
 mod scan;

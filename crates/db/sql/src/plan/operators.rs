@@ -8,7 +8,7 @@
 use super::ignorance::RowsExec;
 use super::remote::{self, RemoteExec};
 use super::scan::ScanExec;
-use super::tame;
+use super::{recursion, tame};
 use crate::dialect::MORE_THAN_ALL_ROWS;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -36,6 +36,7 @@ struct Arrange;
 
 impl PhysicalOptimizerRule for Arrange {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let plan = plan.transform_up(recursion::drop_repeats).data()?;
         connect(remote::push_down(plan.transform_up(announce_limit).data()?)?)
     }
 

@@ -252,3 +252,7 @@ select * from (select nullif(slots % 4, 3) as a, nullif(slots % 3, 0) as b, null
 -- A condition that guards another.
 select id, job from tasks where slots <> 1 and 100 / (slots - 1) > 60
 select * from (select slots - 1 as n from tasks where slots % 10 <> 1) t where 100 / n > 60
+-- A recursive UNION of rows that differ only in where their nulls are.
+with recursive r(a, b, c) as (select * from (values (1, null::int, 1), (1, 1, null), (2, 2, 2)) v union select a, b, c from r) select * from r
+with recursive r(a, b) as (select nullif(slots % 4, 3), nullif(attempts, 0) from tasks union select b, a from r) select * from r
+with recursive o(n) as (select 1 union all select n + i.m from o, (with recursive r(m) as (select 1 union select 3 - m from r) select * from r) i where n < 4) select * from o
