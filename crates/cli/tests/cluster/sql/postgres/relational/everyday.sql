@@ -236,3 +236,23 @@ select * from (select l.c, r.c as d from (select * from (select 1::int8 from tas
 select * from (select slots as a, slots as b from tasks where false union all select * from (select a as b, b as a from (values (1::int8, 2::int8)) v(a, b)) t) u where a = 1
 select * from (select slots as a, slots as b from tasks where false union all select * from (select 1::int8 as b, 2::int8 as a) t(a, b)) u where a = 1
 select * from (select slots as a from tasks where false union all select * from (select * from (values (1), (2)) v(a) where a = 2) t) u where a = 2
+-- A draw is made once, for a key, for coalesce and for each subquery.
+select count(*) from (select id from tasks order by random() limit 3) t
+select count(*) from (select id, count(*) over (partition by floor(random() * 2)) as n from tasks, generate_series(1, 20)) t where n < 300
+select count(*), max(n) from (select row_number() over (order by random()) as n from tasks) t
+select count(n) from (select coalesce(nullif(floor(random() * 2), 0), 5) as n from generate_series(1, 1000)) t
+select (select random()) = (select random())
+-- Both ends, with no letters named.
+select trim(both from ' ' || id || ' '), trim(leading from ' x '), TRIM( TRAILING FROM ' x '), trim(from ' x '), trim(both 't' from id) from tasks
+-- A join's condition that names several tables before it, and a WHERE that suggests another order.
+select count(*) from jobs j cross join workers w join tasks t on j.failed + w.slots / 64 = t.slots where t.job = j.job
+select * from (values (1), (2)) a(x) cross join (values (10), (20)) b(y) join (values (1, 11), (2, 12)) c(x, z) on a.x + b.y = c.z where a.x = c.x
+-- A sort whose first key is constant.
+select * from (select nullif(slots % 4, 3) as a, nullif(slots % 3, 0) as b, nullif(slots % 5, 4) as c from tasks where job = 'good') t where a = 1 order by a desc, c, b nulls first -- in order
+-- A condition that guards another.
+select id, job from tasks where slots <> 1 and 100 / (slots - 1) > 60
+select * from (select slots - 1 as n from tasks where slots % 10 <> 1) t where 100 / n > 60
+-- A recursive UNION of rows that differ only in where their nulls are.
+with recursive r(a, b, c) as (select * from (values (1, null::int, 1), (1, 1, null), (2, 2, 2)) v union select a, b, c from r) select * from r
+with recursive r(a, b) as (select nullif(slots % 4, 3), nullif(attempts, 0) from tasks union select b, a from r) select * from r
+with recursive o(n) as (select 1 union all select n + i.m from o, (with recursive r(m) as (select 1 union select 3 - m from r) select * from r) i where n < 4) select * from o
