@@ -38,6 +38,9 @@ pub enum SchedulerMessage {
     ContinueRetry { job: JobId, from: TaskNumber },
     /// The next step of a job's removal, likewise.
     ContinueRemoval(JobId),
+
+    /// Asks for nothing but to be confirmed, like any partition message.
+    Probe,
 }
 
 impl engine::Message for SchedulerMessage {
