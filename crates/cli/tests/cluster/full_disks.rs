@@ -1,6 +1,6 @@
 //! A store on a disk that is really small. Nothing that the cluster does may fill it.
 
-use crate::damage::ONE_BULK_PARTITION;
+use crate::damage::{ONE_BULK_PARTITION, SCRUB_OFTEN, Spot};
 use crate::driving::Background;
 use crate::harness::*;
 use crate::recovery::CHECKPOINT_OFTEN;
@@ -42,11 +42,15 @@ fn can_mount() -> bool {
 impl Cramped {
     /// Takes the place of one of the cluster's stores, as an empty disk.
     fn replace(cluster: &Cluster, number: usize, mib: usize) -> Cramped {
+        Cramped::replace_with(cluster, number, mib, "")
+    }
+
+    fn replace_with(cluster: &Cluster, number: usize, mib: usize, flag: &str) -> Cramped {
         cluster.kill(&[&format!("store-{number}")]);
         let (data, config) = (cluster.path("cramped"), cluster.path("store.toml"));
         fs::create_dir(&data).unwrap();
         let flags = format!(
-            "--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN} {DEAD_SOON}"
+            "--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN} {DEAD_SOON} {flag}"
         );
         let script =
             format!("mount -t tmpfs -o size={mib}m none $1 && exec $0 store --data $1 --config $2 {flags}");
@@ -134,6 +138,33 @@ fn a_store_that_was_away_frees_what_was_deleted_before_it_takes_what_was_written
             && files_under(&it.data.join("blob_logs")).iter().any(has_last)
     });
     assert!(cluster.get("/tuesday") == bytes);
+}
+
+#[test]
+fn a_voter_that_has_no_room_and_is_not_needed_stays_behind_and_calls_nothing_damaged() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&[&SMALL[..], &[CHECKPOINT_OFTEN, "--kept-log=1K"]].concat());
+    let mut cramped = Cramped::replace_with(&cluster, 3, 100, SCRUB_OFTEN);
+    let monday = noise(1, 10 * MIB);
+    cluster.put("/monday", &monday);
+    cluster.put("/brief", &monday[MIB..]);
+    cramped.lives_until("it has both", |it| it.bytes_under("blob_logs") >= 19 * MIB);
+    cluster.run(&["fs", "rm", "/brief"]).ok();
+    cramped.lives_until("a checkpoint has the first", |it| it.bytes_under("blob_logs") < 15 * MIB);
+    cramped.process.pause();
+    // This is more than is sent to a follower that does not answer, and more than its disk holds.
+    cluster.put("/tuesday", &vec![1; 100 * MIB]);
+    cluster.run(&["fs", "rm", "/monday"]).ok();
+    let is_freed = |store| Spot::look_for(&cluster, store, "segment", &monday[..64]).is_none();
+    eventually("the others have freed it", || ["store-1", "store-2"].into_iter().all(is_freed));
+    cramped.process.signal(rustix::process::Signal::CONT);
+    cramped.lives_until("its scrub has missed the bytes", |_| {
+        cluster.log("cramped").contains("no store has them")
+    });
+    let log = cluster.log("cramped");
+    assert!(!log.contains("are damaged") && !log.contains("to make a majority"), "{log}");
 }
 
 #[test]

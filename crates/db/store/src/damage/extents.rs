@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Instant;
 use tablestack_engine::Database;
 use tablestack_replica::Entry;
+use tablestack_wire::cluster::{ReplicaRole, ReplicaStatus};
 use tablestack_wire::content::{Address, Extent, has_checksum};
 use tablestack_wire::{PartitionId, codec};
 
@@ -51,12 +52,24 @@ pub fn mend(
         tracing::warn!("mended {} damaged extents in {folder} from other stores", mended.len());
     }
     if lost > 0 {
-        tracing::error!("{lost} extents in {folder} are damaged, and no store has them");
+        report(node, partition, format!("{lost} extents in {folder}"), "no store has them");
     } else if news > 0 && worst > Some(Miss::Denied) {
         let why = if is_full { "the disk has no room" } else { "a store that may have them does not answer" };
-        tracing::error!("extents in {folder} are damaged, and {why}");
+        report(node, partition, format!("extents in {folder}"), why);
     }
     Ok(worst)
+}
+
+/// A follower may not know yet that what it lacks has been deleted.
+fn report(node: &Node, partition: PartitionId, extents: String, why: &str) {
+    let is_leader = |it: &ReplicaStatus| it.partition == partition && it.role == ReplicaRole::Leader;
+    if node.replica_threads[node.replica_thread_of(partition)].report.lock().replicas.iter().any(is_leader) {
+        tracing::error!("{extents} are damaged, and {why}");
+    } else {
+        tracing::warn!(
+            "{extents} are missing, and {why}; they may have been deleted, and `tablestack status` names what is lost"
+        );
+    }
 }
 
 /// What is mended may be a hole, and a store that fills its disk would stop.

@@ -10,11 +10,16 @@ use crate::disk::{Partition, Span};
 use crate::machine::free_disk;
 use crate::node::Node;
 use crate::pressure::{spare_disk, untouchable_disk};
-use std::mem;
+use std::time::{Duration, Instant};
+use std::{mem, thread};
 use tablestack_engine::Database;
 use tablestack_replica::Mark;
 use tablestack_wire::PartitionId;
 use tablestack_wire::cluster::{ReplicaRole, ReplicaStatus};
+
+/// The other voters are given this long to show that they are a majority.
+const GRACE: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The disk that one transfer has been promised, until this is dropped.
 pub struct Room<'a> {
@@ -72,8 +77,20 @@ impl<'a> Room<'a> {
         Ok(false)
     }
 
-    /// Whether the voters that have come as far as the checkpoint are no majority.
+    /// The checkpoint is fresh, and a follower hears only later how far is committed. So one look is not enough.
     fn is_needed(&self) -> bool {
+        let began = Instant::now();
+        while began.elapsed() < GRACE {
+            if !self.lacks_majority() {
+                return false;
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        self.lacks_majority()
+    }
+
+    /// Whether the voters that have come as far as the checkpoint are no majority.
+    fn lacks_majority(&self) -> bool {
         let (node, map) = (self.node, self.node.maps.kept());
         let is_level = |it: &ReplicaStatus| {
             it.partition == self.partition && it.role != ReplicaRole::Recovering && it.committed >= self.index
