@@ -1,6 +1,6 @@
 //! Clients move and delete files and directories at the top, while partitions take turns at being down, and some go back by
 //! unsafe recoveries. Each file shares its blob with a bystander, which must keep its bytes. In the end all must agree on
-//! every name.
+//! every name, and deleting one at the top must leave the others as they are.
 
 use crate::scenario::{Call, Kernel, Scenario};
 use rand::rngs::SmallRng;
@@ -176,6 +176,12 @@ impl Shuffle {
         panic!("hangs: {ops:?} at {at}");
     }
 
+    fn below_other_tops(&mut self, than: &str, at: usize) -> Vec<Answer> {
+        let others = TOPS.iter().filter(|&&top| top != than);
+        let names = others.flat_map(|top| BELOW.map(|below| format!("{top}{below}")));
+        names.map(|name| self.answer(at, vec![FileOp::Stat { path: path(&name) }])).collect()
+    }
+
     fn compare(&mut self) {
         for name in TOPS.iter().flat_map(|top| BELOW.map(|below| format!("{top}{below}"))) {
             let answers = ALL.map(|at| self.answer(at, vec![FileOp::Stat { path: path(&name) }]));
@@ -215,7 +221,10 @@ fn run(seed: u64) {
     shuffle.heal(10);
     shuffle.compare();
     for (top, at) in TOPS.into_iter().zip(ALL) {
+        let others = shuffle.below_other_tops(top, at);
         let _ = shuffle.answer(at, vec![FileOp::Delete { path: path(top), recursive: true }]);
+        shuffle.heal(1);
+        assert_eq!(shuffle.below_other_tops(top, at), others, "deleting {top} has harmed another");
     }
     shuffle.heal(10);
     shuffle.compare();
