@@ -5,14 +5,15 @@ In scenarios, a file that was saved by the other name just after the deletion wa
 
 **Cause.** A purge takes for granted that no path reaches the directory. [An earlier fix](directory-with-two-names-is-half-deleted.md) only had all partitions agree that it was empty.
 
-**Fix.** Once an unsafe recovery has lost what others had acted on, a directory's maker spares it if it was moved, or its purge was asked for, before that was found. While that is in doubt, purges are put off.
+**Fix.** Once an unsafe recovery has lost what others had acted on, a directory's maker spares it if it was moved, or its purge was asked for, before that was found. While that is in doubt, such purges are put off.
+A first version put off all purges, but a doubt lasts for ever if a second unsafe recovery has lost its answer.
 The maker may itself have lost the move. So the node is marked, and every partition that it comes to tells the maker, and tells it again after an unsafe recovery.
 
 Sparing every old directory would have been simpler, but would have kept the rows of a whole night for good. Looking for the other name takes a scan of all names, while they move.
 
-**Test.** `two_names.rs` among the kernel's scenarios. The simulator's `--unsafe-recovery --bystanders` now moves directories too. The earlier fix's tests of two names run in format 9.
+**Test.** `two_names.rs` and `shuffled_losses.rs` among the kernel's scenarios. The simulator's `--unsafe-recovery --bystanders` now moves directories too. The earlier fix's tests of two names run in format 9.
 
-**Cost.** Format 10 has a mark, two tables and two partition messages more. A moved directory has a row at its maker and wherever its name has been, with a message to make each and one to remove it. A spared directory keeps its memory and disk for good, also if it had only one name.
+**Cost.** Format 10 has a mark, a variable, two tables and two partition messages more. A moved directory has a row at its maker and wherever its name has been, with a message to make each and one to remove it. A spared directory keeps its memory and disk for good, also if it had only one name.
 
 **Limits.** Format 9 kept no record of moves. The two names are still one directory, so deleting it file by file, as `rm -r` on a mount does, empties both. The maker must have heard of the move before the deletion reaches it, which fails only if
 the stream that carries that news stands still from before the recovery until then, or if the directory was moved under a watch and its mover has lost that too.

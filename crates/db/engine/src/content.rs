@@ -44,6 +44,9 @@ pub struct Storage {
     /// While there is a doubt: the last blob that it concerns.
     #[since(9)]
     pub(crate) doubted_through: Option<Address>,
+    /// When the partition last heard of a new doubt.
+    #[since(10)]
+    pub(crate) doubted_at: Time,
     /// The blobs whose frees wait for the end of the doubt.
     #[since(9)]
     #[table(key(..), value(frees))]
@@ -150,8 +153,12 @@ impl Storage {
         self.miscounted_at > time
     }
 
-    /// Whether it is still being found out if an unsafe recovery has lost such entries.
-    pub fn is_in_doubt(&self) -> bool {
+    /// Whether it is still being found out if an unsafe recovery since that time has lost such entries.
+    pub fn is_in_doubt_since(&self, time: Time) -> bool {
+        self.doubted_at >= time && self.is_in_doubt()
+    }
+
+    fn is_in_doubt(&self) -> bool {
         self.doubts.iter().any(|(_, doubt)| doubt.is_open())
     }
 

@@ -45,6 +45,9 @@ pub(super) fn on_last_sent(txn: &mut Txn, from: PartitionId, last: BatchId) {
 
 pub(super) fn on_doubt(txn: &mut Txn, of: PartitionId, recovery: u32) {
     if txn.system.content.doubt(of, recovery) {
+        if txn.format().has::<10>() {
+            txn.system.content.doubted_at = txn.now();
+        }
         tell_all(txn, &SystemMessage::CountsDoubted(of, recovery));
     }
 }

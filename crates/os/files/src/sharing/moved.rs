@@ -24,7 +24,7 @@ impl Files {
     pub(super) fn on_moved(&mut self, txn: &mut Txn, from: PartitionId, directory: Inode, at: Time) {
         // The purge can overtake this news. But a directory that was made in the lost time is unknown too.
         let is_known = self.visits.contains(&directory) || self.spreads.contains(&directory);
-        if !is_known && !self.is_in_doubt(txn) && !txn.content.is_miscounted_since(at) {
+        if !is_known && !self.is_in_doubt_since(txn, at) && !txn.content.is_miscounted_since(at) {
             return txn.send(from, &FileMessage::ForgetMove(directory));
         }
         self.note_move(txn, directory, at);

@@ -29,29 +29,39 @@ pub(super) fn may_have_two_names(txn: &Txn) -> bool {
 }
 
 impl Files {
-    /// Whether an unsafe recovery has yet to show what it has lost, or the others have yet to repeat their moves.
-    pub(super) fn is_in_doubt(&self, txn: &Txn) -> bool {
-        txn.content.is_in_doubt() || !self.asked_for_spreads.is_empty()
+    /// Whether an unsafe recovery since that time has yet to show what it has lost, or the others have yet to repeat their
+    /// moves. The first may last for ever, if another unsafe recovery has lost an answer.
+    pub(super) fn is_in_doubt_since(&self, txn: &Txn, time: Time) -> bool {
+        txn.content.is_in_doubt_since(time) || !self.asked_for_spreads.is_empty()
     }
 
-    /// Puts off a step of a purge that was asked for at that time, or spares the directory. Returns whether it did either.
+    /// When a directory first lost a name, by a move or by the deletion whose purge was asked for at that time.
+    fn first_unnamed(&self, directory: Inode, asked_at: Time) -> Time {
+        self.moved.get(&directory).map_or(asked_at, |moved| moved.at.min(asked_at))
+    }
+
+    /// Spares the directory, or puts off a step of its purge. Returns whether it did either.
     pub(super) fn holds_back_purge(&mut self, txn: &Txn, directory: Inode, asked_at: Time) -> bool {
         if directory.maker() != txn.here() || !txn.format().has::<10>() {
             return false;
         }
-        if self.is_in_doubt(txn) {
-            self.put_off_purges.get_or_insert_with(&directory, || asked_at);
+        let since = self.first_unnamed(directory, asked_at);
+        if txn.content.is_miscounted_since(since) {
             return true;
         }
-        let earliest = self.moved.get(&directory).map_or(asked_at, |moved| moved.at.min(asked_at));
-        txn.content.is_miscounted_since(earliest)
+        let is_in_doubt = self.is_in_doubt_since(txn, since);
+        if is_in_doubt {
+            self.put_off_purges.get_or_insert_with(&directory, || asked_at);
+        }
+        is_in_doubt
     }
 
     pub(crate) fn resume_purges(&mut self, txn: &mut Txn) {
-        if self.put_off_purges.is_empty() || self.is_in_doubt(txn) {
-            return;
-        }
-        for (directory, asked_at) in Vec::from_iter(self.put_off_purges.iter().take(NAMES_A_STEP).copied()) {
+        let is_due = |&(directory, asked_at): &(Inode, Time)| {
+            !self.is_in_doubt_since(txn, self.first_unnamed(directory, asked_at))
+        };
+        let due = Vec::from_iter(self.put_off_purges.iter().copied().filter(is_due).take(NAMES_A_STEP));
+        for (directory, asked_at) in due {
             self.put_off_purges.remove(&directory);
             if !self.holds_back_purge(txn, directory, asked_at) {
                 self.begin_purge(txn, directory);

@@ -59,6 +59,10 @@ impl Shuffle {
         self.scenario.databases.iter().map(|database| database.content.extents().count()).sum()
     }
 
+    fn names(&self) -> usize {
+        self.scenario.databases.iter().map(|database| database.os().files.names.entries().len()).sum()
+    }
+
     fn look(&mut self, at: usize) {
         let database = &self.scenario.databases[at];
         assert_eq!(database.broken_invariants(), 0);
@@ -228,6 +232,16 @@ fn run(seed: u64) {
     }
     shuffle.heal(10);
     shuffle.compare();
+
+    let names = shuffle.names();
+    for at in ALL {
+        let write = FileOp::Write { path: path("/new/file"), content: NewContent::Empty, replace: false };
+        let rename = FileOp::Rename { from: path("/new"), to: path("/moved"), replace: false };
+        shuffle.answer(at, vec![write, rename]).unwrap();
+        shuffle.answer(at, vec![FileOp::Delete { path: path("/moved"), recursive: true }]).unwrap();
+    }
+    shuffle.heal(10);
+    assert_eq!(shuffle.names(), names, "a new directory is not purged");
 }
 
 #[test]
