@@ -173,6 +173,36 @@ and the new store for that partition. The checker now lists a store once it has 
 
 In seed 33002, four files from long before the unsafe recovery had no path after it, since the directories above them had been moved in the lost time. The runbook allows that: a rename may show neither name.
 
+## The scripts of lost data, with other sizes, timings and five replicas
+
+The thirteen scripts of lost data about bytes, histories and unsafe recoveries were run on a development build of `252a270`, at load averages of up to 140. With five replicas, two stores took the part of each minority.
+All 37 variants kept their data. Three first failed in their own set-up. They were mended and run again, two of them with the fixes below.
+
+| script | with five replicas | with three, or one |
+| --- | --- | --- |
+| `rebuild-deletes-last-good-copy` | 48 MiB; 150 MB, with the laggards excused | 200 kB, with a rebuild after 5 s |
+| `lost-tape-counts-as-healed` | 8 MiB; 1 MiB, cut short on stores that were excused | 150 MiB, with no pause |
+| `damage-copied-to-follower` | 48 MiB; 100 MB, with the laggards excused | 200 kB, with a pause of 15 s |
+| `damaged-file-takes-its-neighbours` | 200 files of 2 kB | 40 of 60 kB, before a checkpoint |
+| `one-bit-loses-large-step` | 1,050 and 40 messages of 64 KiB | 3,000 of 3 kB, at once |
+| `old-cluster-overwrites-new` | two old folders, also while the others restart | one, after more elections and an excuse |
+| `old-folder-after-forcing` | two old folders, also while the others restart | 3 MiB, a lag of 1 s, and an excuse |
+| `found-again-on-fresh-disk` | two new disks, with their receipts and without | one without, after a lag of 1 s |
+| `store-runs-twice` | at once, and after an excuse | after an excuse; with a later cut |
+| `running-client-writes-to-removed-stores` | five replaced by five | after an excuse, and with no pause |
+| `only-copy-is-deleted` | does not apply | a bulk partition's manifest; a checkpoint's whole folder |
+| `forcing-then-delete-destroys-other-files` | 60 kB; 700 bytes, with the survivors excused | 300 kB, with the survivor excused |
+| `upload-across-forcing-is-acknowledged` | parts of 4 MiB; of 1.5 MiB, with three empty folders | of 20 MiB, after an excuse |
+
+Without its receipt a store is bootstrapped again, and then counts as an empty one.
+Four random runs of 200 s, three with five replicas, mixed excuses with old and empty folders, lost blob logs, rebuilds and power cuts. They lost none of 3,306 acknowledged writes.
+
+What these did not find, reading and the simulator did: [an unsafe recovery of five passed over the best log](bugs/forcing-passes-over-the-best-log.md), and
+[deleting one name of a directory emptied the other](bugs/deleting-one-name-empties-the-other.md).
+
+Of those scripts' faults, the trials deal files that are damaged, cut short or missing, `rot-and-rebuild` and retired stores, always with three replicas. The simulator deals old and empty disks, second bootstraps, twins, retired stores, folders from before an unsafe recovery, and
+deletions and uploads across one, with three and five. Neither deals a folder of an earlier cluster, or the loss of every store's blob logs in turn. Tests do.
+
 ## Reruns on slow disks
 
 In seed 1008 on `c2c22b6`, a rolling restart left two partitions without a leader for so long that workers
