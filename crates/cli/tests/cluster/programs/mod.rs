@@ -9,10 +9,12 @@ pub mod pipeline;
 mod trees;
 mod writers;
 
+use crate::driving::Background;
 use crate::harness::{Cluster, eventually, noise};
 use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::fs;
+use std::process::Command;
 use tablestack_protocol::limits::LOG_BYTES;
 
 /// A task that runs a shell script, with `more` added to its `exec`.
@@ -122,6 +124,26 @@ fn each_failure_has_a_clear_reason_and_leaves_no_file() {
 }
 
 #[test]
+fn a_program_inherits_no_ignored_or_blocked_signal_from_its_worker() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let deafen = "import os, sys; from signal import *
+for number in SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGRTMAX: signal(number, SIG_IGN)
+pthread_sigmask(SIG_BLOCK, [SIGUSR1, SIGALRM]); os.execv(sys.argv[1], sys.argv[1:])";
+    let (worker, mut python) = (cluster.command(&["worker"]), Command::new("python3"));
+    python.args(["-c", deafen]).arg(worker.get_program()).args(worker.get_args());
+    python.envs(worker.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let _worker = Background::start(python.env("TABLESTACK_LOG", "error"));
+    let signals = [1, 2, 3, 10, 13, 14, 15, 25, 64];
+    let raise = |signal| {
+        script(&format!("{signal}"), &format!("ulimit -c 0; kill -{signal} $$; echo survived"), json!({}))
+    };
+    cluster.with_job("run", "deaf", signals.map(raise)).fails(1, "failed");
+    for signal in signals {
+        assert_eq!(error(&cluster, "deaf", &signal.to_string()), format!("sh was killed by signal {signal}"));
+    }
+}
+
+#[test]
 fn a_retry_starts_afresh_and_its_log_replaces_the_last() {
     let cluster = Cluster::start(&[]);
     let third_time = "ls; seq 9000 >&2; echo $TABLESTACK_ATTEMPT | tee out; [ $TABLESTACK_ATTEMPT = 3 ]";
@@ -220,6 +242,21 @@ fn an_array_of_commands_needs_no_job_file() {
         cluster.run(&["exec", "--timeout=120", "--print", "--time-limit=2", "echo", "{}"]).ok().json();
     assert_eq!(printed["exec"], json!({"argv": ["echo", "{}"], "timeout_s": 2.0}));
     cluster.run(&["exec", "--timeout=120", "--output=../a=/a", "true"]).fails(2, "relative path");
+}
+
+#[test]
+fn an_array_keeps_the_zeros_in_front_of_its_numbers() {
+    let cluster = Cluster::unstarted();
+    for (array, items) in [("008-010", "008 009 010"), ("09-11", "09 10 11"), ("9-11", "9 10 11")] {
+        let lines = cluster.run(&["exec", "--print", "--array", array, "echo", "{}"]).ok().text();
+        let tasks: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert!(tasks.iter().all(|task| task["id"] == task["exec"]["argv"][1]));
+        assert_eq!(
+            tasks.iter().map(|task| task["id"].as_str().unwrap()).collect::<Vec<_>>().join(" "),
+            items
+        );
+    }
+    assert!(cluster.run(&["exec", "--print", "--array=0-10", "true"]).ok().text().contains(r#""id":"0""#));
 }
 
 #[test]
