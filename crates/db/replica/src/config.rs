@@ -32,7 +32,7 @@ pub struct Config {
     pub greeting_timeout: Duration,
     /// A store that has been silent this long is given no new replica.
     pub silent_after: Duration,
-    /// A voter on a silent store is [excused](tablestack_wire::excuses) once its leader has not heard it for this long.
+    /// A voter on a silent store is [excused](tablestack_wire::excuses) once no leader has heard it for this long.
     pub excuse_after: Duration,
     /// A store that has been silent this long has its replicas rebuilt elsewhere.
     pub dead_after: Duration,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::{Application, Room};
-use tablestack_wire::cluster::{ClusterMap, History};
+use tablestack_wire::cluster::{ClusterMap, Health, History};
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::histogram::Histogram;
 use tablestack_wire::planted::Bug;
@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub map: Arc<ClusterMap>,
     /// That map's history. Until there is a map that has one, the logs say which bootstrap they are of.
     pub history: Option<History>,
+    /// The stores that the map does not call up, and since when this thread has had such a map.
+    silent_since: BTreeMap<NodeId, Duration>,
     /// Whether the store has had its [chance](crate::greeting) to hear of a newer map.
     pub has_greeted: bool,
     /// Whether some store has yet to answer this store's greeting.
@@ -86,6 +88,7 @@ impl Context {
             map: bootstrap.clone(),
             history: bootstrap.history(),
             bootstrap,
+            silent_since: BTreeMap::new(),
             has_greeted: Bug::SkipGreeting.is_planted(),
             lacks_answers: false,
             pace: Pace::default(),
@@ -106,6 +109,18 @@ impl Context {
             divergences: 0,
             effects: Vec::new(),
         }
+    }
+
+    /// The map has just changed.
+    pub fn note_silences(&mut self) {
+        let silent = self.map.stores.iter().filter(|(_, store)| store.health != Health::Up);
+        let since = |(&node, _)| (node, self.silent_since.get(&node).copied().unwrap_or(self.now));
+        self.silent_since = silent.map(since).collect();
+    }
+
+    /// For how long the map partition has not heard a store, as far as the maps have shown.
+    pub fn silence_in_map(&self, node: NodeId) -> Duration {
+        self.silent_since.get(&node).map_or(Duration::ZERO, |&at| self.config.silent_after + self.since(at))
     }
 
     /// The replica's incarnation. It differs for every start, also when one process drops a replica and gets it again.

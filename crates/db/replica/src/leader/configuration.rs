@@ -45,7 +45,7 @@ impl Configuration {
         let absent = members.needed_for(Excuse::Recoveries).find(|&node| {
             let has_begun = members.is_excused(node, Excuse::Commits);
             let patience = if has_begun { cx.config.election } else { cx.config.excuse_after };
-            followers.silence_of(cx, node) >= patience
+            followers.absence_of(cx, node) >= patience
                 && members.can_commit_with(|other| other != node && has_it(other))
         });
         if !members.is_at_rest() || returned.is_some() || absent.is_some() {

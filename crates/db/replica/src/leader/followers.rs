@@ -217,6 +217,13 @@ impl Followers {
         self.all.get(&node).map_or(Duration::ZERO, |follower| cx.since(follower.heard_at))
     }
 
+    /// Like [`silence_of`](Self::silence_of), but with the time before this leader's, if it has waited for that follower
+    /// in vain from the start.
+    pub(super) fn absence_of(&self, cx: &Context, node: NodeId) -> Duration {
+        let is_unheard = self.all.get(&node).is_some_and(|it| it.incarnation.is_none() && !it.is_alive(cx));
+        self.silence_of(cx, node).max(if is_unheard { cx.silence_in_map(node) } else { Duration::ZERO })
+    }
+
     /// Whether a follower has recovered, has been heard from lately, and has a configuration and an entry on its disk.
     pub(super) fn has(&self, cx: &Context, node: NodeId, configuration: u64, index: u64) -> bool {
         self.all.get(&node).is_some_and(|it| {

@@ -36,6 +36,7 @@ impl ReplicaThread {
         }
         (self.cx.now, self.cx.map, self.gossip.adopted_at) = (now, map.clone(), now);
         self.cx.history = map.history();
+        self.cx.note_silences();
         self.cx.clock.review(&map, self.cx.node, now);
         let clusters: Vec<_> = self.replicas.values().map(Replica::cluster).collect();
         clusters.into_iter().for_each(|cluster| self.check_log(cluster));

@@ -119,6 +119,20 @@ fn a_short_absence_excuses_nobody_and_nor_does_a_cut_from_one_leader() {
     assert!(cluster.newest_map().partitions.values().all(|it| it.configuration == 0));
 }
 
+#[test]
+fn a_change_of_leader_does_not_put_off_an_excuse() {
+    let mut cluster = Cluster::of(5);
+    cluster.kill(E);
+    cluster.run(seconds(7.0));
+    let leader = cluster.await_leader();
+    cluster.store(leader).paused = true;
+    cluster.run_until(|cluster| cluster.leader().is_some_and(|it| it != leader));
+    cluster.store(leader).paused = false;
+    assert!(cluster.newest_map().partitions.values().all(|it| it.excused.is_empty()));
+    cluster.run(seconds(4.0));
+    assert!(cluster.newest_map().partitions.values().all(|it| it.is_excused(E, Excuse::Recoveries)));
+}
+
 /// This is the price. The store that it waits for may come back with nothing.
 #[test]
 fn an_excused_store_makes_no_majority() {
