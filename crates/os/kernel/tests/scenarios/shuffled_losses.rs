@@ -1,6 +1,6 @@
 //! Clients move and delete files and directories at the top, while partitions take turns at being down, and some go back by
 //! unsafe recoveries. Each file shares its blob with a bystander, which must keep its bytes. In the end all must agree on
-//! every name.
+//! every name, and deleting one at the top must leave the others as they are.
 
 use crate::scenario::{Call, Kernel, Scenario};
 use rand::rngs::SmallRng;
@@ -57,6 +57,10 @@ impl Shuffle {
 
     fn blobs(&self) -> usize {
         self.scenario.databases.iter().map(|database| database.content.extents().count()).sum()
+    }
+
+    fn names(&self) -> usize {
+        self.scenario.databases.iter().map(|database| database.os().files.names.entries().len()).sum()
     }
 
     fn look(&mut self, at: usize) {
@@ -176,6 +180,12 @@ impl Shuffle {
         panic!("hangs: {ops:?} at {at}");
     }
 
+    fn below_other_tops(&mut self, than: &str, at: usize) -> Vec<Answer> {
+        let others = TOPS.iter().filter(|&&top| top != than);
+        let names = others.flat_map(|top| BELOW.map(|below| format!("{top}{below}")));
+        names.map(|name| self.answer(at, vec![FileOp::Stat { path: path(&name) }])).collect()
+    }
+
     fn compare(&mut self) {
         for name in TOPS.iter().flat_map(|top| BELOW.map(|below| format!("{top}{below}"))) {
             let answers = ALL.map(|at| self.answer(at, vec![FileOp::Stat { path: path(&name) }]));
@@ -215,10 +225,23 @@ fn run(seed: u64) {
     shuffle.heal(10);
     shuffle.compare();
     for (top, at) in TOPS.into_iter().zip(ALL) {
+        let others = shuffle.below_other_tops(top, at);
         let _ = shuffle.answer(at, vec![FileOp::Delete { path: path(top), recursive: true }]);
+        shuffle.heal(1);
+        assert_eq!(shuffle.below_other_tops(top, at), others, "deleting {top} has harmed another");
     }
     shuffle.heal(10);
     shuffle.compare();
+
+    let names = shuffle.names();
+    for at in ALL {
+        let write = FileOp::Write { path: path("/new/file"), content: NewContent::Empty, replace: false };
+        let rename = FileOp::Rename { from: path("/new"), to: path("/moved"), replace: false };
+        shuffle.answer(at, vec![write, rename]).unwrap();
+        shuffle.answer(at, vec![FileOp::Delete { path: path("/moved"), recursive: true }]).unwrap();
+    }
+    shuffle.heal(10);
+    assert_eq!(shuffle.names(), names, "a new directory is not purged");
 }
 
 #[test]
