@@ -107,6 +107,7 @@ function report() {
   byId("freshness").textContent = `${location.host} · ${rest.isStale ? age || "no answer yet" : "live"}`;
   document.title = kind === "well" ? "Tablestack" : `Tablestack: ${words}`;
   for (const loop of [map, rest]) loop.panels.forEach((panel) => (panel.stale = loop.isStale));
+  failures.panel.stale = rest.isStale || Date.now() - (failures.behindSince ?? Infinity) > STALE_AFTER_MS;
 }
 
 function offerSpans() {

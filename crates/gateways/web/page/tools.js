@@ -13,6 +13,8 @@ const problem = ({ message }) => make("p.problem", message);
 
 export class Failures {
   panel = new Panel("failures");
+  /** Since when the list has been known to be out of date, if it is. */
+  behindSince;
   #rows = [];
   #read;
   #restsUntil = 0;
@@ -30,6 +32,7 @@ where failed > 0 order by state = 'running' desc, submitted_at desc limit ${FAIL
     const counts = JSON.stringify(read.map((job) => [job.job, job.submitted_at, job.failed, job.finished_at, job.retries]));
     this.#note = read.length ? `${count(read[0].all_failed, "task")} in ${count(read[0].all_jobs, "job")}` : "";
     this.panel.note.textContent = this.#note;
+    this.behindSince = counts === this.#read ? undefined : (this.behindSince ?? Date.now());
     if (counts === this.#read || performance.now() < this.#restsUntil) return;
     const queries = read.map(({ job }) => Failures.#query(`job = ${quote(job)} and `));
     this.panel.query = queries.join(";\n") || Failures.#query("");
@@ -39,7 +42,7 @@ where failed > 0 order by state = 'running' desc, submitted_at desc limit ${FAIL
     this.#restsUntil = performance.now() + REST_FACTOR * (performance.now() - began);
     this.#read = error ? undefined : counts;
     if (error) return this.panel.show(this.#note, problem(error));
-    this.#rows = tables.flatMap(records);
+    [this.#rows, this.behindSince] = [tables.flatMap(records), undefined];
     // It is null if the reader has closed it.
     await this.#open(this.#opened === null ? null : (this.#rows.find(this.#isOpen) ?? this.#rows[0]));
   }

@@ -233,6 +233,25 @@ def count_the_failures_of_jobs_that_are_not_listed():
     expect("#failures", "4 tasks in 4 jobs.*latest / task.*failed-3 / task")
 
 
+def wait_after_a_slow_read_of_failures():
+    browser.execute_script("""
+        const [fetch, now] = [window.fetch, performance.now.bind(performance)];
+        window.skipped = 0;
+        performance.now = () => now() + window.skipped;
+        window.fetch = (address, request) => {
+            if (request.body.includes("from tasks")) window.skipped += 3600_000;
+            return fetch(address, request);
+        };""")
+    failure = [{"id": "task", "sim": {"reads": ["/missing"]}}]
+    submit("old", failure, state="failed")
+    expect("#failures", "old / task")
+    submit("new", failure, state="failed")
+    eventually("stale failures beside fresh jobs", lambda: find("#failures.stale") and not find("#jobs.stale"))
+    browser.execute_script("window.skipped += 24 * 3600_000")
+    expect("#failures", "new / task")
+    eventually("fresh failures", lambda: not find("#failures.stale"))
+
+
 def paste_its_commands():
     def words(selector):
         expect(selector, "^tablestack ")

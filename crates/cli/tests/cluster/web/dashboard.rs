@@ -73,6 +73,13 @@ fn the_failures_of_all_jobs_are_counted_however_many_have_come_since() {
     browse(&cluster, &said, "count_the_failures_of_jobs_that_are_not_listed");
 }
 
+#[test]
+fn failures_that_are_too_costly_to_read_again_yet_are_marked_as_stale() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "wait_after_a_slow_read_of_failures");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();
