@@ -149,7 +149,10 @@ impl Volume {
         };
         let [Some(moved), replaced] = &found[..] else { return Err(Errno::EIO.into()) };
         let mut entries = self.entries.lock();
-        replaced.iter().for_each(|replaced| entries.remove(to, replaced.first_version()));
+        // Linux may know one file by two numbers, and then passes on its move onto itself.
+        if let Some(replaced) = replaced.as_ref().filter(|replaced| replaced.inode != moved.inode) {
+            entries.remove(to, replaced.first_version());
+        }
         entries.rename(from, to, moved.first_version());
         Ok(())
     }

@@ -93,6 +93,11 @@ fn a_directory_is_listed_as_it_is_when_it_is_read_and_not_when_it_was_opened() {
     play("open_directories");
 }
 
+#[test]
+fn a_file_that_is_moved_onto_itself_is_still_saved() {
+    play("move_onto_itself");
+}
+
 /// Otherwise nothing that was saved through a mount could be read while partition 1 is down.
 #[test]
 fn directories_at_the_top_are_made_on_all_partitions() {

@@ -160,6 +160,19 @@ def open_directories():
     assert outcome(os.listdir, third) in ([], "ESTALE")
 
 
+def move_onto_itself():
+    # Linux now takes one directory for two, and so passes on a rename that it would otherwise answer itself.
+    (HERE / "folder").mkdir()
+    before = os.open(HERE / "folder", os.O_RDONLY)
+    (THERE / "folder").rename(THERE / "away")
+    (HERE / "away").rename(HERE / "folder")
+    with open(HERE / "folder/file", "wb", buffering=0) as file:
+        file.write(b"one")
+        os.rename("file", HERE / "folder/file", src_dir_fd=before)
+        file.write(b" two")
+    assert (THERE / "folder/file").read_bytes() == b"one two"
+
+
 def buried():
     long = "/".join(["x" * 250] * 9)
     (HERE / "run" / long).mkdir(parents=True)
