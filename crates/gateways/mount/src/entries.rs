@@ -70,7 +70,8 @@ impl ChildName {
         let (mut names, mut bytes, mut parent) = (vec![self.name.clone()], 0, self.parent.clone());
         // The bound ends the walk if what is known here of other machines' moves makes a loop.
         while parent.number != INodeNo::ROOT {
-            let above = parent.place().ok_or(Errno::ENOENT)?;
+            // Only an empty directory is removed, so another machine has taken away what was known to be in it.
+            let above = parent.place().ok_or(Errno::ESTALE)?;
             bytes += 1 + above.name.len();
             if bytes > CALL_BYTES {
                 return Err(Errno::ENAMETOOLONG.into());

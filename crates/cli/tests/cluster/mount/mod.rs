@@ -98,6 +98,11 @@ fn a_file_that_is_moved_onto_itself_is_still_saved() {
     play("move_onto_itself");
 }
 
+#[test]
+fn what_was_moved_out_of_a_removed_directory_is_not_said_to_be_missing() {
+    play("former_parent_removed");
+}
+
 /// Otherwise nothing that was saved through a mount could be read while partition 1 is down.
 #[test]
 fn directories_at_the_top_are_made_on_all_partitions() {

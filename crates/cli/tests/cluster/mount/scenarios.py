@@ -173,6 +173,20 @@ def move_onto_itself():
     assert (THERE / "folder/file").read_bytes() == b"one two"
 
 
+def former_parent_removed():
+    (HERE / "outer/inner").mkdir(parents=True)
+    (HERE / "outer/inner/file").touch()
+    outer, inner = (os.open(HERE / path, os.O_RDONLY) for path in ["outer", "outer/inner"])
+    writer = os.open(HERE / "outer/inner/file", os.O_WRONLY)
+    (THERE / "outer/inner").rename(THERE / "inner")
+    (HERE / "outer").rmdir()
+    fails(errno.ENOENT, lambda: os.stat("inner", dir_fd=outer))
+    fails(errno.ESTALE, lambda: os.stat("file", dir_fd=inner))
+    fails(errno.ESTALE, lambda: os.unlink("file", dir_fd=inner))
+    os.write(writer, b"late")
+    fails(errno.ESTALE, os.close, writer)
+
+
 def buried():
     long = "/".join(["x" * 250] * 9)
     (HERE / "run" / long).mkdir(parents=True)
