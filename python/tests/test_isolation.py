@@ -2,11 +2,13 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import gc
 import gzip
 import io
 import multiprocessing
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -206,6 +208,26 @@ def test_a_forked_child_that_uses_the_task_after_the_function_has_returned_fails
             lambda: multiprocessing.get_context("fork").Process(target=write_late).start()
         ).result()
     executor.submit(lambda: setattr(sys, "manager", multiprocessing.Manager())).result()
+
+
+def test_a_child_by_a_bare_fork_is_waited_for_unless_it_is_a_daemon_or_another_program(executor, name):
+    def fork(work):
+        if os.fork() == 0:
+            try:
+                work()
+            finally:
+                os._exit(0)
+
+    def write_late():
+        time.sleep(1)
+        current_task().write(f"/{name}", "late")
+
+    with pytest.raises(tablestack.Error, match="a forked process cannot"):
+        executor.submit(fork, write_late).result()
+    with pytest.raises(tablestack.Error, match="that it left still ran"):
+        executor.submit(fork, lambda: time.sleep(1000)).result()
+    executor.submit(fork, lambda: (os.setsid(), time.sleep(1000))).result()
+    executor.submit(fork, lambda: os.execvp("sleep", ["sleep", "1000"])).result()
 
 
 def test_a_made_up_id_is_no_users(executor):
@@ -413,3 +435,75 @@ def test_what_one_task_keeps_and_another_drops_is_freed_in_the_end(executor):
         return sys.watched() is None
 
     until(lambda: executor.submit(is_freed).result())
+
+
+def test_the_log_has_what_children_and_c_print_in_order_and_nothing_of_another_task(executor):
+    def speak(word):
+        print("own", word)
+        os.write(1, b"raw\n")
+        subprocess.run("echo child; echo reopened > /dev/stderr", shell=True, check=True)
+        child = multiprocessing.get_context("fork").Process(target=print, args=["forked"])
+        child.start()
+        child.join()
+        ctypes.CDLL(None).printf(b"buffered by C")
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
+
+    for word in range(3):
+        (future := executor.submit(speak, word)).result()
+        printed = b"own %d\nraw\nchild\nforked\nbuffered by C" % word
+        assert executor.log(future) == (0, printed, b"reopened\n")
+    (silent := executor.submit(int)).result()
+    assert executor.log(silent) is None
+
+
+def test_the_log_keeps_both_ends_of_a_flood_and_outlives_a_crash(executor):
+    def flood():
+        subprocess.run("echo first; head -c 50000000 /dev/zero", shell=True)
+        os.set_blocking(1, False)
+        print("x" * 5_000_000, "last")
+        os._exit(3)
+
+    assert "exited with code 3" in str((future := executor.submit(flood)).exception())
+    printed = executor.log(future).stdout
+    assert printed.startswith(b"first\n") and printed.endswith(b"x last\n") and len(printed) <= 256 << 10
+
+
+@pytest.mark.parametrize("handler_sends", [False, True])
+def test_a_handler_that_breaks_into_a_write_fails_its_task(lone, name, handler_sends):
+    def write():
+        def handle(frame, event, called):
+            """It runs where a signal's handler does, if the signal came during that call."""
+            if event == "c_return" and called.__qualname__ == "Worker.write":
+                sys.setprofile(None)
+                if not handler_sends:
+                    raise TimeoutError
+                current_task().send(name, "late")
+
+        sys.setprofile(handle)
+        with contextlib.suppress(TimeoutError):
+            current_task().write(f"/{name}", bytes(1000))
+
+    executor = lone.executor()
+    try:
+        assert "broken into the writing" in str(executor.submit(write).exception(60))
+    finally:
+        executor.cancel()
+    assert not lone.files.exists(name)
+
+
+def test_a_function_can_go_on_after_an_input_has_not_fitted_its_memory(lone, executor, name):
+    def read():
+        with open("/proc/self/statm") as pages:
+            used = int(pages.read().split()[0]) * resource.getpagesize()
+        limits = resource.getrlimit(resource.RLIMIT_AS)
+        with current_task().open(f"/{name}") as file:
+            resource.setrlimit(resource.RLIMIT_AS, (used + (16 << 20), limits[1]))
+            try:
+                return len(file.read())
+            except MemoryError:
+                return file.read(5)
+            finally:
+                resource.setrlimit(resource.RLIMIT_AS, limits)
+
+    lone.files.pipe(name, b"first" + bytes(40 << 20))
+    assert executor.options(reads=[f"/{name}"]).submit(read).result(120) == b"first"

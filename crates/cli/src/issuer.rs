@@ -6,7 +6,6 @@ use crate::Exit;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
 use tablestack_net::{Access, Authority, Credential, Role, private};
@@ -62,17 +61,6 @@ impl Issuer {
         Ok(access)
     }
 
-    /// Has `write` make a credential's file, or the file that it links to.
-    pub fn save(&self, file: &str, write: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let (path, hidden) = (self.folder.join(file), Path::new(HIDDEN_FOLDER).join(file));
-        let saved = match self.folder.join(HIDDEN_FOLDER).is_dir() {
-            true => write(&self.folder.join(&hidden))
-                .and_then(|()| Ok(symlink(hidden, path).and_then(|()| private::sync_folder(&self.folder))?)),
-            false => write(&path),
-        };
-        saved.with_context(|| format!("cannot write {file}"))
-    }
-
     /// It comes before the file is written, so that no credential exists that is not listed.
     pub fn record(&mut self, file: &str, access: &Access) -> anyhow::Result<()> {
         self.issued.insert(file.trim_end_matches(".toml").into(), access.credential()?.to_string());
@@ -88,13 +76,34 @@ impl Issuer {
     }
 }
 
-/// Where credentials will be issued, if that is in this access file's folder.
+/// Has `write` make or replace a credential's file, or the file that it links to.
+pub fn save(
+    folder: &Path,
+    file: &str,
+    write: impl FnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (path, hidden) = (folder.join(file), Path::new(HIDDEN_FOLDER).join(file));
+    let saved = match folder.join(HIDDEN_FOLDER).is_dir() {
+        true => write(&folder.join(&hidden)).and_then(|()| Ok(private::link(&path, &hidden)?)),
+        false => write(&path),
+    };
+    saved.with_context(|| format!("cannot write {file}"))
+}
+
+/// Where credentials have been or will be issued, if that is in this access file's folder.
 pub fn folder_to_hide(access_file: &Path) -> Option<PathBuf> {
     let hidden = access_file.with_file_name(HIDDEN_FOLDER);
     // A worker may have no right to write there.
     let is_ready =
         access_file.with_file_name(AUTHORITY_FILE).exists() && private::create_folder(&hidden).is_ok();
-    is_ready.then_some(hidden)
+    // The authority may have been put in a safe place since.
+    (is_ready || hidden.is_dir()).then_some(hidden)
+}
+
+/// The place of the link to this file, if it lies in the hidden folder. The other credentials are beside that.
+pub fn link_to(access_file: &Path) -> Option<PathBuf> {
+    let folder = access_file.parent().filter(|folder| folder.ends_with(HIDDEN_FOLDER))?;
+    Some(folder.with_file_name(access_file.file_name()?))
 }
 
 fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {
