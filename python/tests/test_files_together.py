@@ -8,6 +8,7 @@ import glob
 import gzip
 import os
 import pickle
+import time
 from pathlib import PurePath
 
 import fsspec
@@ -470,3 +471,26 @@ def test_a_file_that_is_collected_with_a_cycle_is_saved_whole(files, name, mode,
     finally:
         gc.enable()
     assert files.read_text(name, compression=compression) == "whole"
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_threads_that_share_a_file_lose_no_write_and_double_none(files, name, mode):
+    def write(thread):
+        for number in range(200):
+            file.write(b"%d %d\n" % (thread, number))
+
+    with files.open(name, mode, block_size=64) as file, concurrent.futures.ThreadPoolExecutor(4) as pool:
+        # Another thread gets its turn whenever a block has just been sent.
+        send = file._upload_chunk
+        file._upload_chunk = lambda final: (send(final), time.sleep(0.001))[0]
+        list(pool.map(write, range(4)))
+    lines = [b"%d %d" % (thread, number) for thread in range(4) for number in range(200)]
+    assert sorted(files.cat_file(name).splitlines()) == sorted(lines)
+
+
+def test_threads_that_share_a_file_read_each_line_once(files, name):
+    lines = [b"%03d\n" % number for number in range(200)]
+    files.pipe(name, b"".join(lines))
+    for take in [lambda file: file.read(4), lambda file: file.readline()]:
+        with files.open(name, block_size=16) as file, concurrent.futures.ThreadPoolExecutor(4) as pool:
+            assert sorted(pool.map(take, [file] * len(lines))) == lines

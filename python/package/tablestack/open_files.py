@@ -14,6 +14,7 @@ import itertools
 import os
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections.abc import Iterator
@@ -68,6 +69,8 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         self._writer: _native.Writer | None = None
         self._spool: IO[bytes] | None = None
         self._has_failed = False
+        # Threads may share a file, as they may one of Python's own. fsspec's buffers have no lock.
+        self._lock = threading.RLock()
         self.compressor: IO[bytes] | None = None
         # Known once the file's own `with` block has ended.
         self._block_has_raised: bool | None = None
@@ -89,17 +92,30 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
 
+    def read(self, length: int | None = -1) -> bytes:
+        with self._lock:
+            return super().read(length)  # type: ignore[no-any-return]
+
+    def readuntil(self, char: bytes = b"\n", blocks: int | None = None) -> bytes:
+        with self._lock:
+            return super().readuntil(char, blocks)  # type: ignore[no-any-return]
+
+    def write(self, data: Any) -> int:
+        with self._lock:
+            return super().write(data)  # type: ignore[no-any-return]
+
     def flush(self, force: bool = False) -> None:
-        if self._block_has_raised:
-            return
-        if self._has_failed:
-            raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
-        try:
-            super().flush(force)
-        except BaseException:
-            # Nobody knows how much of the buffer was taken.
-            self._has_failed = True
-            raise
+        with self._lock:
+            if self._block_has_raised:
+                return
+            if self._has_failed:
+                raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
+            try:
+                super().flush(force)
+            except BaseException:
+                # Nobody knows how much of the buffer was taken.
+                self._has_failed = True
+                raise
 
     def _initiate_upload(self) -> None:
         if self.autocommit and self.mode != "ab":
