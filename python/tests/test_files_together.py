@@ -494,3 +494,16 @@ def test_threads_that_share_a_file_read_each_line_once(files, name):
     for take in [lambda file: file.read(4), lambda file: file.readline()]:
         with files.open(name, block_size=16) as file, concurrent.futures.ThreadPoolExecutor(4) as pool:
             assert sorted(pool.map(take, [file] * len(lines))) == lines
+
+
+def test_no_append_hides_what_an_archive_holds(files, name):
+    with files.open(f"{name}.zip", "wb", compression="infer") as file:
+        file.write(b"old")
+    for mode, compression in [("ab", "zip"), ("a", "infer")]:
+        with pytest.raises(ValueError, match="zip"):
+            files.open(f"{name}.zip", mode, compression=compression)
+    assert files.read_text(f"{name}.zip", compression="zip") == "old"
+    for part in "ab":
+        with files.open(f"{name}.gz", "a", compression="infer") as file:
+            file.write(part)
+    assert files.read_text(f"{name}.gz", compression="gzip") == "ab"

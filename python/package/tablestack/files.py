@@ -379,10 +379,12 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise
         if compression is None or "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
-        compress = compr[get_compression(str(path), compression)]
+        compression = get_compression(str(path), compression)
+        if compression == "zip" and "a" in mode:
+            raise ValueError("an append to a zip archive would hide what it holds; use gzip, bz2 or xz")
         file = self.open(path, mode, block_size, cache_options, **options)
         try:
-            return Compressed(compress(file, mode="w"), file)
+            return Compressed(compr[compression](file, mode="w"), file)
         except BaseException:
             file.discard()
             raise
