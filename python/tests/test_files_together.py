@@ -507,3 +507,13 @@ def test_no_append_hides_what_an_archive_holds(files, name):
         with files.open(f"{name}.gz", "a", compression="infer") as file:
             file.write(part)
     assert files.read_text(f"{name}.gz", compression="gzip") == "ab"
+
+
+def test_a_file_that_is_appended_to_tells_its_position_from_its_start(files, name):
+    for _ in range(2):
+        with files.open(name, "ab") as file:
+            if file.tell() == 0:
+                file.write(b"head ")
+            file.write(b"row ")
+            end = file.tell()
+    assert (files.cat_file(name), end) == (b"head row row ", 13)

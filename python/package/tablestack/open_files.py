@@ -9,6 +9,7 @@ from __future__ import annotations
 import collections
 import dis
 import errno
+import functools
 import io
 import itertools
 import os
@@ -91,6 +92,17 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
+
+    def tell(self) -> int:
+        return self.loc + (self._size_before if self.mode == "ab" else 0)  # type: ignore[no-any-return]
+
+    @functools.cached_property
+    def _size_before(self) -> int:
+        """As it is when this is first asked. Others may yet append before this file is saved."""
+        try:
+            return self.fs.size(self.path)  # type: ignore[no-any-return]
+        except FileNotFoundError:
+            return 0
 
     def read(self, length: int | None = -1) -> bytes:
         with self._lock:
@@ -339,7 +351,7 @@ def _add(
             transaction.expect(path, inode)
         except FileNotFoundError:
             extended[path], replace = None, False
-    size = (base.size if base else 0) + sum(part.tell() for part in parts)
+    size = (base.size if base else 0) + sum(part.loc for part in parts)
     writer = transaction.create(path, size, replace)
     for piece in itertools.chain(pieces_of(base) if base else (), *(part._spooled() for part in parts)):
         writer.write(piece)
