@@ -517,3 +517,12 @@ def test_a_file_that_is_appended_to_tells_its_position_from_its_start(files, nam
             file.write(b"row ")
             end = file.tell()
     assert (files.cat_file(name), end) == (b"head row row ", 13)
+
+
+def test_a_move_takes_any_collection_for_a_list(files, name):
+    files.pipe({f"/{name}/folder/f": b"f", f"/{name}/g": b"g"})
+    moves = {f"/{name}/to/g": f"/{name}/h", f"/{name}/to/folder": f"/{name}/moved"}
+    files.mv(dict.fromkeys([f"/{name}/folder", f"/{name}/g"]).keys(), f"/{name}/to/")
+    assert contents(files, f"/{name}") == {"/to/folder/f": b"f", "/to/g": b"g"}
+    files.mv(moves.keys(), moves.values())
+    assert contents(files, f"/{name}") == {"/moved/f": b"f", "/h": b"g"}

@@ -200,7 +200,8 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> None:
         """It only renames. So no bytes are copied, and no file is lost, whatever others do meanwhile."""
-        is_one = not isinstance(path1, (list, tuple)) and not has_magic(str(path1))
+        path1, path2 = path_or_list(path1), path_or_list(path2)
+        is_one = isinstance(path1, str) and not has_magic(path1)
         if is_one and not str(path1).endswith("/"):
             source, target = self._strip_protocol(path1), self._strip_protocol(path2)
             if source != target and (str(path2).endswith("/") or self.isdir(target)):
@@ -222,10 +223,10 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         self, path1: Any, path2: Any, recursive: bool, maxdepth: int | None
     ) -> list[tuple[str, str]]:
         """Where each of a list or of a pattern's matches goes. It is where fsspec would copy it."""
-        if isinstance(path2, (list, tuple)):
+        if isinstance(path2, list):
             return list(zip(self._strip_protocol([*path1]), self._strip_protocol([*path2]), strict=True))
         target, found = self._strip_protocol(path2), self.expand_path(path1, maxdepth=maxdepth)
-        if isinstance(path1, (list, tuple)):
+        if isinstance(path1, list):
             return [(each, posixpath.join(target, posixpath.basename(each))) for each in _outermost(found)]
         if not recursive or maxdepth is not None:
             found = [each for each in found if not self.isdir(each)]
