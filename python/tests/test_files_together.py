@@ -8,6 +8,7 @@ import glob
 import gzip
 import os
 import pickle
+import time
 from pathlib import PurePath
 
 import fsspec
@@ -470,3 +471,58 @@ def test_a_file_that_is_collected_with_a_cycle_is_saved_whole(files, name, mode,
     finally:
         gc.enable()
     assert files.read_text(name, compression=compression) == "whole"
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_threads_that_share_a_file_lose_no_write_and_double_none(files, name, mode):
+    def write(thread):
+        for number in range(200):
+            file.write(b"%d %d\n" % (thread, number))
+
+    with files.open(name, mode, block_size=64) as file, concurrent.futures.ThreadPoolExecutor(4) as pool:
+        # Another thread gets its turn whenever a block has just been sent.
+        send = file._upload_chunk
+        file._upload_chunk = lambda final: (send(final), time.sleep(0.001))[0]
+        list(pool.map(write, range(4)))
+    lines = [b"%d %d" % (thread, number) for thread in range(4) for number in range(200)]
+    assert sorted(files.cat_file(name).splitlines()) == sorted(lines)
+
+
+def test_threads_that_share_a_file_read_each_line_once(files, name):
+    lines = [b"%03d\n" % number for number in range(200)]
+    files.pipe(name, b"".join(lines))
+    for take in [lambda file: file.read(4), lambda file: file.readline()]:
+        with files.open(name, block_size=16) as file, concurrent.futures.ThreadPoolExecutor(4) as pool:
+            assert sorted(pool.map(take, [file] * len(lines))) == lines
+
+
+def test_no_append_hides_what_an_archive_holds(files, name):
+    with files.open(f"{name}.zip", "wb", compression="infer") as file:
+        file.write(b"old")
+    for mode, compression in [("ab", "zip"), ("a", "infer")]:
+        with pytest.raises(ValueError, match="zip"):
+            files.open(f"{name}.zip", mode, compression=compression)
+    assert files.read_text(f"{name}.zip", compression="zip") == "old"
+    for part in "ab":
+        with files.open(f"{name}.gz", "a", compression="infer") as file:
+            file.write(part)
+    assert files.read_text(f"{name}.gz", compression="gzip") == "ab"
+
+
+def test_a_file_that_is_appended_to_tells_its_position_from_its_start(files, name):
+    for _ in range(2):
+        with files.open(name, "ab") as file:
+            if file.tell() == 0:
+                file.write(b"head ")
+            file.write(b"row ")
+            end = file.tell()
+    assert (files.cat_file(name), end) == (b"head row row ", 13)
+
+
+def test_a_move_takes_any_collection_for_a_list(files, name):
+    files.pipe({f"/{name}/folder/f": b"f", f"/{name}/g": b"g"})
+    moves = {f"/{name}/to/g": f"/{name}/h", f"/{name}/to/folder": f"/{name}/moved"}
+    files.mv(dict.fromkeys([f"/{name}/folder", f"/{name}/g"]).keys(), f"/{name}/to/")
+    assert contents(files, f"/{name}") == {"/to/folder/f": b"f", "/to/g": b"g"}
+    files.mv(moves.keys(), moves.values())
+    assert contents(files, f"/{name}") == {"/moved/f": b"f", "/h": b"g"}

@@ -9,11 +9,13 @@ from __future__ import annotations
 import collections
 import dis
 import errno
+import functools
 import io
 import itertools
 import os
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections.abc import Iterator
@@ -68,6 +70,8 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         self._writer: _native.Writer | None = None
         self._spool: IO[bytes] | None = None
         self._has_failed = False
+        # Threads may share a file, as they may one of Python's own. fsspec's buffers have no lock.
+        self._lock = threading.RLock()
         self.compressor: IO[bytes] | None = None
         # Known once the file's own `with` block has ended.
         self._block_has_raised: bool | None = None
@@ -89,17 +93,41 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
 
-    def flush(self, force: bool = False) -> None:
-        if self._block_has_raised:
-            return
-        if self._has_failed:
-            raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
+    def tell(self) -> int:
+        return self.loc + (self._size_before if self.mode == "ab" else 0)  # type: ignore[no-any-return]
+
+    @functools.cached_property
+    def _size_before(self) -> int:
+        """As it is when this is first asked. Others may yet append before this file is saved."""
         try:
-            super().flush(force)
-        except BaseException:
-            # Nobody knows how much of the buffer was taken.
-            self._has_failed = True
-            raise
+            return self.fs.size(self.path)  # type: ignore[no-any-return]
+        except FileNotFoundError:
+            return 0
+
+    def read(self, length: int | None = -1) -> bytes:
+        with self._lock:
+            return super().read(length)  # type: ignore[no-any-return]
+
+    def readuntil(self, char: bytes = b"\n", blocks: int | None = None) -> bytes:
+        with self._lock:
+            return super().readuntil(char, blocks)  # type: ignore[no-any-return]
+
+    def write(self, data: Any) -> int:
+        with self._lock:
+            return super().write(data)  # type: ignore[no-any-return]
+
+    def flush(self, force: bool = False) -> None:
+        with self._lock:
+            if self._block_has_raised:
+                return
+            if self._has_failed:
+                raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
+            try:
+                super().flush(force)
+            except BaseException:
+                # Nobody knows how much of the buffer was taken.
+                self._has_failed = True
+                raise
 
     def _initiate_upload(self) -> None:
         if self.autocommit and self.mode != "ab":
@@ -323,7 +351,7 @@ def _add(
             transaction.expect(path, inode)
         except FileNotFoundError:
             extended[path], replace = None, False
-    size = (base.size if base else 0) + sum(part.tell() for part in parts)
+    size = (base.size if base else 0) + sum(part.loc for part in parts)
     writer = transaction.create(path, size, replace)
     for piece in itertools.chain(pieces_of(base) if base else (), *(part._spooled() for part in parts)):
         writer.write(piece)

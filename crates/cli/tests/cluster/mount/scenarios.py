@@ -160,6 +160,33 @@ def open_directories():
     assert outcome(os.listdir, third) in ([], "ESTALE")
 
 
+def move_onto_itself():
+    # Linux now takes one directory for two, and so passes on a rename that it would otherwise answer itself.
+    (HERE / "folder").mkdir()
+    before = os.open(HERE / "folder", os.O_RDONLY)
+    (THERE / "folder").rename(THERE / "away")
+    (HERE / "away").rename(HERE / "folder")
+    with open(HERE / "folder/file", "wb", buffering=0) as file:
+        file.write(b"one")
+        os.rename("file", HERE / "folder/file", src_dir_fd=before)
+        file.write(b" two")
+    assert (THERE / "folder/file").read_bytes() == b"one two"
+
+
+def former_parent_removed():
+    (HERE / "outer/inner").mkdir(parents=True)
+    (HERE / "outer/inner/file").touch()
+    outer, inner = (os.open(HERE / path, os.O_RDONLY) for path in ["outer", "outer/inner"])
+    writer = os.open(HERE / "outer/inner/file", os.O_WRONLY)
+    (THERE / "outer/inner").rename(THERE / "inner")
+    (HERE / "outer").rmdir()
+    fails(errno.ENOENT, lambda: os.stat("inner", dir_fd=outer))
+    fails(errno.ESTALE, lambda: os.stat("file", dir_fd=inner))
+    fails(errno.ESTALE, lambda: os.unlink("file", dir_fd=inner))
+    os.write(writer, b"late")
+    fails(errno.ESTALE, os.close, writer)
+
+
 def buried():
     long = "/".join(["x" * 250] * 9)
     (HERE / "run" / long).mkdir(parents=True)
