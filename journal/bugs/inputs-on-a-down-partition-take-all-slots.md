@@ -4,11 +4,12 @@
 
 **Cause.** [The earlier fix](down-partition-takes-all-slots.md) was for tasks that wait for names. These had their names, and waited for bytes at their worker, for 15 s at a time. Then they went back to the head of their queue.
 
-**Fix.** The worker says which partition did not answer. The task [waits aside](../../crates/os/scheduler/src/attempts/outages.rs) until that partition confirms a probe, and so does every task that is meanwhile found to read a file there.
+**Fix.** The worker says which partition did not answer. The task [waits aside](../../crates/os/scheduler/src/attempts/outages.rs) until that partition confirms a probe, and so does every task that is meanwhile found to read a file there, on any partition.
 An upload that fails is given back as before, since the next can go elsewhere.
 
 **Test.** `tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others` in the simulator. `a_task_whose_upload_meets_an_outage_goes_to_another_partition` guards the exception.
 
-**Cost.** Format 10, for an outcome, a table and the probe. Such a task waits for the partition's majority, also if its input is replaced meanwhile, or is one that its function would not have opened.
+**Cost.** Format 10, for an outcome, a table and two partition messages. Such a task waits for the partition's majority, also if its input is replaced meanwhile, or is one that its function would not have opened.
 
-**Limits.** Each work partition learns of an outage by itself, so its first such tasks hold their slots for 15 s. So does, once, each task that lacks a message's body or a function's argument.
+**Limits.** The first such tasks of an outage hold their slots for 15 s. So does, once, each task that lacks a message's body or a function's argument.
+Tasks whose input only a dead store has, of a partition that is up, still come back for slots every 15 s.

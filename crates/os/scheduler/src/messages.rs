@@ -10,7 +10,9 @@ use tablestack_protocol::growing::{Additions, NamedTask, ValueAccess};
 use tablestack_protocol::mail::Message;
 use tablestack_protocol::procedure::{ServiceId, Subscriber};
 use tablestack_protocol::procedures::SCHEDULER;
-use tablestack_protocol::{JobId, LeaseId, Name, SessionId, TaskNumber, TaskRef, WorkerId, codec};
+use tablestack_protocol::{
+    JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber, TaskRef, WorkerId, codec,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SchedulerMessage {
@@ -41,6 +43,8 @@ pub enum SchedulerMessage {
 
     /// Asks for nothing but to be confirmed, like any partition message.
     Probe,
+    /// A worker could not read from this partition, which is not the receiver.
+    SeemsDown(PartitionId),
 }
 
 impl engine::Message for SchedulerMessage {

@@ -217,7 +217,8 @@ fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others(
         sleep(Duration::from_secs(20)).await;
         assert_eq!(client.jobs().get("doomed").await.unwrap().progress.done, 380);
         let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
-        sleep(Duration::from_secs(20)).await;
+        // This one is on another partition, which no worker has told of the outage.
+        sleep(Duration::from_secs(3)).await;
         assert_eq!(client.jobs().get("job").await.unwrap().progress.done, 380);
         let last = client.jobs().explain(&job, "380").await.unwrap().explanation;
         assert_eq!((last.task.state, last.task.attempts), (TaskState::Ready, 0));

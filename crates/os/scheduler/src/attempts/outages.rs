@@ -2,14 +2,14 @@
 //!
 //! A worker gives such a task back after a while. If it went back to the head of its queue, a few of its like would come
 //! to hold every slot. So it waits aside until that partition confirms a partition message, and so do the tasks that are
-//! found meanwhile to read files there.
+//! found meanwhile to read files there. The other work partitions are told, and each probes for itself.
 //!
 //! It takes a worker's word to begin an outage. Silence alone is not enough, since a minority can still serve small files.
 
 use crate::context::Context;
 use crate::messages::SchedulerMessage;
 use crate::tables::{Scheduler, Until};
-use tablestack_engine::System;
+use tablestack_engine::{System, Txn};
 use tablestack_files::Inputs;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
@@ -38,8 +38,18 @@ impl Scheduler {
         part.tasks.edit(lease.task).state = TaskState::Ready;
         part.deferred.insert((Until::Back(silent), lease.job, lease.task), ());
         if !self.outages.contains(&silent) {
-            self.outages.insert(silent, cx.txn.now());
-            cx.txn.send(silent, &SchedulerMessage::Probe);
+            self.begin_outage(cx.txn, silent);
+            let others = cx.txn.other_work_partitions().filter(|&it| it != silent && !cx.txn.is_stalled(it));
+            for other in others.collect::<Vec<_>>() {
+                cx.txn.send(other, &SchedulerMessage::SeemsDown(silent));
+            }
+        }
+    }
+
+    pub(crate) fn begin_outage(&mut self, txn: &mut Txn, silent: PartitionId) {
+        if !self.outages.contains(&silent) {
+            self.outages.insert(silent, txn.now());
+            txn.send(silent, &SchedulerMessage::Probe);
         }
     }
 
