@@ -126,8 +126,15 @@ pub enum Outcome {
     Abandoned,
     /// The worker has not started it, and never will. This is no attempt at all.
     Returned,
-    /// Like `Abandoned`, because this partition did not answer for something that the task reads.
-    CutOffFrom(PartitionId),
+    /// Like `Abandoned`, because a partition did not answer for something that the task reads.
+    CutOff(Unanswered),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unanswered {
+    pub partition: PartitionId,
+    /// Whether it was asked for bytes. A partition without a majority has no rows to give, but may still give those.
+    pub for_bytes: bool,
 }
 
 /// Whose fault a failure is, as far as its worker can tell.

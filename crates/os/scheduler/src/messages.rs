@@ -43,7 +43,7 @@ pub enum SchedulerMessage {
 
     /// Asks for nothing but to be confirmed, like any partition message.
     Probe,
-    /// A worker could not read from this partition, which is not the receiver.
+    /// A worker could get no bytes from this partition, which is not the receiver.
     SeemsDown(PartitionId),
 }
 

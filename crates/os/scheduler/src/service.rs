@@ -176,7 +176,7 @@ impl Handle<Scheduler> for SchedulerMessage {
             }
             Self::ContinueRemoval(job) => scheduler.continue_removal(cx.txn, job),
             Self::Probe => {}
-            Self::SeemsDown(silent) => scheduler.begin_outage(cx.txn, silent),
+            Self::SeemsDown(silent) => scheduler.note_outage(cx.txn, silent, true),
         }
     }
 }

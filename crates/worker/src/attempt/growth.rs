@@ -5,9 +5,10 @@ use super::{Attempt, AttemptError};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tablestack_client::cipher;
+use tablestack_client::{Error, cipher};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::encrypted::Encrypted;
+use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::growing::{ConstantId, NamedTask, ValueName, Yield};
 use tablestack_protocol::limits::INLINE_BODY_BYTES;
 use tablestack_protocol::mail::Body;
@@ -19,7 +20,12 @@ impl Attempt {
         let access = self.assignment.values.as_deref();
         let access = access
             .ok_or_else(|| AttemptError::Failed("its job came from a file, and has no values".into()))?;
-        Ok(self.client().jobs().values(self.assignment.job, access, names).await?)
+        self.client().jobs().values(self.assignment.job, access, names).await.map_err(|error| match error {
+            Error::Unavailable { partition, .. } => {
+                AttemptError::CutOff(Unanswered { partition, for_bytes: false }, error.to_string())
+            }
+            error => error.into(),
+        })
     }
 
     pub async fn spawn(&mut self, task: NamedTask) -> Result<(), AttemptError> {

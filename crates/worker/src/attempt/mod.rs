@@ -30,7 +30,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use stopwatch::Stopwatch;
 use tablestack_client::{Client, Error};
-use tablestack_protocol::exchange::{Assignment, Blame, LeaseProof, Outcome, Probation, SessionProof};
+use tablestack_protocol::exchange::{
+    Assignment, Blame, LeaseProof, Outcome, Probation, SessionProof, Unanswered,
+};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId};
 use tokio::sync::mpsc;
@@ -93,8 +95,8 @@ pub enum AttemptError {
     Blamed(Blame, String),
     /// The cluster is to blame, and the task should run again at no cost.
     Hindered(String),
-    /// Likewise, but not before this partition is back, which has something that the task reads.
-    CutOff(PartitionId, String),
+    /// Likewise, but not before a partition is back, which has something that the task reads.
+    CutOff(Unanswered, String),
 }
 
 impl AttemptError {
@@ -113,7 +115,9 @@ impl From<Error> for AttemptError {
                 AttemptError::Failed("no replica has the bytes of an input".into())
             }
             Error::Refused(Refusal::Malformed(why)) => AttemptError::Failed(why.to_string()),
-            Error::Unavailable { partition, .. } => AttemptError::CutOff(partition, error.to_string()),
+            Error::Unavailable { partition, .. } => {
+                AttemptError::CutOff(Unanswered { partition, for_bytes: true }, error.to_string())
+            }
             error => AttemptError::Hindered(error.to_string()),
         }
     }
@@ -248,7 +252,9 @@ impl Attempt {
             Err(AttemptError::Failed(error)) => Outcome::Failed { error, blame: Blame::Task },
             Err(AttemptError::Blamed(blame, error)) => Outcome::Failed { error, blame },
             Err(AttemptError::Hindered(why)) => self.give_back(&why, Outcome::Abandoned).await,
-            Err(AttemptError::CutOff(silent, why)) => self.give_back(&why, Outcome::CutOffFrom(silent)).await,
+            Err(AttemptError::CutOff(unanswered, why)) => {
+                self.give_back(&why, Outcome::CutOff(unanswered)).await
+            }
         };
         let piece = self.draft.finish(self.assignment.lease_id, outcome.abridged());
         Ending { session: self.session_proof.session, piece, stopwatch: self.stopwatch, length: self.length }

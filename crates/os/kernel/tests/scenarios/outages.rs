@@ -4,13 +4,14 @@ use crate::puppet::{DONE, Puppet, session_proof};
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario, write};
 use tablestack_engine::{Header, Service};
 use tablestack_protocol::builtin::AwaitAnswer;
-use tablestack_protocol::exchange::{Effects, Exchange, Opening, Report, Worker};
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Unanswered, Worker};
 use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::jobs::{OpenJob, StopJob};
 use tablestack_protocol::limits::{MAX_LOSSES, TICK};
 use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
-use tablestack_protocol::{JobId, Refusal, SessionId, Time, codec};
+use tablestack_protocol::{JobId, PartitionId, Refusal, SessionId, Time, codec};
 
 const ROOT: usize = 1;
 const HERE: usize = 2;
@@ -122,6 +123,37 @@ fn a_task_is_not_blamed_for_workers_that_are_lost_after_it_has_ended() {
         scenario.call(HERE, exchange(vec![report])).unwrap();
         // Its session expires, and then a poison task's delay would be over.
         (0..2).for_each(|_| pass(scenario, HERE, 60));
+    }
+}
+
+#[test]
+fn readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_it() {
+    for for_bytes in [false, true] {
+        let scenario = &mut two_directories();
+        scenario.blob_bytes = 1;
+        let content = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
+        let op = FileOp::Write { path: "/up/small".parse().unwrap(), content, replace: false };
+        _ = transact(scenario, DOWN, op);
+        scenario.blob_bytes = 0;
+        scenario.drain(ALL);
+        _ = transact(scenario, ROOT, stat("/up/small"));
+        scenario.drain(ALL);
+        submit(scenario, JOB, 2, &["/up/small"]);
+        let worker = Puppet::hire(scenario, HERE, 1);
+        scenario.drain(ALL);
+
+        let (lease, partition) = (worker.leases(scenario).remove(0), PartitionId(DOWN as u16));
+        let outcome = Some(Outcome::CutOff(Unanswered { partition, for_bytes }));
+        worker.report(scenario, &lease, 0, Effects::default(), outcome);
+        scenario.drain(UP);
+        pass(scenario, HERE, 10);
+        let waits = |scenario: &Scenario| {
+            let scheduler = &scenario.databases[HERE].os().scheduler;
+            (0..2).filter(|&it| scheduler.obstacle(JOB, it) == Some(Obstacle::Outage(partition))).count()
+        };
+        assert_eq!(waits(scenario), if for_bytes { 2 } else { 1 });
+        scenario.drain(ALL);
+        assert_eq!((waits(scenario), worker.leases(scenario).len()), (0, 1));
     }
 }
 

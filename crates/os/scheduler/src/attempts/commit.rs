@@ -162,7 +162,7 @@ impl PartMut<'_> {
             }
             (Err(Unapplied::Refused(error)), _) => self.fail_attempt(cx.txn, number, &error.to_string()),
             (Err(Unapplied::Parked(_)), _)
-            | (Ok(_), Some(Outcome::Abandoned | Outcome::Returned | Outcome::CutOffFrom(_)) | None) => {
+            | (Ok(_), Some(Outcome::Abandoned | Outcome::Returned | Outcome::CutOff(_)) | None) => {
                 invariant::report("a commit that ends has an outcome, and does not wait");
                 self.run_again(cx.txn, number);
             }

@@ -4,7 +4,7 @@
 //! to hold every slot. So it waits aside until that partition confirms a partition message, and so do the tasks that are
 //! found meanwhile to read files there. The other work partitions are told, and each probes for itself.
 //!
-//! It takes a worker's word to begin an outage. Silence alone is not enough, since a minority can still serve small files.
+//! It takes a worker's word that no bytes are to be had. Silence alone is not enough, since a minority can still serve small files.
 
 use crate::context::Context;
 use crate::messages::SchedulerMessage;
@@ -13,6 +13,7 @@ use tablestack_engine::{System, Txn};
 use tablestack_files::Inputs;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
+use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{LeaseId, Name, PartitionId, SessionId};
 
@@ -23,7 +24,7 @@ impl Scheduler {
         cx: &mut Context,
         session: SessionId,
         lease_id: LeaseId,
-        silent: PartitionId,
+        Unanswered { partition: silent, for_bytes }: Unanswered,
     ) {
         let keeps_bytes =
             [PartitionKind::Work, PartitionKind::Bulk].iter().any(|&it| cx.txn.is_kind(silent, it));
@@ -37,8 +38,9 @@ impl Scheduler {
         part.log_event(cx.txn, "attempt_repeated", lease.task, Name::new_static("an input was out of reach"));
         part.tasks.edit(lease.task).state = TaskState::Ready;
         part.deferred.insert((Until::Back(silent), lease.job, lease.task), ());
-        if !self.outages.contains(&silent) {
-            self.begin_outage(cx.txn, silent);
+        let is_news = for_bytes && !self.without_bytes().contains(&silent);
+        self.note_outage(cx.txn, silent, for_bytes);
+        if is_news {
             let others = cx.txn.other_work_partitions().filter(|&it| it != silent && !cx.txn.is_stalled(it));
             for other in others.collect::<Vec<_>>() {
                 cx.txn.send(other, &SchedulerMessage::SeemsDown(silent));
@@ -46,24 +48,26 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn begin_outage(&mut self, txn: &mut Txn, silent: PartitionId) {
-        if !self.outages.contains(&silent) {
-            self.outages.insert(silent, txn.now());
+    pub(crate) fn note_outage(&mut self, txn: &mut Txn, silent: PartitionId, of_bytes: bool) {
+        let (_, lacks_bytes) = self.outages.get_or_insert_with(&silent, || {
             txn.send(silent, &SchedulerMessage::Probe);
-        }
+            (txn.now(), false)
+        });
+        *lacks_bytes |= of_bytes;
     }
 
     /// An outage is over when all that was sent up to its beginning has been confirmed.
     pub(crate) fn end_outages(&mut self, system: &System) {
         let over =
-            self.outages.iter().filter(|&&(it, since)| system.now().before(system.silence(it)) > since);
+            self.outages.iter().filter(|&&(it, (since, _))| system.now().before(system.silence(it)) > since);
         for partition in over.map(|row| row.0).collect::<Vec<_>>() {
             self.outages.remove(&partition);
         }
     }
 
-    pub(crate) fn silent_partitions(&self) -> Vec<PartitionId> {
-        self.outages.iter().map(|row| row.0).collect()
+    /// The partitions whose files are out of reach.
+    pub(crate) fn without_bytes(&self) -> Vec<PartitionId> {
+        self.outages.iter().filter_map(|&(it, (_, lacks_bytes))| lacks_bytes.then_some(it)).collect()
     }
 }
 

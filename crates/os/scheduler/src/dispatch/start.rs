@@ -47,7 +47,7 @@ impl Scheduler {
         self.pack_if_swollen(cx);
         let number = place.number;
         let serial = self.leases_granted + 1;
-        let silent = self.silent_partitions();
+        let silent = self.without_bytes();
         let mut part = self.edit_part(job).or_broken("a queued task has a part")?;
         part.ready.remove(&place);
         if part.put_aside(cx.txn, number, congested)? {

@@ -126,8 +126,8 @@ impl Scheduler {
         if matches!(outcome, Some(Outcome::Abandoned)) || (is_cancelled && outcome.is_some()) {
             return self.take_back(cx, id, lease_id);
         }
-        if let Some(Outcome::CutOffFrom(silent)) = outcome {
-            return self.wait_out_outage(cx, id, lease_id, silent);
+        if let Some(Outcome::CutOff(unanswered)) = outcome {
+            return self.wait_out_outage(cx, id, lease_id, unanswered);
         }
         let is_next = part == lease.finished.as_ref().map_or(0, |finished| finished.parts);
         if is_cancelled || !is_next {

@@ -49,9 +49,9 @@ pub struct Scheduler {
     #[table(name = "deferred_tasks", key(until, job, number))]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
     /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
-    #[table(key(silent), value(since))]
+    #[table(key(silent), value(since, lacks_bytes))]
     #[since(10)]
-    pub(crate) outages: Tree<PartitionId, Time>,
+    pub(crate) outages: Tree<PartitionId, (Time, bool)>,
     #[tables]
     #[since(9)]
     pub claims: Claims,
