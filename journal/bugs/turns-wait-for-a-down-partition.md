@@ -1,6 +1,6 @@
 # Tasks that raced for a file waited for a partition that they did not need
 
-**How it showed.** By reading, and then in the kernel's scenarios. With one partition down, the losers of a race waited for `its turn on a file` until it was back, though they and their file were elsewhere.
+**How it showed.** By reading, and then with Python functions that counted in eight files: 26 of 80 did not end. With one partition down, the losers of a race waited for `its turn on a file` until it was back, though they and their file were elsewhere.
 
 **Cause.** [A path's queue](../file-turns.md) is on the partition that its hash gives, whichever that is. And a turn passed on only when its task said so, which it could not if its own partition was down, or its commit waited for one that was.
 A guard also stayed for as long as its queue was out of reach.
