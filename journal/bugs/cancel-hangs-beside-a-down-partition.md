@@ -4,8 +4,8 @@
 
 **Cause.** A cancellation returns when the job has settled. That wait asked only partition 0, which went on answering.
 
-**Fix.** Meanwhile it asks the job's partitions too. If one does not answer within the timeout, it fails as a retry does: the error says that a part of the change was made, and names the partition. The job can be removed all the same.
+**Fix.** Meanwhile it asks the job's partitions too. If one does not answer within the timeout, it fails as a retry does: the error says that a part of the change was made, and names the partition. The job can be removed all the same, also by Python's `remove`, which had waited likewise.
 
-**Test.** `a_cancellation_that_a_partition_cannot_hear_says_so_in_time` in the simulator.
+**Test.** `a_cancellation_that_a_partition_cannot_hear_says_so_in_time` in the simulator, and `test_a_job_is_cancelled_and_removed_though_one_of_its_partitions_is_down` in `python/tests/test_faults.py`.
 
 **Cost.** A cancellation that takes over a second reads from each of the job's partitions, once a second. `CALL cancel_job` fails after 6 s of such an outage, where it waited for the statement's timeout.

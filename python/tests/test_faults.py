@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import json
 import operator
 import os
 import shutil
@@ -155,6 +156,26 @@ def test_an_executor_goes_on_after_an_outage_longer_than_its_timeout_and_leaves_
         assert patiently(lambda: job.future("after").result()) == 3
         patiently(client.close)
         assert owner.wait().done == 2
+
+
+def test_a_job_is_cancelled_and_removed_though_one_of_its_partitions_is_down(cluster, tmp_path):
+    def run(*arguments):
+        subprocess.run([cluster.program, *arguments, "--dir", tmp_path], check=True, capture_output=True)
+
+    with contextlib.ExitStack() as ending:
+        ending.callback(run, "down")
+        run("up", "--stores=2", "--replicas=1", "--workers=0", "--partitions=4")
+        client = ending.enter_context(tablestack.Client(tmp_path / "access.toml", timeout=10))
+        job = client.executor("doomed")
+        nodes = json.loads((tmp_path / "nodes.json").read_text())
+        (store,) = [node["pid"] for node in nodes if node["name"] == "store-2"]
+        os.kill(store, signal.SIGKILL)
+        until(lambda: not is_alive(store))
+        with pytest.raises(tablestack.OutcomeUnknown, match="is unavailable"):
+            job.cancel()
+        job.remove()
+        with pytest.raises(tablestack.NotFound):
+            client.attach("doomed")
 
 
 def test_a_function_does_not_fail_while_the_only_copy_of_its_input_is_away(tmp_path):

@@ -19,7 +19,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 
 from . import _native
 from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
-from .errors import Error, NotFound
+from .errors import Error, NotFound, OutcomeUnknown
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -218,9 +218,13 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def remove(self) -> None:
         """Frees a job that has ended, with its results. Its files stay."""
-        if self.report().state == "running":
+        if (state := self.report().state) == "running":
             raise Error(f"job {self.name} is running; wait for it, or cancel it")
-        self._await_end()
+        # A cancelled job does not settle while one of its partitions is down, which cancelling it again finds out.
+        with contextlib.suppress(OutcomeUnknown):
+            if state == "cancelled":
+                self._native.cancel()
+            self._await_end()
         self._resolver.fetch_large()
         self._is_being_removed = True
         self._native.remove()
