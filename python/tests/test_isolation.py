@@ -230,6 +230,19 @@ def test_a_child_by_a_bare_fork_is_waited_for_unless_it_is_a_daemon_or_another_p
     executor.submit(fork, lambda: os.execvp("sleep", ["sleep", "1000"])).result()
 
 
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_child_that_starts_afresh_and_asks_for_the_task_fails_it(executor, method):
+    def launch(work):
+        child = multiprocessing.get_context(method).Process(target=work)
+        child.start()
+        child.join()
+        return child.exitcode
+
+    with pytest.raises(tablestack.Error, match="a forked process cannot"):
+        executor.submit(launch, current_task).result()
+    assert executor.submit(launch, int).result() == 0
+
+
 def test_a_made_up_id_is_no_users(executor):
     def plan():
         task = current_task()

@@ -262,6 +262,7 @@ def main() -> None:
         os.dup2(nothing.fileno(), 0)
     log.open()
     forks.watch()
+    task.prepare_for_children()
     try:
         _serve(worker, log)
     finally:

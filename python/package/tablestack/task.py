@@ -10,7 +10,9 @@ import contextlib
 import io
 import itertools
 import mmap
+import multiprocessing
 import os
+import sys
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -37,14 +39,31 @@ _process = os.getpid()
 _number = 0
 # Shared with forked children. One that is refused the line writes its task's number here.
 _refused = memoryview(mmap.mmap(-1, 8)).cast("Q")
+# A child that `multiprocessing` starts afresh shares no memory. It makes the file that this variable names instead.
+_NOTE_VARIABLE = "TABLESTACK_REFUSAL_NOTE"
+_note = ""
 _FORKED = (
     "a forked process cannot use its parent's task; return what it has made to the parent, or use threads"
 )
 
 
+def prepare_for_children() -> None:
+    global _note
+    _note = os.environ[_NOTE_VARIABLE] = os.path.abspath(".tablestack-refusal")
+
+
+def _take_note() -> bool:
+    if "multiprocessing.spawn" in sys.modules:
+        with contextlib.suppress(OSError):
+            os.remove(_note)
+            return True
+    return False
+
+
 def begin(task: _Running) -> None:
     global running, _number
     running, _number = task, _number + 1
+    _take_note()
 
 
 def end() -> None:
@@ -54,7 +73,7 @@ def end() -> None:
 
 def require_no_forked_use() -> None:
     """A child's exception often goes unnoticed, and the task would then be done without that child's effects."""
-    if _refused[0] == _number:
+    if _refused[0] == _number or (os.getpid() == _process and _take_note()):
         raise Error(_FORKED)
 
 
@@ -72,6 +91,9 @@ def current_task() -> Task:
     global _made
     with lock:
         if running is None:
+            if multiprocessing.parent_process() and (note := os.environ.get(_NOTE_VARIABLE)):
+                open(note, "w").close()
+                raise Error(_FORKED)
             raise Error("this code is not running as a task")
         if _made is None or _made._running is not running:
             _made = Task(running)
