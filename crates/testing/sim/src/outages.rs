@@ -3,19 +3,24 @@
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use crate::{Climate, Scenario, checks, simulate, workloads};
+use futures::future::{join_all, pending};
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::files::WriteOptions;
+use tablestack_client::submit::{Pace, submit};
+use tablestack_client::task::Owned;
 use tablestack_client::{Client, Error, Result};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Transact};
+use tablestack_protocol::tasks::{Obstacle, TaskState};
 use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::Config;
 use tablestack_sim_core::checks::{await_emptiness, await_rest};
 use tablestack_sim_core::faults::await_bootstrap;
 use tablestack_sim_core::record::violate;
 use tablestack_sim_core::{RECOVERY, STORM, world};
+use tablestack_worker::{Host, Settings};
 use tokio::time::{sleep, timeout};
 
 const HERE: PartitionId = PartitionId(2);
@@ -142,4 +147,116 @@ fn the_first_new_file_of_a_client_that_was_idle_keeps_off_a_partition_that_is_do
         });
         assert_eq!(outcome.violation, None);
     }
+}
+
+#[test]
+fn uploads_of_tasks_whose_partition_is_down_hold_up_no_other_tasks() {
+    let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
+        await_bootstrap(sim).await;
+        let connect = || sim.connect(sim.new_process(), Duration::from_secs(30));
+        let (client, host) = (connect().await, Host::new(connect().await, Settings::new("host", 4)));
+        let workers = join_all((0..2).map(|index| host.worker(index).run(pending())));
+        let _workers = Owned::spawn(async { drop(workers.await) });
+        let begin = async |name: &str, tasks: u32, bytes: u64| {
+            let line = |id| {
+                let sim = format!(r#""sleep_ms":2000,"writes":[{{"path":"/{name}/{id}","bytes":{bytes}}}]"#);
+                format!("{{\"id\":\"{id}\",\"group\":\"{name}\",\"sim\":{{{sim}}}}}\n")
+            };
+            let file: String = (0..tasks).map(line).collect();
+            let job = submit(&client, name, file.as_bytes(), Pace::default()).await.unwrap();
+            sleep(Duration::from_millis(700)).await;
+            let task = client.jobs().explain(&job, "0").await.unwrap();
+            assert_eq!(task.explanation.task.attempts, 1);
+            (job, task.partition)
+        };
+        // Two of these fill the process's throttle, and the third is the first in its line.
+        let (_, down) = begin("large", 3, 20 << 20).await;
+        let (small, up) = begin("small", 1, 100_000).await;
+        assert!(down != up && down != PartitionId(1), "the small task must not need {down}");
+        let node = store_of(sim, down);
+        sim.world().crash(node, true);
+        let began = sim.now();
+        client.jobs().wait(&small, |_| {}).await.unwrap();
+        assert!(sim.now() - began < Duration::from_secs(4), "it took {:?}", sim.now() - began);
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+#[test]
+fn a_cancellation_that_a_partition_cannot_hear_says_so_in_time() {
+    let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
+        await_bootstrap(sim).await;
+        let client = sim.connect(sim.new_process(), Duration::from_secs(5)).await;
+        let job = submit(&client, "job", br#"{"id":"t","sim":{}}"#, Pace::default()).await.unwrap();
+        let cancel = timeout(Duration::from_secs(10), client.jobs().cancel_and_wait(&job));
+        let ((), cancelled) = tokio::join!(biased; take_down(sim, DOWN, Duration::from_secs(20)), cancel);
+        let Ok(Err(Error::Halfway(cause))) = cancelled else { panic!("{cancelled:?}") };
+        assert!(matches!(*cause, Error::Unavailable { partition: DOWN, .. }), "{cause}");
+        assert!(client.jobs().cancel_and_wait(&job).await.unwrap().settled);
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+#[test]
+fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others() {
+    const BULK: PartitionId = PartitionId(5);
+    let scenario = Scenario { config: Config::default(), workers: vec![(1, 4)], ..apart(0) };
+    let outcome = simulate(&scenario, false, async |sim| {
+        await_bootstrap(sim).await;
+        let _workers = Workers::start(sim);
+        let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
+        client.files().write(&path("/large"), &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
+        let node = store_of(sim, BULK);
+        sim.world().crash(node, true);
+        let line = |id: u32| {
+            let reads = if id.is_multiple_of(20) { r#""reads":["/large"]"# } else { "" };
+            format!("{{\"id\":\"{id}\",\"group\":\"all\",\"sim\":{{{reads}}}}}\n")
+        };
+        let file: String = (0..400).map(line).collect();
+        let doomed = submit(&client, "doomed", file.as_bytes(), Pace::default()).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(client.jobs().get("doomed").await.unwrap().progress.done, 380);
+        let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(client.jobs().get("job").await.unwrap().progress.done, 380);
+        let last = client.jobs().explain(&job, "380").await.unwrap().explanation;
+        assert_eq!((last.task.state, last.task.attempts), (TaskState::Ready, 0));
+        assert_eq!(last.obstacle, Some(Obstacle::Outage(BULK)));
+
+        client.jobs().cancel_and_wait(&doomed).await.unwrap();
+        let deferred =
+            || sim.world().work_databases().map(|it| os(it).scheduler.deferred.len()).sum::<usize>();
+        assert_eq!(deferred(), 20, "what waits goes with its job");
+        sim.world().restart(node);
+        let ended = timeout(Duration::from_secs(10), client.jobs().wait(&job, |_| {})).await;
+        assert_eq!(ended.unwrap().unwrap().progress.done, 400);
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+#[test]
+fn a_task_whose_upload_meets_an_outage_goes_to_another_partition() {
+    let scenario = Scenario {
+        config: Config::default(),
+        stores: 7,
+        bulk_partitions: 2,
+        workers: vec![(1, 4)],
+        ..apart(0)
+    };
+    let outcome = simulate(&scenario, false, async |sim| {
+        await_bootstrap(sim).await;
+        let _workers = Workers::start(sim);
+        let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
+        let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
+        let job = submit(&client, "job", line, Pace::default()).await.unwrap();
+        while sim.world().databases().all(|it| it.content.blocks.is_empty()) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let node = store_of(sim, PartitionId(5));
+        sim.world().crash(node, true);
+        let ended = timeout(Duration::from_secs(60), client.jobs().wait(&job, |_| {})).await;
+        let progress = ended.unwrap().unwrap().progress;
+        assert_eq!((progress.done, progress.reruns), (1, 1));
+    });
+    assert_eq!(outcome.violation, None);
 }
