@@ -18,6 +18,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -68,7 +69,9 @@ fn first_rows(plan: Plan, rows: usize) -> Result<Plan> {
     }
     let Some(sort) = plan.downcast_ref::<SortExec>() else {
         let limited: Plan = Arc::new(LocalLimitExec::new(plan.clone(), rows));
-        return Ok(if tame::scan_under(&limited).is_some() { limited } else { plan });
+        // A filter would wait for a full batch.
+        let hurried = plan.downcast_ref().and_then(|filter: &FilterExec| filter.with_fetch(Some(rows)));
+        return Ok(if tame::scan_under(&limited).is_some() { limited } else { hurried.unwrap_or(plan) });
     };
     let best_of = |input: &Plan| SortExec::new(sort.expr().clone(), input.clone()).with_fetch(Some(rows));
     let in_each_store: Plan = Arc::new(best_of(sort.input()).with_preserve_partitioning(true));

@@ -23,7 +23,10 @@ pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// For an operator whose inputs have been resolved.
 fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = operator {
-        let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
+        // DataFusion gives a repeated key one column here, and two when it runs.
+        let is_needed =
+            |&(at, key): &(usize, &Expr)| *key != lit(EXTRA_KEY) && !group_expr[..at].contains(key);
+        let keys = group_expr.iter().enumerate().filter(is_needed).map(|(_, key)| key.clone()).collect();
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
     draws::check(&operator)?;

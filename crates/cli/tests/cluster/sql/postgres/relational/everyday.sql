@@ -252,6 +252,9 @@ select * from (select nullif(slots % 4, 3) as a, nullif(slots % 3, 0) as b, null
 -- A condition that guards another.
 select id, job from tasks where slots <> 1 and 100 / (slots - 1) > 60
 select * from (select slots - 1 as n from tasks where slots % 10 <> 1) t where 100 / n > 60
+-- A key that is written twice, and a few of endless rows.
+select slots, slots as again, job, count(*) from tasks group by 1, 2, job, tasks.job
+with recursive r(n) as (select 1 union all select n + 1 from r) select * from r where n between 3 and 9 limit 2
 -- A recursive UNION of rows that differ only in where their nulls are.
 with recursive r(a, b, c) as (select * from (values (1, null::int, 1), (1, 1, null), (2, 2, 2)) v union select a, b, c from r) select * from r
 with recursive r(a, b) as (select nullif(slots % 4, 3), nullif(attempts, 0) from tasks union select b, a from r) select * from r
