@@ -20,3 +20,14 @@ Conditions are now tried in turn, so that one can guard the next. A subquery's o
 
 **Cost.** Above the fragments a query works on one stream, so on one core. A `LIMIT` no longer passes below a union or an outer join, an outer join is never made an inner one,
 an expression that is written twice is computed twice, and `count(distinct x)` always has its rows sent to the session.
+A subquery is sorted even if nothing needs its order.
+
+**Measured** on 2M tasks in one store, with debug builds before and after, side by side on a busy machine, once each. The manual's 19 queries and 29 others were all answered within the default memory.
+Most took the same time, within the noise. These did not:
+
+| query | before | after |
+| --- | --- | --- |
+| `count(distinct id)` | 8.3 s | 12.8 s |
+| `count(distinct slots)` by job | 1.2 s | 2.7 s |
+| `jobs left join tasks`, counted by job | 3.1 s | 4.3 s |
+| `max` over a sorted subquery | 0.9 s | 3.5 s |

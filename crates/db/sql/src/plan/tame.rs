@@ -41,13 +41,17 @@ const MAX_LITERAL_BYTES: usize = 1 << 10;
 /// A sort that keeps its first rows may make room for them before it has any.
 const MAX_KEPT_ROWS: usize = 10_000;
 
+/// A store decodes nothing that is nested over 100 deep. An operator takes two of those levels, and an expression up to three.
+const MAX_OPERATORS: usize = 10;
+const MAX_NESTING: usize = 24;
+
 /// The scan at the bottom of `plan`, if all of `plan` may run beside that scan's rows.
 pub fn scan_under(mut plan: &Arc<dyn ExecutionPlan>) -> Option<&ScanExec> {
-    let (mut budget, mut is_top) = (BUDGET, true);
-    while keeps_nothing(plan) || (is_top && counts_what_it_keeps(plan)) {
+    let (mut budget, mut above) = (BUDGET, 0);
+    while above < MAX_OPERATORS && (keeps_nothing(plan) || (above == 0 && counts_what_it_keeps(plan))) {
         budget = budget.checked_sub(cost(plan)?)?;
         plan = plan.children().first()?;
-        is_top = false;
+        above += 1;
     }
     plan.downcast_ref()
 }
@@ -73,7 +77,8 @@ fn cost(operator: &Arc<dyn ExecutionPlan>) -> Option<usize> {
     let (input, output) = (operator.children().first()?.schema(), operator.schema());
     let mut total = output.fields().iter().map(|field| cost_of(field.data_type()).unwrap_or(TEXT_COST)).sum();
     let mut add = |expression: &Arc<dyn PhysicalExpr>| {
-        total += expression_cost(expression, &input).unwrap_or(BUDGET + 1);
+        let cost = (nesting(expression) <= MAX_NESTING).then(|| expression_cost(expression, &input));
+        total += cost.flatten().unwrap_or(BUDGET + 1);
         Ok(TreeNodeRecursion::Continue)
     };
     operator.apply_expressions(&mut add).ok()?;
@@ -82,6 +87,10 @@ fn cost(operator: &Arc<dyn ExecutionPlan>) -> Option<usize> {
     let is_total = |name| name == "count" || dialect::is_running_total(name);
     let all_tame = aggregate.aggr_expr().iter().all(|it| is_total(it.fun().name()) && !it.is_distinct());
     all_tame.then(|| total * aggregate.group_expr().groups().len().max(1))
+}
+
+fn nesting(expression: &Arc<dyn PhysicalExpr>) -> usize {
+    1 + expression.children().into_iter().map(nesting).max().unwrap_or(0)
 }
 
 fn expression_cost(expression: &Arc<dyn PhysicalExpr>, input: &Schema) -> Option<usize> {

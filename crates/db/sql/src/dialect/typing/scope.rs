@@ -37,6 +37,8 @@ impl Scope<'_> {
             BinaryExpr(self::BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
                 self.coerce_all([&mut **left, right], Type::Bool)?;
                 if *op == Operator::Or {
+                    // With a call around each link, the time to plan a chain would double with each.
+                    [left, right].into_iter().for_each(|side| reveal(side));
                     return self.hide(expression);
                 }
             }
@@ -237,6 +239,16 @@ impl Scope<'_> {
         } else {
             Ok(expression)
         }
+    }
+}
+
+/// Undoes [`Scope::hide`].
+fn reveal(condition: &mut Expr) {
+    if let Expr::ScalarFunction(call) = condition
+        && let ("bool", [hidden @ Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. })]) =
+            (call.func.name(), &mut call.args[..])
+    {
+        *condition = std::mem::take(hidden);
     }
 }
 
