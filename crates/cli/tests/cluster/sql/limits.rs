@@ -192,6 +192,14 @@ fn no_number_in_a_query_makes_a_store_allocate() {
     }
 }
 
+#[test]
+fn distinct_texts_are_counted_in_many_groups() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--sql-memory=128M"]);
+    let counts = "select count(distinct nullif(value % 3, 0)::text) as n \
+        from generate_series(0, 299999) group by value / 6";
+    assert_eq!(cluster.session().query(&format!("select sum(n) from ({counts}) counts")), "100000");
+}
+
 /// Each scan has a batch of wide rows in its hands, and sends next to nothing.
 #[test]
 fn wide_rows_and_many_waiting_scans_stay_within_a_stores_limit() {

@@ -1,14 +1,16 @@
-//! The aggregates that compute something. `count` is DataFusion's, and [`string_agg`](joined) nearly so.
+//! The aggregates that compute something. [`count`](counted) and [`string_agg`](joined) are nearly DataFusion's.
 //!
 //! Most keep a [running](running) total, which a store can do beside its rows. The others [keep](kept) all
 //! their values, as does any aggregate with `DISTINCT` or over a sliding window.
 
 mod aggregate;
+mod counted;
 mod joined;
 mod kept;
 mod running;
 
 pub use aggregate::Aggregate;
+pub use counted::DistinctTexts;
 
 use super::calls::any_arguments;
 use super::types::Type;

@@ -1,12 +1,13 @@
 //! The arguments, orderings and frames of aggregates and window functions.
 
 use super::scope::Scope;
-use crate::dialect::aggregates::Aggregate;
+use crate::dialect::aggregates::{Aggregate, DistinctTexts};
 use crate::dialect::types::Type;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::{AggregateFunction, Exists, InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::{Expr, WindowFrameBound, WindowFrameUnits};
+use std::sync::Arc;
 
 impl Scope<'_> {
     pub(super) fn resolve_aggregate(
@@ -31,7 +32,13 @@ impl Scope<'_> {
         self.make_comparable(params.order_by.iter_mut().map(|sort| &mut sort.expr))?;
         params.distinct &= !matches!(func.name(), "min" | "max");
         match &mut params.args[..] {
-            [counted] if params.distinct && func.name() == "count" => self.make_comparable([counted]),
+            [counted] if params.distinct && func.name() == "count" => {
+                self.make_comparable([&mut *counted])?;
+                if self.type_of(counted)? == Type::Text {
+                    *func = Arc::new(DistinctTexts::default().into());
+                }
+                Ok(())
+            }
             [value, ..] if params.distinct && self.type_of(value)?.has_synonyms() => {
                 not_impl_err!(
                     "only count, min and max take DISTINCT values of this type; use SELECT DISTINCT in a subquery"
