@@ -9,7 +9,7 @@
 
 | need | now |
 | --- | --- |
-| constants as keys and limits | our own folding. No expression that names a column is simplified |
+| constants as keys and limits | our own folding. Of other expressions only `NOT a = b` and the branches that a constant rules out are simplified |
 | conditions at the scans and the joins | our own rule. It follows columns by position, drops no condition, and carries only keys across a join |
 | `DISTINCT`, hash joins, the order of a `FROM` list, unused columns, `WHERE false`, `LIMIT 0` | DataFusion's, each run once |
 | the smaller side of a join in memory, and cancelling | DataFusion's |
@@ -18,9 +18,9 @@
 
 Conditions are now tried in turn, so that one can guard the next. A subquery's order always reaches the operator above it.
 
-**Cost.** Above the fragments a query works on one stream, so on one core. A `LIMIT` no longer passes below a union or an outer join, an outer join is never made an inner one,
+**Cost.** Above the fragments a query works on one stream, so on one core. A `LIMIT` no longer passes below a union or an outer join, only a plain comparison makes an outer join an inner one,
 an expression that is written twice is computed twice, and `count(distinct x)` always has its rows sent to the session.
-A subquery is sorted even if nothing needs its order.
+`x BETWEEN 2 AND 2` is no key, and a `FROM` list is ordered only by its own `WHERE`. A subquery is sorted even if nothing needs its order.
 
 **Measured** on 2M tasks in one store, with debug builds before and after, side by side on a busy machine, once each. The manual's 19 queries and 29 others were all answered within the default memory.
 Most took the same time, within the noise. These did not:
@@ -31,3 +31,16 @@ Most took the same time, within the noise. These did not:
 | `count(distinct slots)` by job | 1.2 s | 2.7 s |
 | `jobs left join tasks`, counted by job | 3.1 s | 4.3 s |
 | `max` over a sorted subquery | 0.9 s | 3.5 s |
+
+**What failed.** At first a key that was written twice in `GROUP BY` was refused, and some outer joins and optional parameters read all tasks where they had read one job's. Both are mended, and tested.
+
+**Compared** with PostgreSQL 15 before those last mends, on seeds 351000 to 351049 with 1,000 queries each. The generator of expressions writes refused forms on purpose.
+
+| generator | compared | differed | refused |
+| --- | --- | --- | --- |
+| expressions | 14,221 | 0 | 2,053 (12.6%) |
+| shapes | 19,613 | 0 | 151 (0.8%) |
+| the views | 9,324 | 0 | 281 (2.9%) |
+| `sql-differs-from-postgres.py`, seed 352 | 2,672 | 0 | 97 (3.5%) |
+
+`7d4ea00` answered about 79% of that script's queries rightly. Even if all that are refused now were among those, 95.6 in 100 of them are still answered.

@@ -189,6 +189,18 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         assert!(remote.contains(&format!("output_rows={rows_sent}]")), "{plan}");
     }
 
+    for rest in [
+        "jobs j left join tasks t using (job) where t.id = 't77' and t.job = 'many'",
+        "tasks t full join jobs j on t.job = j.job where t.id = 't77' and t.job = 'many'",
+        "jobs j left join tasks t on t.job = j.job and j.job = 'many' and t.id = 't77'",
+        "tasks t left join jobs j on t.job = j.job where j.job = 'many' and t.id = 't77'",
+        "tasks where job = coalesce('many', job) and not id <> 't77'",
+    ] {
+        let plan = session.query(&format!("explain select count(*) from {rest}"));
+        let scan = plan.lines().find(|line| line.contains("ScanExec: tasks")).expect(&plan);
+        assert!(scan.contains("job=many") && scan.contains("id=t77"), "{plan}");
+    }
+
     cluster.with_job("run", "one", [json!({"id": "only", "sim": {}})]).ok();
     let row = session.query("select worker, partition_id from tasks where job = 'one'");
     let (worker, partition) = row.split_once('|').unwrap();

@@ -120,6 +120,14 @@ fn is_partitioned_by(window: &Expr, column: &Expr) -> bool {
 fn apply_to_join(conditions: Vec<Expr>, mut join: Join) -> Result<(LogicalPlan, Vec<Expr>)> {
     use JoinType::*;
     let schemas = [join.left.schema().clone(), join.right.schema().clone()];
+    // Rows that are padded with nulls need not be made if a condition would drop them.
+    let drops_padding = schemas.each_ref().map(|side| conditions.iter().any(|it| rejects_nulls(it, side)));
+    join.join_type = match (join.join_type, drops_padding) {
+        (Left, [_, true]) | (Right, [true, _]) | (Full, [true, true]) => Inner,
+        (Full, [true, false]) => Left,
+        (Full, [false, true]) => Right,
+        (same, _) => same,
+    };
     // The sides that are never padded with nulls, and those whose rows are dropped if they have no partner.
     let (is_whole, needs_partner) = match join.join_type {
         Inner => ([true, true], [true, true]),
@@ -134,21 +142,14 @@ fn apply_to_join(conditions: Vec<Expr>, mut join: Join) -> Result<(LogicalPlan, 
         side_of(&condition, needs_partner).map_or(&mut ties, |side| &mut below[side]).push(condition);
     }
     for condition in conditions {
-        // No null is a key, so the rows that are padded for the lack of these are dropped above.
-        let is_padded_key = matches!(join.join_type, Left | Right) && Keys::is_key(&condition);
         match side_of(&condition, is_whole) {
             Some(side) => below[side].push(condition),
             None if join.join_type == Inner => ties.push(condition),
-            None => {
-                if let Some(side) = side_of(&condition, needs_partner).filter(|_| is_padded_key) {
-                    below[side].push(condition.clone());
-                }
-                kept.push(condition);
-            }
+            None => kept.push(condition),
         }
     }
+    let keys: Vec<_> = below.iter().flatten().chain(&ties).filter(|it| Keys::is_key(it)).cloned().collect();
     join.filter = conjunction(ties);
-    let keys: Vec<_> = below.iter().flatten().filter(|it| Keys::is_key(it)).cloned().collect();
     // What a key says of a column holds of its equal in a partner.
     for (key, (one, other)) in keys.iter().flat_map(|key| equal_columns(&join).map(move |pair| (key, pair))) {
         let implied = replace_columns(key, |column| (column == one).then(|| other.clone().into()))?;
@@ -160,6 +161,19 @@ fn apply_to_join(conditions: Vec<Expr>, mut join: Join) -> Result<(LogicalPlan, 
     join.left = apply(left, Arc::unwrap_or_clone(join.left))?.into();
     join.right = apply(right, Arc::unwrap_or_clone(join.right))?.into();
     Ok((LogicalPlan::Join(join), kept))
+}
+
+/// Whether a condition is surely not true if all these columns are null.
+fn rejects_nulls(condition: &Expr, columns: &DFSchema) -> bool {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let is_column = |operand: &Expr| operand.try_as_col().is_some_and(|column| columns.has_column(column));
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => {
+            is_column(left) || is_column(right)
+        }
+        Expr::IsNotNull(operand) => is_column(operand),
+        _ => Keys::is_key(condition) && is_of(condition, columns),
+    }
 }
 
 /// The pairs of columns that are equal in any two partners, each both ways round.

@@ -1,4 +1,5 @@
-//! Works out the expressions that name no column, so that they can be keys and limits. No other is simplified.
+//! Works out the expressions that name no column, so that they can be keys and limits. Beyond that,
+//! it only drops the branches that a constant rules out, and writes `NOT a = b` as `a <> b`.
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -39,7 +40,7 @@ impl OptimizerRule for Fold {
 fn fold(expression: Expr) -> Result<Transformed<Expr>> {
     Ok(match expression {
         Expr::ScalarFunction(call) if call.name() == "coalesce" => {
-            Transformed::yes(fold(first_not_null(call.args))?.data)
+            Transformed::yes(first_not_null(call.args).transform_up(fold)?.data)
         }
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })
             if [&left, &right].iter().any(|side| ***side == lit(op == Operator::Or)) =>
@@ -50,8 +51,28 @@ fn fold(expression: Expr) -> Result<Transformed<Expr>> {
             Ok(value) => Transformed::yes(lit(value)),
             Err(_) => Transformed::no(expression),
         },
+        Expr::Case(case @ Case { expr: None, else_expr: Some(_), .. }) => {
+            Transformed::yes(open_branches(case))
+        }
+        Expr::Not(condition) => Transformed::yes(match *condition {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => Expr::not_eq(*left, *right),
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::NotEq, right }) => Expr::eq(*left, *right),
+            other => Expr::Not(other.into()),
+        }),
         _ => Transformed::no(expression),
     })
+}
+
+/// So that `job = coalesce($1, job)` is a key.
+fn open_branches(mut case: Case) -> Expr {
+    case.when_then_expr.retain(|(when, _)| when.as_literal().is_none() || **when == lit(true));
+    if let Some(sure) = case.when_then_expr.iter().position(|(when, _)| **when == lit(true)) {
+        case.else_expr = case.when_then_expr.drain(sure..).next().map(|(_, then)| then);
+    }
+    match case.else_expr {
+        Some(only) if case.when_then_expr.is_empty() => *only,
+        _ => Expr::Case(case),
+    }
 }
 
 /// DataFusion can run `coalesce` only as a `CASE`.

@@ -19,6 +19,7 @@ use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -59,9 +60,9 @@ fn announce_limit(operator: Plan) -> Result<Transformed<Plan>> {
     }
 }
 
-/// A plan that begins with the same rows, and may end after so many.
+/// A plan whose rows are as good up to so many, and that may end there.
 fn first_rows(plan: Plan, rows: usize) -> Result<Plan> {
-    if plan.is::<ProjectionExec>() || plan.is::<LocalLimitExec>() {
+    if plan.is::<ProjectionExec>() || plan.is::<LocalLimitExec>() || plan.is::<CrossJoinExec>() {
         return plan.map_children(|input| first_rows(input, rows).map(Transformed::yes)).data();
     }
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
