@@ -21,6 +21,7 @@ Conditions are now tried in turn, so that one can guard the next. A subquery's o
 **Cost.** Above the fragments a query works on one stream, so on one core. A `LIMIT` no longer passes below a union or an outer join, only a plain comparison makes an outer join an inner one,
 an expression that is written twice is computed twice, and `count(distinct x)` always has its rows sent to the session.
 `x BETWEEN 2 AND 2` is no key, and a `FROM` list is ordered only by its own `WHERE`. A subquery is sorted even if nothing needs its order.
+A sort of all rows needs more memory than sorting each partition and merging did: with `--sql-memory 100M`, 230,000 whole tasks could be sorted, and now 153,000 can but those cannot.
 
 **Measured** on 2M tasks in one store, with debug builds before and after, side by side on a busy machine, once each. The manual's 19 queries and 29 others were all answered within the default memory.
 Most took the same time, within the noise. These did not:
