@@ -1,6 +1,6 @@
 //! The arguments, orderings and frames of aggregates and window functions.
 
-use super::scope::Scope;
+use super::scope::{Scope, drop_repeats};
 use crate::dialect::aggregates::{Aggregate, DistinctTexts};
 use crate::dialect::types::Type;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -30,6 +30,7 @@ impl Scope<'_> {
         self.resolve_arguments(func.name(), &mut params.args)?;
         self.coerce_all(params.filter.as_deref_mut(), Type::Bool)?;
         self.make_comparable(params.order_by.iter_mut().map(|sort| &mut sort.expr))?;
+        drop_repeats(&mut params.order_by, |sort| &sort.expr);
         params.distinct &= !matches!(func.name(), "min" | "max");
         match &mut params.args[..] {
             [counted] if params.distinct && func.name() == "count" => {

@@ -1,7 +1,7 @@
 //! The operators of a plan: which of their expressions must have one type, and which are compared.
 
 use super::draws;
-use super::scope::Scope;
+use super::scope::{Scope, drop_repeats};
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
@@ -45,6 +45,8 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Distinct(Distinct::On(distinct)) => {
             let order = distinct.sort_expr.iter_mut().flatten().map(|sort| &mut sort.expr);
             scope.make_comparable(order.chain(&mut distinct.on_expr))?;
+            drop_repeats(&mut distinct.on_expr, |key| key);
+            distinct.sort_expr.iter_mut().for_each(|order| drop_repeats(order, |sort| &sort.expr));
         }
         LogicalPlan::Distinct(Distinct::All(rows))
             if types_of(rows.schema())?.iter().any(|it| it.has_synonyms()) =>

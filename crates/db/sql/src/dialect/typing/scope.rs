@@ -242,6 +242,15 @@ impl Scope<'_> {
     }
 }
 
+/// A key that comes again decides nothing, but DataFusion's aggregates would count it in one place and not in another.
+pub(super) fn drop_repeats<T>(keys: &mut Vec<T>, expression: fn(&T) -> &Expr) {
+    for key in std::mem::take(keys) {
+        if keys.iter().all(|earlier| expression(earlier) != expression(&key)) {
+            keys.push(key);
+        }
+    }
+}
+
 /// Undoes [`Scope::hide`].
 fn reveal(condition: &mut Expr) {
     if let Expr::ScalarFunction(call) = condition
