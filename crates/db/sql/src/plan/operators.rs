@@ -18,6 +18,8 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -58,9 +60,9 @@ fn announce_limit(operator: Plan) -> Result<Transformed<Plan>> {
     }
 }
 
-/// A plan that begins with the same rows, and may end after so many.
+/// A plan whose rows are as good up to so many, and that may end there.
 fn first_rows(plan: Plan, rows: usize) -> Result<Plan> {
-    if plan.is::<ProjectionExec>() || plan.is::<LocalLimitExec>() {
+    if plan.is::<ProjectionExec>() || plan.is::<LocalLimitExec>() || plan.is::<CrossJoinExec>() {
         return plan.map_children(|input| first_rows(input, rows).map(Transformed::yes)).data();
     }
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
@@ -68,7 +70,9 @@ fn first_rows(plan: Plan, rows: usize) -> Result<Plan> {
     }
     let Some(sort) = plan.downcast_ref::<SortExec>() else {
         let limited: Plan = Arc::new(LocalLimitExec::new(plan.clone(), rows));
-        return Ok(if tame::scan_under(&limited).is_some() { limited } else { plan });
+        // A filter would wait for a full batch.
+        let hurried = plan.downcast_ref().and_then(|filter: &FilterExec| filter.with_fetch(Some(rows)));
+        return Ok(if tame::scan_under(&limited).is_some() { limited } else { hurried.unwrap_or(plan) });
     };
     let best_of = |input: &Plan| SortExec::new(sort.expr().clone(), input.clone()).with_fetch(Some(rows));
     let in_each_store: Plan = Arc::new(best_of(sort.input()).with_preserve_partitioning(true));

@@ -1,12 +1,13 @@
 //! The arguments, orderings and frames of aggregates and window functions.
 
-use super::scope::Scope;
-use crate::dialect::aggregates::Aggregate;
+use super::scope::{Scope, drop_repeats};
+use crate::dialect::aggregates::{Aggregate, DistinctTexts};
 use crate::dialect::types::Type;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::{AggregateFunction, Exists, InSubquery, SetComparison, WindowFunction};
 use datafusion::logical_expr::{Expr, WindowFrameBound, WindowFrameUnits};
+use std::sync::Arc;
 
 impl Scope<'_> {
     pub(super) fn resolve_aggregate(
@@ -29,9 +30,16 @@ impl Scope<'_> {
         self.resolve_arguments(func.name(), &mut params.args)?;
         self.coerce_all(params.filter.as_deref_mut(), Type::Bool)?;
         self.make_comparable(params.order_by.iter_mut().map(|sort| &mut sort.expr))?;
+        drop_repeats(&mut params.order_by, |sort| &sort.expr);
         params.distinct &= !matches!(func.name(), "min" | "max");
         match &mut params.args[..] {
-            [counted] if params.distinct && func.name() == "count" => self.make_comparable([counted]),
+            [counted] if params.distinct && func.name() == "count" => {
+                self.make_comparable([&mut *counted])?;
+                if self.type_of(counted)? == Type::Text {
+                    *func = Arc::new(DistinctTexts::default().into());
+                }
+                Ok(())
+            }
             [value, ..] if params.distinct && self.type_of(value)?.has_synonyms() => {
                 not_impl_err!(
                     "only count, min and max take DISTINCT values of this type; use SELECT DISTINCT in a subquery"

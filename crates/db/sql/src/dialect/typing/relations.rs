@@ -1,7 +1,7 @@
 //! The operators of a plan: which of their expressions must have one type, and which are compared.
 
 use super::draws;
-use super::scope::Scope;
+use super::scope::{Scope, drop_repeats};
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
@@ -23,7 +23,10 @@ pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// For an operator whose inputs have been resolved.
 fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. }) = operator {
-        let keys = group_expr.into_iter().filter(|key| *key != lit(EXTRA_KEY)).collect();
+        // DataFusion gives a repeated key one column here, and two when it runs.
+        let is_needed =
+            |&(at, key): &(usize, &Expr)| *key != lit(EXTRA_KEY) && !group_expr[..at].contains(key);
+        let keys = group_expr.iter().enumerate().filter(is_needed).map(|(_, key)| key.clone()).collect();
         operator = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, aggr_expr)?);
     }
     draws::check(&operator)?;
@@ -42,6 +45,8 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Distinct(Distinct::On(distinct)) => {
             let order = distinct.sort_expr.iter_mut().flatten().map(|sort| &mut sort.expr);
             scope.make_comparable(order.chain(&mut distinct.on_expr))?;
+            drop_repeats(&mut distinct.on_expr, |key| key);
+            distinct.sort_expr.iter_mut().for_each(|order| drop_repeats(order, |sort| &sort.expr));
         }
         LogicalPlan::Distinct(Distinct::All(rows))
             if types_of(rows.schema())?.iter().any(|it| it.has_synonyms()) =>

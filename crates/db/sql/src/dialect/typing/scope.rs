@@ -37,6 +37,8 @@ impl Scope<'_> {
             BinaryExpr(self::BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
                 self.coerce_all([&mut **left, right], Type::Bool)?;
                 if *op == Operator::Or {
+                    // With a call around each link, the time to plan a chain would double with each.
+                    [left, right].into_iter().for_each(|side| reveal(side));
                     return self.hide(expression);
                 }
             }
@@ -237,6 +239,25 @@ impl Scope<'_> {
         } else {
             Ok(expression)
         }
+    }
+}
+
+/// A key that comes again decides nothing, but DataFusion's aggregates would count it in one place and not in another.
+pub(super) fn drop_repeats<T>(keys: &mut Vec<T>, expression: fn(&T) -> &Expr) {
+    for key in std::mem::take(keys) {
+        if keys.iter().all(|earlier| expression(earlier) != expression(&key)) {
+            keys.push(key);
+        }
+    }
+}
+
+/// Undoes [`Scope::hide`].
+fn reveal(condition: &mut Expr) {
+    if let Expr::ScalarFunction(call) = condition
+        && let ("bool", [hidden @ Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. })]) =
+            (call.func.name(), &mut call.args[..])
+    {
+        *condition = std::mem::take(hidden);
     }
 }
 
