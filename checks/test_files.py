@@ -167,3 +167,31 @@ def test_fsspec_leaves_no_half_file_and_takes_no_outage_for_a_missing_one(cluste
         for way in looks:
             with pytest.raises(tablestack.Unavailable):
                 way(0)
+
+
+def test_the_files_of_a_transaction_appear_at_one_instant(cluster):
+    """Each turn gives all of them another size. Their directories are at home on several partitions."""
+    files, paths = cluster.client().files, [f"/together-{n}/file" for n in range(8)]
+    sizes = "select count(*) as files, min(size) as least, max(size) as most from files where path like '/together-%'"
+
+    def write(size, raises=False):
+        with files.transaction:
+            for path in paths:
+                with files.open(path, "wb") as file:
+                    file.write(bytes(size))
+            if raises:
+                raise ZeroDivisionError
+
+    def replace(turn):
+        size = turn + 100_000 * (turn % 2)
+        write(size)
+        with pytest.raises(ZeroDivisionError):
+            write(999_999, raises=True)
+        assert cluster.rows(sizes) == [{"files": 8, "least": size, "most": size}]
+
+    def look(turn):
+        [seen] = cluster.rows(sizes)
+        assert seen["files"] == 8 and seen["least"] == seen["most"] != 999_999
+
+    write(0)
+    storm(cluster, replace, look, least=20, faults=faults.OF_STORES)

@@ -1,5 +1,6 @@
 """Two mounts, as on two machines."""
 
+import contextlib
 import errno
 import mmap
 import os
@@ -89,3 +90,45 @@ def test_random_edits_through_one_mount_show_in_the_other(cluster, mounts):
             assert file.read() == content
 
     storm(cluster, edit, read_after_deleting, least=30, faults=faults.OF_STORES)
+
+
+def test_a_handle_never_acts_on_another_file_that_has_taken_its_path(cluster, mounts):
+    here, there = mounts
+
+    def assert_stale(call):
+        with pytest.raises(OSError) as raised:
+            call()
+        assert raised.value.errno == errno.ESTALE
+
+    def write(turn):
+        name, way = f"file{turn}", [os.O_APPEND, os.O_TRUNC, 0][turn % 3]
+        (here / name).write_text("first")
+        handle = os.open(here / name, os.O_WRONLY | way)
+        if turn % 2:
+            (there / name).rename(there / f"{name}.moved")
+        else:
+            (there / name).unlink()
+        (there / name).write_text("another")
+        try:
+            os.write(handle, b"draft")
+            os.fsync(handle)
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(handle)
+        assert [(mount / name).read_text() for mount in mounts] == ["another"] * 2
+
+    def stand(turn):
+        (here / f"folder{turn}").mkdir()
+        (here / f"folder{turn}/file").write_text("first")
+        handle = os.open(here / f"folder{turn}", os.O_RDONLY)
+        (there / f"folder{turn}").rename(there / f"folder{turn}.moved")
+        (there / f"folder{turn}").mkdir()
+        (there / f"folder{turn}/file").write_text("another")
+        assert_stale(lambda: os.unlink("file", dir_fd=handle))
+        assert_stale(lambda: os.mkdir("new", dir_fd=handle))
+        os.close(handle)
+        assert os.listdir(there / f"folder{turn}") == os.listdir(there / f"folder{turn}.moved") == ["file"]
+
+    storm(cluster, write, stand, least=30, faults=faults.OF_STORES)

@@ -1,7 +1,9 @@
 """The runbook: restarts, outages, backups and drains."""
 
+import os
 import random
 import re
+import signal
 import ssl
 import time
 import urllib.request
@@ -9,7 +11,7 @@ import zlib
 
 import pytest
 
-from harness import UNAVAILABLE, faults, storm, until, wire
+from harness import TABLESTACK, UNAVAILABLE, faults, storm, until, wire
 
 INPUTS = [f"/inputs-{n}/first" for n in range(8)]
 
@@ -217,3 +219,61 @@ def test_another_format_is_refused_and_a_second_bootstrap_begins_nothing(cluster
             set_up_as_on_the_first_day(store)
         for command in ["fs", "ls", "/"], ["fs", "mkdir", "/new"]:
             assert cluster.run("--timeout=8", *command, check=False).returncode == UNAVAILABLE
+
+
+def test_what_waits_for_a_partition_that_is_down_holds_no_slot_and_no_name(outage):
+    """A command that has given up is dropped within about 10 s. A task's commit never is."""
+    down = outage.rows("""select partition_id from replicas where node in ('store-5', 'store-6')
+        group by 1 having count(*) = 2""")
+    [away, *_] = [path for path, home in outage.homes.items() if {"partition_id": home} in down]
+    [near, *_] = [path for path, home in outage.homes.items() if {"partition_id": home} not in down]
+    writers = [{"id": f"t{n}", "sim": {"writes": [{"path": f"{away}-{n}", "bytes": 9}]}} for n in range(200)]
+    stuck = outage.job_file("stuck", writers)
+    outage.run("submit", stuck, "--name=stuck")
+    outage.run("exec", "--array=1-100", "--", "true", patience=60)
+
+    outage.run("fs", "put", "-", f"{near}-mine", input="mine")
+    move = outage.spawn("--timeout=3", "fs", "mv", f"{near}-mine", f"{away}-moved")
+    while move.poll() is None:
+        assert outage.run("--timeout=8", "fs", "get", f"{near}-mine", "-").stdout == "mine"
+    assert move.returncode == UNAVAILABLE
+    time.sleep(15)
+    for store in outage.stores[4:]:
+        store.start()
+    outage.await_health()
+    outage.run("job", "wait", "stuck")
+    outage.run("verify", stuck, "--name=stuck", "--allow-reruns")
+    assert outage.run("fs", "get", f"{near}-mine", "-").stdout == "mine"
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_jobs_files_and_mail_outlast_an_upgrade(unstarted, how):
+    """`TABLESTACK_BEFORE` names the binary of the release before. Without it, that is this build."""
+    cluster, content = unstarted, random.randbytes(3 << 20).hex()
+    cluster.program = os.environ.get("TABLESTACK_BEFORE", TABLESTACK)
+    night = cluster.start().night("night", 6000)
+    cluster.run("fs", "put", "-", "/saved", input=content)
+    for n in range(20):
+        cluster.run("mail", "send", "box", n)
+    assert cluster.run("mail", "receive", "box").stdout.split() == ["0"]
+    gate = f"until [ -e {cluster.folder}/upgraded ]; do sleep 0.1; done; echo {{}} > out"
+    cluster.run(
+        "exec", "--no-wait", "--name=long", "--array=1-4", "--output=out=/out/{}", "--", "sh", "-c", gate
+    )
+    cluster.run("submit", night, "--name=night")
+    until(lambda: cluster.value("select done from jobs where job = 'night'") > 500, "the job is under way")
+
+    for node in cluster.workers + cluster.stores:
+        node.kill(how if node in cluster.stores else signal.SIGKILL)
+    cluster.program = TABLESTACK
+    (cluster.folder / "upgraded").touch()
+    for node in cluster.stores + cluster.workers:
+        node.start()
+    cluster.await_health()
+    storm(cluster, put_and_get(cluster), least=10, faults=[faults.empty_disk, faults.crash_store])
+    for job in "night", "long":
+        cluster.run("job", "wait", job)
+    cluster.run("verify", night, "--name=night", "--allow-reruns")
+    assert cluster.run("fs", "get", "/saved", "-").stdout == content
+    assert [cluster.run("fs", "get", f"/out/{n}", "-").stdout for n in "1234"] == [f"{n}\n" for n in "1234"]
+    assert cluster.run("mail", "receive", "box", "--limit=99").stdout.split() == list(map(str, range(1, 20)))

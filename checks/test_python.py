@@ -4,12 +4,13 @@ import concurrent.futures
 import random
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
 import tablestack
 
-from harness import storm
+from harness import faults, storm, until
 
 SUBMITTER = """
 import itertools, sys, tablestack
@@ -97,3 +98,71 @@ def test_a_function_whose_input_is_replaced_runs_again(cluster):
         assert client.files.cat_file(path) == b"8"
 
     storm(cluster, count, least=5)
+
+
+def test_an_outage_that_outlasts_the_timeout_drops_no_task(cluster):
+    job, submitted = cluster.client(timeout=2).executor("patient"), 0
+
+    def submit(count):
+        nonlocal submitted
+        for n in range(submitted, submitted := submitted + count):
+            job.options(id=str(n)).submit(lambda n: tablestack.current_task().send("ran", str(n)), n)
+
+    for spared in cluster.stores:
+        one, other = (store for store in cluster.stores if store is not spared)
+        submit(50)
+        with one.paused(), other.paused():
+            submit(50)
+            with pytest.raises((tablestack.Unavailable, tablestack.OutcomeUnknown)):
+                job.flush()
+            submit(50)
+        cluster.await_health()
+
+    # The same executor, with no task submitted again.
+    until(
+        lambda: cluster.value("select count(*) from tasks where state = 'done'") == submitted, "all are done"
+    )
+    with cluster.client().mailbox("ran").receive(limit=1000) as step:
+        assert sorted(int(letter.body) for letter in step.letters) == list(range(submitted))
+    job.close()
+
+
+def test_a_functions_threads_end_before_its_effects_are_saved(cluster):
+    client = cluster.client()
+
+    def leave_a_thread(path, raises):
+        def write_late():
+            time.sleep(0.3)
+            task.write(path, "late")
+            assert not raises
+
+        task = tablestack.current_task()
+        threading.Thread(target=write_late).start()
+
+    def call(turn):
+        with client.executor() as executor:
+            sound, wrong = (executor.submit(leave_a_thread, f"/late/{turn}/{it}", it) for it in (False, True))
+            assert sound.result() is None and client.files.cat_file(f"/late/{turn}/False") == b"late"
+            assert wrong.exception() and not client.files.exists(f"/late/{turn}/True")
+
+    storm(cluster, call, least=10)
+
+
+def test_a_map_that_raises_withdraws_what_has_not_begun(cluster):
+    """Each call either takes effect and is done, or does not and is skipped."""
+    client = cluster.client()
+
+    def call(folder, n):
+        tablestack.current_task().write(f"{folder}/{n}", "")
+        time.sleep(0.2)
+        return 1 / n
+
+    def withdraw(turn):
+        client.files.makedirs(folder := f"/mapped/{turn}")
+        with client.executor(f"map-{turn}") as executor, pytest.raises(ZeroDivisionError):
+            list(executor.map(call, [folder] * 2000, range(2000)))
+        [job] = cluster.rows(f"select tasks, done, failed, skipped from jobs where job = 'map-{turn}'")
+        assert job["failed"] == 1 and job["skipped"] > 0 and job["done"] + job["skipped"] + 1 == job["tasks"]
+        assert len(client.files.ls(folder)) == job["done"]
+
+    storm(cluster, withdraw, least=3, faults=faults.FAILOVERS)

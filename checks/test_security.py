@@ -1,13 +1,15 @@
 """Revocations, and where secrets end up."""
 
 import re
+import subprocess
 import urllib.error
 import urllib.request
 
 import psycopg
 import pytest
+import tablestack
 
-from harness import faults, storm, until
+from harness import FAILED, faults, storm, until
 
 
 def http_status(store, password):
@@ -90,3 +92,31 @@ def test_no_key_or_password_is_in_a_log_or_a_data_folder(cluster):
     for path in files:
         content = path.read_bytes()
         assert not any(secret.encode() in content for secret in secrets), path
+
+
+def test_no_submitter_adds_to_the_job_of_another(cluster):
+    alice, bob = (cluster.issue("submitter", name) for name in ("alice", "bob"))
+    client = tablestack.Client(alice)
+    client.executor("open").options(id="hers").submit(abs, -1).result()
+    lines = [{"id": f"t{n}", "sim": {}} for n in range(20_000)]
+    unfinished = cluster.spawn("--cluster", alice, "submit", "-", "--name=half", stdin=subprocess.PIPE)
+    whole = cluster.job_file("half", lines)
+    unfinished.stdin.write(b"".join(whole.read_bytes().splitlines(keepends=True)[:10_000]))
+    unfinished.stdin.flush()
+    until(lambda: cluster.value("select count(*) from tasks where job = 'half'"), "a part is saved")
+    unfinished.kill()
+
+    def intrude(turn):
+        assert cluster.run("--cluster", bob, "submit", whole, "--name=half", check=False).returncode == FAILED
+        with pytest.raises(tablestack.Error) as refusal, tablestack.Client(bob) as intruder:
+            job = intruder.attach("open")
+            job.options(id=f"his{turn}").submit(abs, -1)
+            job.flush()
+        assert not isinstance(refusal.value, tablestack.Unavailable)
+
+    storm(cluster, intrude, least=5, faults=faults.OF_STORES)
+    client.close()
+    assert cluster.rows("select id from tasks where job = 'open'") == [{"id": "hers"}]
+    assert cluster.value("select count(*) from tasks where job = 'half'") <= 10_000
+    cluster.run("--cluster", alice, "run", whole, "--name=half")
+    cluster.run("verify", whole, "--name=half", "--allow-reruns")

@@ -6,6 +6,7 @@ import subprocess
 from functools import partial
 
 import psycopg
+import pytest
 
 from harness import faults, storm
 
@@ -131,3 +132,23 @@ def test_a_transaction_and_its_cursor_keep_their_snapshot(cluster):
     counts, clients = set(), [partial(compare, by_psycopg), partial(compare, by_psql)]
     storm(cluster, *clients, least=10, faults=faults.OF_STORES, excused=StoreFailed)
     assert len(counts) >= 10
+
+
+def test_a_read_only_transaction_calls_nothing_and_no_setting_is_dropped(cluster):
+    cluster.run("exec", "--no-wait", "--name=kept", "--", "sleep", "3600")
+    url = cluster.sql_url()
+    for opening in "begin read only", "set default_transaction_read_only = on":
+        with psycopg.connect(url, autocommit=True) as session:
+            session.execute(opening)
+            with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+                session.execute("call cancel_job('kept')")
+    assert cluster.value("select state from jobs") == "running"
+    with psycopg.connect(url, autocommit=True) as session:
+        for setting in "timezone = 'Europe/Paris'", "search_path = sys", "client_encoding = 'LATIN1'":
+            with pytest.raises(psycopg.DatabaseError):
+                session.execute(f"set {setting}")
+        session.execute("set statement_timeout = 200")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            session.execute("select count(*) from generate_series(1, 100000000000)")
+    with pytest.raises(psycopg.OperationalError):
+        psycopg.connect(url, options="-c timezone=Europe/Paris")

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import UNAVAILABLE, until
+from harness import FAILED, UNAVAILABLE, until
 
 
 @pytest.mark.parametrize("moment", ["never started", "first started", "bootstrapped again"])
@@ -228,3 +228,58 @@ def test_what_an_entrys_sender_lacked_is_refilled(unstarted):
     keeper.start()
     cluster.await_health()
     assert all(segment_with(victim, start) for start in starts)
+
+
+def test_a_file_that_is_damaged_everywhere_harms_nothing_else(unstarted):
+    """Its neighbours in the blob log outlast the replacement of two stores, and a task that reads it ends."""
+    cluster = unstarted.start(partitions=1)
+    early, files = save_early_and_late(cluster), cluster.client().files
+    neighbours = {f"/d/late-{number}": files.cat_file(f"/d/late-{number}") for number in range(30)}
+    for store in cluster.stores:
+        store.kill()
+        zero(store, early)
+    for store in cluster.stores:
+        store.start()
+    cluster.await_health()
+
+    def assert_named_and_never_served():
+        def warnings():
+            status = cluster.run("status", check=False)
+            return status.stdout + status.stderr
+
+        until(lambda: "/d/early" in warnings(), "`status` names the file")
+        read = cluster.run("fs", "get", "/d/early", "-", check=False)
+        assert (read.returncode, read.stdout) == (FAILED, "")
+        assert {path: files.cat_file(path) for path in neighbours} == neighbours
+
+    assert_named_and_never_served()
+    readers = [{"id": path, "sim": {"reads": [path]}} for path in ("/d/early", "/d/late-0")]
+    assert cluster.run("run", cluster.job_file("readers", readers), check=False).returncode == FAILED
+    assert cluster.rows("select id from tasks where state = 'done'") == [{"id": "/d/late-0"}]
+    for store in list(cluster.stores[:2]):
+        cluster.join_store()
+        cluster.remove_store(store)
+    cluster.await_health()
+    assert_named_and_never_served()
+    files.pipe_file("/d/early", early)
+    until(lambda: "/d/early" not in cluster.run("status").stderr, "the warning has gone")
+    assert files.cat_file("/d/early") == early
+
+
+@pytest.mark.parametrize("part", ["checkpoints/1/manifest", "checkpoints"])
+def test_an_only_copy_is_never_set_aside(unstarted, part):
+    """With a part of its folder missing, a lone store serves all that it had or nothing, and spoils nothing."""
+    cluster = unstarted.start(1, replicas=1, workers=0, partitions=1)
+    early, [store] = save_early_and_late(cluster), cluster.stores
+    store.stop()
+    (store.data / part).rename(cluster.folder / "missing")
+    store.start().may_end = True
+    read = cluster.run("--timeout=5", "fs", "stat", "/d/late-29", check=False)
+    assert read.returncode in (0, UNAVAILABLE), read.stderr
+    store.kill()
+    if read.returncode:
+        shutil.rmtree(store.data / part, ignore_errors=True)
+        (cluster.folder / "missing").rename(store.data / part)
+    store.start()
+    cluster.await_health()
+    assert cluster.client().files.cat_file("/d/early") == early

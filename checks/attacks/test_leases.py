@@ -163,3 +163,26 @@ def test_a_deep_tree_of_litter_holds_up_no_other_task(unstarted):
     for _ in range(10):
         cluster.run("exec", "--", "true", patience=20)
         time.sleep(0.5)
+
+
+def test_a_task_that_kills_its_workers_fails_at_the_sixth_and_its_neighbours_do_not(unstarted):
+    """Each attempt of the killer asks to have its worker killed. The neighbours run for as long as it is not failed."""
+    cluster = unstarted.start(workers=1, partitions=1)
+    [worker], asked, over = cluster.workers, cluster.folder / "asked", cluster.folder / "over"
+    scripts = dict.fromkeys(["one", "other"], f"until [ -e {over} ]; do sleep 0.1; done")
+    scripts["killer"] = f"echo >> {asked}; sleep 600"
+    tasks = [{"id": id, "exec": {"argv": ["sh", "-c", script]}} for id, script in scripts.items()]
+    cluster.run("submit", cluster.job_file("deaths", tasks), "--name=deaths")
+
+    def ended(state):
+        return sorted(it["id"] for it in cluster.rows(f"select id from tasks where state = '{state}'"))
+
+    for death in range(1, 7):
+        until(lambda n=death: asked.exists() and len(asked.read_text()) == n, f"attempt {death} runs", 90)
+        assert ended("failed") == []
+        worker.kill()
+        worker.start()
+    until(lambda: ended("failed") == ["killer"], "the killer has failed")
+    over.touch()
+    until(lambda: ended("done") == ["one", "other"], "its neighbours are done")
+    assert len(asked.read_text()) == 6

@@ -33,7 +33,7 @@ class Cluster:
         self.folder, self.access = folder, folder / "access.toml"
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 250)) for _ in range(3))
         self.stores, self.workers, self.processes = [], [], []
-        self.network, self.tuning = None, []
+        self.network, self.tuning, self.program = None, [], TABLESTACK
         self._record = (folder / "record.jsonl").open("a", buffering=1)
         self._is_closed = threading.Event()
         threading.Thread(target=self._kill_the_oversized, daemon=True).start()
@@ -117,18 +117,18 @@ class Cluster:
         self.run("credentials", "issue", role, name)
         return self.folder / f"{name}.toml"
 
-    def spawn(self, *arguments, program=TABLESTACK, env=None, **streams):
+    def spawn(self, *arguments, program=None, env=None, **streams):
         """Starts a process that ends with the cluster at the latest."""
         env = os.environ | {"TABLESTACK_CLUSTER": str(self.access)} | (env or {})
         streams = {"stdin": subprocess.DEVNULL} | streams
-        command = [*MORTAL, program, *map(str, arguments)]
+        command = [*MORTAL, program or self.program, *map(str, arguments)]
         process = STARTER.submit(subprocess.Popen, command, env=env, **streams).result()
         self.processes.append(process)
         return process
 
     def run(self, *arguments, input="", check=True, patience=180):
         """Runs a command to its end, and records it with its answer."""
-        command, began = [TABLESTACK, *map(str, arguments)], time.time()
+        command, began = [self.program, *map(str, arguments)], time.time()
         env = os.environ | {"TABLESTACK_CLUSTER": str(self.access)}
         done = subprocess.run(command, input=input, env=env, text=True, capture_output=True, timeout=patience)
         answer = (done.stdout + done.stderr)[:500]

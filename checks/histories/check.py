@@ -138,6 +138,7 @@ def trial(options, folder, name, stores):
         f"{options.store_flags} {scenario.flags}",
         scenario.bulk_partitions,
         scenario.on_volume,
+        scenario.replicas,
     )
     with open(f"{folder}/plan.json", "w") as file:
         json.dump(dict(binary=options.binary, url=cluster.must("sql --url").strip()), file)

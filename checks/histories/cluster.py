@@ -154,7 +154,9 @@ class Process:
 class Cluster:
     """Each store's folder is copied when it is `bootstrapped`, and `early` in its first life, as machine images would be."""
 
-    def __init__(self, folder, binary, stores, recorder, seed, flags="", bulk_partitions=3, on_volume=False):
+    def __init__(
+        self, folder, binary, stores, recorder, seed, flags="", bulk_partitions=3, on_volume=False, replicas=3
+    ):
         self.folder, self.binary, self.recorder, self.flags = folder, binary, recorder, flags.split()
         self.network, self.stores, self.last_host, self.seed = Network(), [], 0, seed
         self.random, self.ghosts, self.hub, self.mounts = random.Random(seed), [], [], []
@@ -164,7 +166,8 @@ class Cluster:
         self.access = os.environ["TABLESTACK_CLUSTER"] = f"{folder}/keys/access.toml"
         initial = " ".join(f"--store {ip(host + 1)}:{PORT}" for host in range(stores))
         self.must(
-            f"init --dir {folder}/keys {initial} --partitions {PARTITIONS} --bulk-partitions {bulk_partitions}"
+            f"init --dir {folder}/keys {initial} --partitions {PARTITIONS} --bulk-partitions {bulk_partitions}",
+            f"--replicas={replicas}",
         )
         for number in range(1, stores + 1):
             subprocess.run(

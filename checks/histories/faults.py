@@ -76,6 +76,10 @@ SPECIAL = [
     "giant_task",
     "map_down",
     "root_down",
+    "old_majority_of_five",
+    "cut_in_rebuild",
+    "full_in_rebuild",
+    "wipe_in_rebuild",
 ]  # Dealt only by --only.
 RECOVERY_S, CATCH_UP_S = 120, 300
 EXCUSED_S = 15  # The runbook says "about 12 seconds".
@@ -370,6 +374,22 @@ class Fault:
                 self.restart(b, lambda: b.put_back(label))
             time.sleep(8 if self.solo else 5)
 
+    def old_majority_of_five(self):
+        """Writes are on three of five replicas. Two of those lose them and the third is cut off, while the rest are let back."""
+        keeper, *absent = self.others[:3]
+        losers = [self.store, self.others[3]]
+        sh(f"rm -rf {self.cluster.folder}/data/stores/*.old")
+        for store in losers:
+            self.freeze(store, lambda: store.copy_folder("old"))
+        with contextlib.ExitStack() as later:
+            with self.dropping([it for store in absent for it in self.alone(store)]), self.noted(*absent):
+                time.sleep(4)
+                later.enter_context(self.dropping(self.alone(keeper)))
+                later.enter_context(self.noted(keeper, isolated=keeper.host))
+                for store in losers:
+                    self.restart(store, lambda: store.put_back(self.random.choice([*store.copies(), None])))
+            time.sleep(8)
+
     def frozen_twin(self):
         self.twin(frozen=True)
 
@@ -524,6 +544,36 @@ class Fault:
             self.freeze(rotten, lambda: self.flip_bits(f"{rotten.data}/blob_logs", 99))
         self.cluster.insist(f"node undrain {drained.name}")
         self.cluster.insist("node settle")
+
+    @contextlib.contextmanager
+    def rebuilding(self):
+        """A store is dead. The block begins when a copy of one of its replicas is under way, and is given the store that takes it."""
+        cluster, deadline = self.cluster, time.monotonic() + RECOVERY_S
+        cluster.insist("node settle")
+        with self.noted(self.store):
+            self.store.kill()
+            query = f"select node from replicas where not voter and node <> '{self.store.name}'"
+            while not (takers := cluster.rows(query)):
+                assert time.monotonic() < deadline, "no rebuild has begun"
+            time.sleep(self.random.uniform(0, 1.5))
+            yield next(store for store in cluster.stores if [store.name] in takers)
+            time.sleep(5)
+            self.store.start()
+
+    def cut_in_rebuild(self):
+        with self.rebuilding():
+            self.power_cut()
+
+    def full_in_rebuild(self):
+        with self.rebuilding():
+            Fault(self.cluster, "full_disk", self.store, self.random.random(), solo=True).full_disk()
+
+    def wipe_in_rebuild(self):
+        """The store that takes the copy comes back empty, or as it was in the middle of that copy."""
+        with self.rebuilding() as taker:
+            self.back_up(taker)
+            time.sleep(self.random.uniform(1, 6))
+            self.restart(taker, lambda: taker.put_back(self.random.choice(["old", None])))
 
     def narrow(self, node, rate, meanwhile=None):
         """Its link is sound, but slow in both directions."""

@@ -114,6 +114,7 @@ class Scenario(NamedTuple):
     flags: str = "--dead-after 8"
     bulk_partitions: int = 3
     on_volume: bool = False
+    replicas: int = 3
     undoes: bool = False  # It takes history back, and so runs its nights itself.
 
 
@@ -144,6 +145,23 @@ SCENARIOS = {
     "bootstrap": Scenario(in_turn("old_majority", "early_majority", "bootstrap_majority"), [3], "minority"),
     "disks": Scenario(in_turn(*["power_cut"] * 5, *["damaged_disk"] * 3), [3], "night", on_volume=True),
     "rot": Scenario(in_turn(*["rot_and_rebuild"] * 3, *["rot_in_drain"] * 2), [4], "night"),
+    "rebuild": Scenario(
+        in_turn(*["cut_in_rebuild", "wipe_in_rebuild"] * 2, "full_in_rebuild"),
+        [4],
+        "room deleting",
+        "--dead-after 8 --catch-up-rate 4M",
+        on_volume=True,
+    ),
+    "five": Scenario(
+        in_turn(
+            *["old_majority_of_five"] * 3, "kill_all", "tangle", "late_restart", "power_cut", "power_cut"
+        ),
+        [5],
+        "night minority excused-serves",
+        "--dead-after 3000",
+        on_volume=True,
+        replicas=5,
+    ),
     "slow": Scenario(
         in_turn("slow_link", "slow_worker", "hung_disk", "slow_client"),
         [3],
