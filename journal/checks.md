@@ -72,6 +72,9 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `6272ffa` | 34001 | all 21; 1,000; 64 to 515 | 1,629,378 | 145 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed** in mild with three stores, [on a stalled machine](#the-check-of-6272ffa): `writes-go-on` and `queries-go-on` once, and `no-rerun` 8 times. `majority-serves` met `restart-before-excuse` twice, which from here on is reported as known |
 | `eaed142` | 34002 | 12: mixed, mild, aimed, forced, full, outage, restored, rot and unharmed, without lies; 1,000; 110 to 390 | 1,192,234 | 131 | Nothing was lost or answered wrongly. **Failed**: `steady`, where starved stores handed leaderships on at a load average of 370; and `coverage` in full, where the two appends that were under way after the last fault took 13 and 17 s, so no new one began in time. All four clusters on the machine slowed in that second, but the others only by half, and why this one, on a loop device, slowed more is not known |
 | `abacf7c` | 34003 | all 21; 1,000; 6 to 220 | 1,780,748 | 163 | No saved data was seen to be lost. **Failed in mixed with five stores, [by a new bug](#a-function-fails-over-an-input-that-is-only-out-of-reach)**: `task-saved`, `no-error`, `result-once` and `task-serial`, once each. **`steady` failed** too, where a store that had logged that it was starved of CPU handed four leaderships on. So the lie for that could not be told; the other 82 were caught. `majority-serves` met `restart-before-excuse` twice |
+| `252a270` | 35101 | the new five and rebuild, without lies; 1,000; about 100 | 196,490 | 13 | passed |
+| `252a270`, a release build | 35001 | the other 21; 1,000; 43 to 199 | 1,646,205 | 148 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
+| the same | 35002 | five and rebuild, without lies; 1,000; about 130 | 260,557 | 13 | Nothing was lost or answered wrongly. **Failed in both, [by a new bug](#the-check-of-252a270)**: `excused-serves` once, and `room` 13 times |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -140,6 +143,26 @@ One pass says little: the count in `query-unpacks-pages-for-good` was refused, s
 
 `idle-transactions-fill-stores` passed there, and in five more runs, as did five of its control. The largest store had 463 to 479 MiB of its 480, and 411 to 475 in the control. So it passes narrowly, and the job alone takes more than the 350 that the script counts on.
 The five that need forged calls ran again, and behaved as below. The fan-out's largest store took 1,730 MiB.
+
+### The check of `252a270`
+
+**The histories** are in the table. Two scenarios are new: five replicas, and power cuts, full disks and lost disks during a rebuild. In seed 35002 both met [`new-leader-delays-excuse`](bugs/new-leader-delays-excuse.md).
+In five, a write waited for 13 s, until the dead store was back. In rebuild, one partition had no leader for 16 s after the disk had room again. For 3 s more it then refused steps that sent to a partition which had been full, and so failed `room`.
+The other partitions took as long to learn of the room, but had begun in time.
+
+**The scripts and attacks**, with `CHECK_SEED=35001` at load averages of 55 to 139: all 129 passed.
+
+**Seventeen promises are new** in the list, which the documents had gained or the list had missed. They have 14 new scripts, with 17 cases. Those ran on a development build, and with `CHECK_SEED=35002` on the release build. All passed but these:
+
+| script that failed | why |
+| --- | --- |
+| `some_folders`, in each of its three runs | **A new bug**: `status` named no store ([`mixed-restore-names-no-store`](bugs/mixed-restore-names-no-store.md)). That demand has moved to the known issue's script. The rest passed in the two runs that came so far |
+| `a_handle_never`, as first written | It demanded `ESTALE` for a name that the moved directory did not have, and got `ENOENT`, as on a local disk. That directory now has the name |
+
+None of the new scripts has been seen to fail on a build that has the bug which it looks for, except `some_folders`.
+
+**The known issues**, on a development build: all 17 showed, `fifth-death-delays-tasks` only once its script no longer called the binary by one particular name. In a run of CI before, `starved-store-reruns-tasks` had not shown, so it now has four tries.
+There `observer-slows-failover` counted as unable to run, though it had come to its last line, with none of its sends saved. Why is not known, and it did not repeat. Its threads now end before it does, and the runner names such a code.
 
 ### A function fails over an input that is only out of reach
 
