@@ -1,10 +1,12 @@
-# A change of leader puts off a dead store's excuse
+# A change of leader put off a dead store's excuse
 
-**Still open**, as the known issue `new-leader-delays-excuse`.
+**How it showed.** In the histories with five replicas, and then by `new-leader-delays-excuse`: a store died, a partition changed its leader some seconds later, and at 15 s two other stores restarted.
+That partition served nothing until the dead store was back, though it should have been [excused](one-store-missing.md) after about 12 s.
 
-**How it showed.** In seed 35002 of the histories, with five replicas. One store died, and two restarted 15 s later. One partition then served nothing until the first was back. Its leadership had been handed on 5 s after the death.
-In the same seed, with three replicas, a partition whose leader had changed twice still waited for a store that had been dead for 18 s when the others stopped.
+**Cause.** Each leader counted the ten seconds from its own election.
 
-**Cause.** A leader asks for [the excuse](one-store-missing.md) once it has not heard a voter for 10 s. A new leader counts from its election.
+**Fix.** Every replica thread notes since when the map has called a store silent. A leader that has never heard the store, and has waited an election's timeout for it, counts that time too.
 
-**Why it is not mended.** No fix was built. The time could be counted from when the map began to call the store silent.
+**Test.** `a_change_of_leader_does_not_put_off_an_excuse` in `crates/testing/replication`.
+
+**Cost.** None. A new leader still takes a second before it begins the excuse.
