@@ -75,6 +75,8 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `252a270` | 35101 | the new five and rebuild, without lies; 1,000; about 100 | 196,490 | 13 | passed |
 | `252a270`, a release build | 35001 | the other 21; 1,000; 43 to 199 | 1,646,205 | 148 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 | the same | 35002 | five and rebuild, without lies; 1,000; about 130 | 260,557 | 13 | Nothing was lost or answered wrongly. **Failed in both, [by a new bug](#the-check-of-252a270)**: `excused-serves` once, and `room` 13 times |
+| `16786f9`, with that fixed | 35002 | five and rebuild, without lies; 1,000; 55 to 490 | 208,425 | 13 | passed |
+| the same | 35003 | 4 of 23; 1,000; 400 to 490 | | | It was stopped after two minutes, to spare other tests on the machine, and was not judged |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -152,6 +154,14 @@ The other partitions took as long to learn of the room, but had begun in time.
 
 **The scripts and attacks**, with `CHECK_SEED=35001` at load averages of 55 to 139: all 129 passed.
 
+**The 135 scripts of old bugs**, on the release build: 131 passed. Those that need forged calls were not run.
+
+| class | script that did not | why |
+| --- | --- | --- |
+| crash or hang | `idle-transactions-fill-stores` | A store refused a file, at a load average of 91. That is now the known issue [`idle-transactions-take-the-last-room`](bugs/idle-transactions-take-the-last-room.md) |
+| crash or hang | `foreign-inputs-overrun-memory` | It had 23 elections where it allows 4, at a load average of 114, as on `abacf7c`. Its job ended in time, with no rerun or failed query, in 436 MiB. It keeps no logs, so that starved stores handed over is only likely |
+| other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql` |
+
 **Seventeen promises are new** in the list, which the documents had gained or the list had missed. They have 14 new scripts, with 17 cases. Those ran on a development build, and with `CHECK_SEED=35002` on the release build. All passed but these:
 
 | script that failed | why |
@@ -159,7 +169,7 @@ The other partitions took as long to learn of the room, but had begun in time.
 | `some_folders`, in each of its three runs | **A new bug**: `status` named no store ([`mixed-restore-names-no-store`](bugs/mixed-restore-names-no-store.md)). That demand has moved to the known issue's script. The rest passed in the two runs that came so far |
 | `a_handle_never`, as first written | It demanded `ESTALE` for a name that the moved directory did not have, and got `ENOENT`, as on a local disk. That directory now has the name |
 
-None of the new scripts has been seen to fail on a build that has the bug which it looks for, except `some_folders`.
+`outlast_an_upgrade` also passed from that release build to a development build of format 10. None of the new scripts has been seen to fail on a build that has the bug which it looks for, except `some_folders`.
 
 **The known issues**, on a development build: all 17 showed, `fifth-death-delays-tasks` only once its script no longer called the binary by one particular name. In a run of CI before, `starved-store-reruns-tasks` had not shown, so it now has four tries.
 There `observer-slows-failover` counted as unable to run, though it had come to its last line, with none of its sends saved. Why is not known, and it did not repeat. Its threads now end before it does, and the runner names such a code.
