@@ -9,6 +9,7 @@ use crate::{
     starvation, tidy,
 };
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::time::SystemTime;
@@ -18,6 +19,9 @@ use tablestack_wire::cluster::{ClusterMap, FolderId};
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+
+/// Set once the store has stopped, and only the process is left to end.
+static HAS_STOPPED: AtomicBool = AtomicBool::new(false);
 
 /// Prepares an unused data folder to be part of a new cluster, which begins once all its stores run on
 /// such folders. In a cluster that has begun, the folder is as good as an empty one.
@@ -82,9 +86,14 @@ pub fn serve(
     }
     // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
     mem::forget(queries);
+    end_sockets(runtime);
+    outcome
+}
+
+fn end_sockets(runtime: Runtime) {
+    HAS_STOPPED.store(true, Ordering::SeqCst);
     // Its threads are joined, since glibc can crash in detaching one that is just ending.
     runtime.shutdown_timeout(Duration::from_millis(250));
-    outcome
 }
 
 /// A store that lacks one of its threads would be worse than a dead one.
@@ -93,6 +102,10 @@ fn end_on_panic() {
     panic::set_hook(Box::new(move |panic| {
         if crate::disk::is_survivable(panic) {
             return;
+        }
+        // Any thread that is waiting for a peer panics when the runtime ends. It just stays where it is.
+        while HAS_STOPPED.load(Ordering::SeqCst) {
+            thread::park();
         }
         report(panic);
         if thread::current().name() == Some(QUERY_THREADS) {
@@ -133,12 +146,21 @@ mod tests {
     use crate::disk::Log;
     use crate::disk::tests::flip_byte;
     use crate::disk::tests::recovery::Disk;
+    use std::fs;
     use std::os::unix::process::ExitStatusExt;
+    use std::path::PathBuf;
 
     const IN_OWN_PROCESS: &str = "TABLESTACK_TEST_IN_OWN_PROCESS";
     const SURVIVED: &str = "the copy has failed, and the process lives";
 
-    /// The hook is the whole process's, so the test runs itself again in another.
+    /// The hook is the whole process's, so a test of it runs itself again in another.
+    fn run_in_own_process() -> process::Output {
+        let mut again = process::Command::new("sh");
+        again.args(["-c", r#"ulimit -c 0; exec "$@""#, "sh"]).arg(std::env::current_exe().unwrap());
+        again.args(["--exact", "--nocapture", thread::current().name().unwrap()]).env(IN_OWN_PROCESS, "");
+        again.output().unwrap()
+    }
+
     #[test]
     fn a_panic_ends_the_process_unless_a_copy_of_the_log_has_met_damage() {
         if std::env::var_os(IN_OWN_PROCESS).is_some() {
@@ -151,12 +173,41 @@ mod tests {
             eprintln!("{SURVIVED}");
             panic!("Corruption(of another thread)");
         }
-        let mut again = process::Command::new("sh");
-        again.args(["-c", r#"ulimit -c 0; exec "$@""#, "sh"]).arg(std::env::current_exe().unwrap());
-        again.args(["--exact", "--nocapture", thread::current().name().unwrap()]).env(IN_OWN_PROCESS, "");
-        let output = again.output().unwrap();
+        let output = run_in_own_process();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(said.contains(SURVIVED), "{said}");
         assert_eq!(output.status.signal(), Some(rustix::process::Signal::ABORT.as_raw()), "{said}");
+    }
+
+    #[test]
+    fn a_thread_that_waits_for_a_peer_does_not_spoil_a_stop() {
+        if std::env::var_os(IN_OWN_PROCESS).is_some() {
+            end_on_panic();
+            let ((tell, told), hook) = (mpsc::channel(), panic::take_hook());
+            let tell_panic = tell.clone();
+            panic::set_hook(Box::new(move |panic| {
+                tell_panic.send(fs::canonicalize("/proc/thread-self").unwrap()).unwrap();
+                hook(panic)
+            }));
+            let runtime = Runtime::new().unwrap();
+            let handle = runtime.handle().clone();
+            thread::spawn(move || {
+                handle.block_on(async {
+                    let silence = tokio::time::sleep(Duration::from_secs(3600));
+                    tell.send(PathBuf::new()).unwrap();
+                    silence.await
+                })
+            });
+            told.recv().unwrap();
+            end_sockets(runtime);
+            let panicked = told.recv().unwrap();
+            while !fs::read_to_string(panicked.join("status")).unwrap().contains("S (sleeping)") {
+                thread::yield_now();
+            }
+            process::exit(0);
+        }
+        let output = run_in_own_process();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !said.contains("panicked"), "{said}");
     }
 }
