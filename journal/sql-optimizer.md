@@ -33,7 +33,7 @@ Most took the same time, within the noise. These did not:
 | `jobs left join tasks`, counted by job | 3.1 s | 4.3 s |
 | `max` over a sorted subquery | 0.9 s | 3.5 s |
 
-**What failed.** At first a key that was written twice in `GROUP BY` was refused, and some outer joins and optional parameters read all tasks where they had read one job's. Both are mended, and tested.
+**What failed.** At first a key that was written twice in `GROUP BY` was refused, and some outer joins and optional parameters read all tasks where they had read one job's. And a sort with a limit failed above a union of which only one side could have nulls. All are mended, and tested.
 
 **Compared** with PostgreSQL 15 before those last mends, on seeds 351000 to 351049 with 1,000 queries each. The generator of expressions writes refused forms on purpose.
 

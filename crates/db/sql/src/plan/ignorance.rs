@@ -1,5 +1,7 @@
 //! An operator that keeps the one above it from knowing that a column is constant, sorted or equal to another.
 
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -59,10 +61,17 @@ impl ExecutionPlan for RowsExec {
 
     /// The input starts only when its rows are wanted, so that no store holds rows ready for a join that has yet to read its other side.
     fn execute(&self, output: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = self.input.clone();
+        let (input, schema) = (self.input.clone(), self.schema());
         let rows = stream::once(async move { input.execute(output, context) }).try_flatten();
+        let rows = rows.map_ok(move |batch| as_declared(batch, &schema));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
     }
+}
+
+/// A union's batches say what each side knows, such as that a column is never null. A sort would believe the first of them.
+fn as_declared(batch: RecordBatch, schema: &SchemaRef) -> RecordBatch {
+    let size = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(schema.clone(), batch.columns().into(), &size).unwrap_or(batch)
 }
 
 impl DisplayAs for RowsExec {

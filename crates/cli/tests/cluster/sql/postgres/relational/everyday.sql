@@ -268,3 +268,7 @@ select j.job, t.id from jobs j full join tasks t on t.job = j.job and t.slots = 
 select j.job, t.id from jobs j full join tasks t on t.job = j.job and t.slots = 3 where j.job <> 'good' and (t.slots = 1) is not true
 select coalesce(null, worker, 'none', id), case when null then 1 when slots = 2 then 2 when true then 3 when slots = 1 then 4 else 5 end from tasks
 select count(*) from (select 1 from tasks t, tasks u limit 100) t
+-- The first rows of a union of which only one side can have nulls, whichever comes first.
+select 'x' as b, id from tasks union all select error, id from tasks order by 2, 1 nulls first limit 9 -- in order
+select 'x' as b, 'a' as id union all select error, id from tasks order by 2, 1 nulls first limit 9 -- in order
+select error, id from tasks union all select 'x', 'a' order by 2, 1 nulls first limit 9 -- in order
