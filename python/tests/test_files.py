@@ -1,3 +1,4 @@
+import contextlib
 import os
 from datetime import datetime, timedelta, timezone
 
@@ -105,6 +106,30 @@ def test_a_block_that_raises_leaves_the_old_file_whatever_wraps_it(files, name):
     except KeyError:
         file.close()
     assert files.cat(name) == b"meant"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_a_block_that_raises_leaves_the_old_file_also_under_a_cache(files, name, tmp_path, cache):
+    url, options = f"{cache}::tablestack:///{name}", {cache: {"cache_storage": str(tmp_path)}}
+
+    class Reporter(contextlib.AbstractContextManager):
+        def __exit__(self, *_):
+            with fsspec.open(url, "wb", **options) as report:
+                report.write(b"report")
+
+    with fsspec.open(url, "wb", **options) as file:
+        file.write(b"old")
+    with pytest.raises(KeyError), fsspec.open(url, "wb", **options) as file:
+        file.write(b"half")
+        raise KeyError
+    with pytest.raises(KeyError), fsspec.open_files([url], "wb", **options) as (file,):
+        file.write(b"half")
+        raise KeyError
+    with fsspec.open(url, "rb", **options) as file:
+        assert file.read() == files.cat(name) == b"old"
+    with pytest.raises(KeyError), Reporter():
+        raise KeyError
+    assert files.cat(name) == b"report"
 
 
 def test_a_move_onto_its_own_source_loses_nothing(files, name):

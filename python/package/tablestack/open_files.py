@@ -65,6 +65,13 @@ def _is_a_librarys(frame: FrameType) -> bool:
     return is_installed or package in sys.stdlib_module_names or package in ("fsspec", "tablestack")
 
 
+def is_a_cache_leaving_a_failed_block() -> bool:
+    """fsspec's caches write to a local file, and `put` that when it is closed, also if its block has raised."""
+    modules = [frame.f_globals.get("__name__", "") for frame in _frames_since_a_failed_block() or []]
+    packages = {module.partition(".")[0] for module in modules}
+    return "fsspec.implementations.cached" in modules and packages <= {"contextlib", "fsspec", "tablestack"}
+
+
 class File(AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
         self._writer: _native.Writer | None = None
