@@ -63,15 +63,16 @@ impl ExecutionPlan for RowsExec {
     fn execute(&self, output: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let (input, schema) = (self.input.clone(), self.schema());
         let rows = stream::once(async move { input.execute(output, context) }).try_flatten();
-        let rows = rows.map_ok(move |batch| as_declared(batch, &schema));
+        let rows = rows.map_ok(move |batch| declared_as(&schema, batch));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
     }
 }
 
-/// A union's batches say what each side knows, such as that a column is never null. A sort would believe the first of them.
-fn as_declared(batch: RecordBatch, schema: &SchemaRef) -> RecordBatch {
-    let size = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.clone(), batch.columns().into(), &size).unwrap_or(batch)
+/// A union passes on each side's batches as they are, and a sort with a limit takes one batch's word for all that a column
+/// has no nulls.
+fn declared_as(schema: &SchemaRef, batch: RecordBatch) -> RecordBatch {
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(schema.clone(), batch.columns().into(), &options).unwrap_or(batch)
 }
 
 impl DisplayAs for RowsExec {
