@@ -13,3 +13,4 @@ An upload that fails is given back as before, since the next can go elsewhere.
 
 **Limits.** The first such tasks of an outage hold their slots for 15 s. So does, once, each task that lacks a message's body or a function's argument.
 Tasks whose input only a dead store has, of a partition that is up, still come back for slots every 15 s.
+Those are the known issues [`first-readers-of-an-outage-hold-slots`](first-readers-of-an-outage-hold-slots.md) and [`readers-of-a-stranded-file-hold-slots`](readers-of-a-stranded-file-hold-slots.md).
