@@ -1,5 +1,7 @@
 //! An operator that keeps the one above it from knowing that a column is constant, sorted or equal to another.
 
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -59,10 +61,18 @@ impl ExecutionPlan for RowsExec {
 
     /// The input starts only when its rows are wanted, so that no store holds rows ready for a join that has yet to read its other side.
     fn execute(&self, output: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = self.input.clone();
+        let (input, schema) = (self.input.clone(), self.schema());
         let rows = stream::once(async move { input.execute(output, context) }).try_flatten();
+        let rows = rows.map_ok(move |batch| declared_as(&schema, batch));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), rows)))
     }
+}
+
+/// A union passes on each side's batches as they are, and a sort with a limit takes one batch's word for all that a column
+/// has no nulls.
+fn declared_as(schema: &SchemaRef, batch: RecordBatch) -> RecordBatch {
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(schema.clone(), batch.columns().into(), &options).unwrap_or(batch)
 }
 
 impl DisplayAs for RowsExec {
