@@ -77,6 +77,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | the same | 35002 | five and rebuild, without lies; 1,000; about 130 | 260,557 | 13 | Nothing was lost or answered wrongly. **Failed in both, [by a new bug](#the-check-of-252a270)**: `excused-serves` once, and `room` 13 times |
 | `16786f9`, with that fixed | 35002 | five and rebuild, without lies; 1,000; 55 to 490 | 208,425 | 13 | passed |
 | the same | 35003 | 4 of 23; 1,000; 400 to 490 | | | It was stopped after two minutes, to spare other tests on the machine, and was not judged |
+| the same | 35003 | all 23; 1,000; 21 to 249 | 1,781,140 | 173 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed in rebuild, by a new bug**: `stays-up`. A store that was ending over a full disk logged a panic, since a thread still waited on the runtime that was being shut down. 24 stops by hand did not repeat it. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -169,7 +170,7 @@ The other partitions took as long to learn of the room, but had begun in time.
 | `some_folders`, in each of its three runs | **A new bug**: `status` named no store ([`mixed-restore-names-no-store`](bugs/mixed-restore-names-no-store.md)). That demand has moved to the known issue's script. The rest passed in the two runs that came so far |
 | `a_handle_never`, as first written | It demanded `ESTALE` for a name that the moved directory did not have, and got `ENOENT`, as on a local disk. That directory now has the name |
 
-`outlast_an_upgrade` also passed from that release build to a development build of format 10. None of the new scripts has been seen to fail on a build that has the bug which it looks for, except `some_folders`.
+`outlast_an_upgrade` also passed from that release build to a development build of format 10. All 17 cases passed on `16786f9`, with `CHECK_SEED=35003`. None of the new scripts has been seen to fail on a build that has the bug which it looks for, except `some_folders`.
 
 **The known issues**, on a development build: all 17 showed, `fifth-death-delays-tasks` only once its script no longer called the binary by one particular name. In a run of CI before, `starved-store-reruns-tasks` had not shown, so it now has four tries.
 There `observer-slows-failover` counted as unable to run, though it had come to its last line, with none of its sends saved. Why is not known, and it did not repeat. Its threads now end before it does, and the runner names such a code.
