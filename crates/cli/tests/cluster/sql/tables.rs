@@ -201,6 +201,12 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         assert!(scan.contains("job=many") && scan.contains("id=t77"), "{plan}");
     }
 
+    for (inside, outside) in [("true", "x = z and y = z"), ("b.id = c.id", "x = z")] {
+        let three = format!("select a.id x, b.id y, c.id z from tasks a, tasks b, tasks c where {inside}");
+        let plan = session.query(&format!("explain select count(*) from ({three}) t where {outside}"));
+        assert_eq!(plan.matches("HashJoinExec").count(), 2, "{plan}");
+    }
+
     cluster.with_job("run", "one", [json!({"id": "only", "sim": {}})]).ok();
     let row = session.query("select worker, partition_id from tasks where job = 'one'");
     let (worker, partition) = row.split_once('|').unwrap();

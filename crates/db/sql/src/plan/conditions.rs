@@ -3,11 +3,14 @@
 //! None is dropped or merged with another, and columns are followed by their positions. A condition passes only
 //! the operators that are listed here.
 
+use super::join_order;
 use crate::view::Keys;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, Filter, Join, JoinType, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Expr, Filter, Join, JoinType, LogicalPlan, Operator, lit,
+};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use std::sync::Arc;
 
@@ -30,7 +33,8 @@ fn apply(conditions: Vec<Expr>, plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = plan.map_subqueries(|subquery| {
         subquery.map_children(|rows| apply(Vec::new(), rows).map(Transformed::yes))
     })?;
-    let (plan, mut kept) = match plan.data {
+    let (conditions, plan) = join_order::improve(&conditions, &plan.data)?.unwrap_or((conditions, plan.data));
+    let (plan, mut kept) = match plan {
         LogicalPlan::Filter(Filter { predicate, input, .. }) => {
             let all = [split_conjunction_owned(predicate), conditions].concat();
             (apply(all, Arc::unwrap_or_clone(input))?, Vec::new())

@@ -8,6 +8,7 @@ mod conditions;
 mod constants;
 mod dependent;
 mod ignorance;
+mod join_order;
 mod memory;
 mod once;
 mod operators;
