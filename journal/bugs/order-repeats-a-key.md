@@ -4,7 +4,7 @@
 
 **Cause.** DataFusion's aggregates keep one column for each key that is written, but sort by each only once. For `string_agg`, a rule that is [now left out](../sql-optimizer.md) had hidden that.
 
-**Fix.** A key that comes again is dropped while the query is typed. Two keys that become the same only when their constants are worked out, such as `coalesce(null, a), a`, still fail with that error.
+**Fix.** A key that comes again is dropped while the query is typed. Two keys that become the same only when their constants are worked out, such as `coalesce(null, a), a`, are [dropped later](keys-repeat-once-folded.md).
 
 **Test.** Two queries in `relational/everyday.sql`, which fail without it.
 

@@ -14,6 +14,7 @@ mod once;
 mod operators;
 mod recursion;
 mod remote;
+mod repeats;
 mod rewriting;
 mod scan;
 mod subqueries;

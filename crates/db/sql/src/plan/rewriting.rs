@@ -5,6 +5,7 @@
 
 use super::conditions::MoveDown;
 use super::constants::Fold;
+use super::repeats::DropRepeatedKeys;
 use super::uniqueness::Forget;
 use datafusion::optimizer::OptimizerRule;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
@@ -20,6 +21,7 @@ pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(Fold),
         Arc::new(Forget),
         Arc::new(ReplaceDistinctWithAggregate::new()),
+        Arc::new(DropRepeatedKeys),
         // This orders the tables of a `FROM` by the equalities in `WHERE`. It must come before any join has keys,
         // since it loses those that do not fit the new order.
         Arc::new(EliminateCrossJoin::new()),

@@ -262,6 +262,9 @@ with recursive o(n) as (select 1 union all select n + i.m from o, (with recursiv
 -- A key that an order repeats.
 select job, string_agg(id, ',' order by slots desc, id, slots) from tasks group by job
 select distinct on (job) job, id from tasks order by job, id desc, 1
+select job, string_agg(id, ',' order by coalesce(null, slots) desc, slots, id) from tasks group by job
+select distinct on (job) job, id from tasks order by job, coalesce(null, id) desc, id
+select distinct on (coalesce(null, job), job) job, id from tasks order by coalesce(null, job), job, id desc
 -- Tables whose order is decided outside their subquery.
 with z as (select a.job x, b.id y, b.job, c.job w, c.slots from jobs a, tasks b, tasks c where b.id = c.id) select * from z where x = w
 select * from (select a.job x, b.job y, c.job w, c.id, c.slots from jobs a, jobs b, tasks c) z where x = w and y = w and slots > 1
