@@ -9,8 +9,8 @@
 
 | need | now |
 | --- | --- |
-| constants as keys and limits | our own folding. Of other expressions only `NOT a = b` and the branches that a constant rules out are simplified |
-| conditions at the scans and the joins | our own rule. It follows columns by position, drops no condition, and carries only keys across a join |
+| constants as keys and limits | our own folding. Of other expressions only `NOT a = b`, `a = true`, `a BETWEEN 2 AND 2` and the branches that a constant rules out are simplified |
+| conditions at the scans and the joins | our own rule. It follows columns by position, drops no condition, and carries only keys across a join. It [orders inner joins](bugs/tables-tied-from-outside.md) by the equalities that it brings |
 | `DISTINCT`, hash joins, the order of a `FROM` list, unused columns, `WHERE false`, `LIMIT 0` | DataFusion's, each run once |
 | the smaller side of a join in memory, and cancelling | DataFusion's |
 | sorts, and gathering the partitions | our own rule. No sort is moved or dropped, and no operator knows that a column is constant, equal or sorted |
@@ -20,7 +20,7 @@ Conditions are now tried in turn, so that one can guard the next. A subquery's o
 
 **Cost.** Above the fragments a query works on one stream, so on one core. A `LIMIT` no longer passes below a union or an outer join, only a plain comparison makes an outer join an inner one,
 an expression that is written twice is computed twice, and `count(distinct x)` always has its rows sent to the session.
-`x BETWEEN 2 AND 2` is no key, and a `FROM` list is ordered only by its own `WHERE`. A subquery is sorted even if nothing needs its order.
+A subquery is sorted even if nothing needs its order.
 A sort of all rows needs more memory than sorting each partition and merging did: with `--sql-memory 100M`, 230,000 whole tasks could be sorted, and now 153,000 can but those cannot.
 
 **Measured** on 2M tasks in one store, with debug builds before and after, side by side on a busy machine, once each. The manual's 19 queries and 29 others were all answered within the default memory.

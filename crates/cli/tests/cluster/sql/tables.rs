@@ -195,11 +195,16 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         "jobs j left join tasks t on t.job = j.job and j.job = 'many' and t.id = 't77'",
         "tasks t left join jobs j on t.job = j.job where j.job = 'many' and t.id = 't77'",
         "tasks where job = coalesce('many', job) and not id <> 't77'",
+        "tasks where job between 'many' and 'many' and (id = 't77') = true",
     ] {
         let plan = session.query(&format!("explain select count(*) from {rest}"));
         let scan = plan.lines().find(|line| line.contains("ScanExec: tasks")).expect(&plan);
         assert!(scan.contains("job=many") && scan.contains("id=t77"), "{plan}");
     }
+
+    let union = "select 'job' kind, job from jobs union all select 'task', id from tasks";
+    let plan = session.query(&format!("explain select * from ({union}) u where kind = 'job'"));
+    assert!(plan.contains("EmptyExec") && !plan.contains("ScanExec: tasks"), "{plan}");
 
     for (inside, outside) in [("true", "x = z and y = z"), ("b.id = c.id", "x = z")] {
         let three = format!("select a.id x, b.id y, c.id z from tasks a, tasks b, tasks c where {inside}");

@@ -3,13 +3,14 @@
 //! None is dropped or merged with another, and columns are followed by their positions. A condition passes only
 //! the operators that are listed here.
 
+use super::constants::is_never_true;
 use super::join_order;
 use crate::view::Keys;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Case, Expr, Filter, Join, JoinType, LogicalPlan, Operator, lit,
+    BinaryExpr, Case, EmptyRelation, Expr, Filter, Join, JoinType, LogicalPlan, Operator, lit,
 };
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use std::sync::Arc;
@@ -29,6 +30,10 @@ impl OptimizerRule for MoveDown {
 
 /// Those of a plan's rows that meet all these conditions.
 fn apply(conditions: Vec<Expr>, plan: LogicalPlan) -> Result<LogicalPlan> {
+    if conditions.iter().any(is_never_true) {
+        let schema = plan.schema().clone();
+        return Ok(LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema }));
+    }
     let (drawing, conditions): (Vec<_>, Vec<_>) = conditions.into_iter().partition(Expr::is_volatile);
     let plan = plan.map_subqueries(|subquery| {
         subquery.map_children(|rows| apply(Vec::new(), rows).map(Transformed::yes))

@@ -1,5 +1,5 @@
 //! Works out the expressions that name no column, so that they can be keys and limits. Beyond that,
-//! it only drops the branches that a constant rules out, and writes `NOT a = b` as `a <> b`.
+//! it only drops the branches that a constant rules out, and writes a few comparisons as the plain ones that they mean.
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -54,6 +54,12 @@ fn fold(expression: Expr) -> Result<Transformed<Expr>> {
         Expr::Case(case @ Case { expr: None, else_expr: Some(_), .. }) => {
             Transformed::yes(open_branches(case))
         }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) if *right == lit(true) => {
+            Transformed::yes(*left)
+        }
+        Expr::BinaryExpr(BinaryExpr { ref left, op: Operator::And, ref right }) => {
+            only_value(left, right).map_or(Transformed::no(expression), Transformed::yes)
+        }
         Expr::Not(condition) => Transformed::yes(match *condition {
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => Expr::not_eq(*left, *right),
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::NotEq, right }) => Expr::eq(*left, *right),
@@ -61,6 +67,15 @@ fn fold(expression: Expr) -> Result<Transformed<Expr>> {
         }),
         _ => Transformed::no(expression),
     })
+}
+
+/// `n = 2`, for `n >= 2` and `n <= 2`.
+fn only_value(lower: &Expr, upper: &Expr) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::GtEq, right }) = lower else { return None };
+    let (column, value) = (Expr::from(left.try_as_col()?.clone()), (**right).clone());
+    let is_exact =
+        matches!(value.as_literal()?, ScalarValue::Int32(_) | ScalarValue::Int64(_) | ScalarValue::Utf8(_));
+    (is_exact && *upper == column.clone().lt_eq(value.clone())).then(|| column.eq(value))
 }
 
 /// So that `job = coalesce($1, job)` is a key.
@@ -83,6 +98,11 @@ fn first_not_null(mut values: Vec<Expr>) -> Expr {
     }
     let cases = values.into_iter().map(|value| (value.clone().is_not_null().into(), value.into()));
     Expr::Case(Case::new(None, cases.collect(), Some(last.into())))
+}
+
+/// A condition on a column that is a constant can become such, as in one branch of a union.
+pub fn is_never_true(condition: &Expr) -> bool {
+    is_constant(condition) && matches!(evaluate(condition), Ok(ScalarValue::Boolean(None | Some(false))))
 }
 
 fn is_constant(expression: &Expr) -> bool {

@@ -269,6 +269,11 @@ select distinct on (coalesce(null, job), job) job, id from tasks order by coales
 with z as (select a.job x, b.id y, b.job, c.job w, c.slots from jobs a, tasks b, tasks c where b.id = c.id) select * from z where x = w
 select * from (select a.job x, b.job y, c.job w, c.id, c.slots from jobs a, jobs b, tasks c) z where x = w and y = w and slots > 1
 select a.job, b.job, c.id from jobs a join jobs b on a.job < b.job join tasks c on c.job = a.job
+-- Comparisons that mean a plain one, and branches of a union that a constant rules out.
+select id, slots between 2 and 2, slots not between 2 and 2, slots between 2 and 3, (worker = 'nobody') = true, nullif(slots, 1) between 2 and 2 from tasks
+select * from (select 'job' k, job from jobs union all select 'task', id from tasks union all select null, id from tasks) u where k = 'job'
+select count(*), max(n) from (select 1 k, count(*) n from jobs union all select 2, count(*) from tasks) u where k = 3
+select j.job, u.id from jobs j left join (select 1 k, job, id from tasks) u on u.job = j.job and u.k = 2
 -- A long chain, and a deep expression.
 select job, id from tasks where id = 't3' or id = 't4' or id = 't5' or id = 't6' or id = 't7' or id = 't8' or id = 't9' or id = 't10' or id = 't11' or id = 't12' or id = 't13' or id = 't14' or id = 't15' or id = 't16' or id = 't17' or id = 't18' or id = 't19' or id = 't20' or id = 't21' or id = 't22' or id = 't23' or id = 't24' or id = 't25' or id = 't26' or id = 't27' or id = 't28' or id = 't29' or id = 't30' or id = 't31' or id = 't32' or id = 't33' or id = 't34' or id = 't35' or id = 't36' or id = 't37' or id = 't38' or id = 't39' or id = 't40' or id = 't41' or id = 't42' or id = 't43' or id = 't44' or id = 't45' or id = 't46' or id = 't47' or id = 't48' or id = 't49' or id = 't50' or id = 't51' or id = 't52' or id = 't53' or id = 't54' or id = 't55' or id = 't56' or id = 't57' or id = 't58' or id = 't59' or id = 't60' or id = 't61' or id = 't62'
 select job, id from tasks where slots + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 + 1 = 62
