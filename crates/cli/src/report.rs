@@ -229,6 +229,17 @@ impl Drop for JobBar {
 /// Shows a progress bar until the job has settled.
 pub async fn wait(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
     let bar = JobBar::new(&job.name);
-    let settled = client.jobs().wait(job, |job| bar.show(job)).await?;
+    let mut state = job.state;
+    let show = |job: &Job| {
+        state = job.state;
+        bar.show(job);
+    };
+    let settled = match client.jobs().wait(job, show).await {
+        Err(error) if error.is_unavailable() && matches!(state, JobState::Cancelled | JobState::Invalid) => {
+            let stopped = format!("job {} is {state}, but not all its partitions may have heard", job.name);
+            return Err(anyhow::Error::new(error).context(stopped));
+        }
+        settled => settled?,
+    };
     JobReport::gather(client, &settled).await
 }

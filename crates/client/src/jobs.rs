@@ -11,20 +11,21 @@ use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::jobs::{
-    AwaitRound, GetJob, Job, JobRefusal, ListJobs, RemoveJob, RetryJob, StopJob,
+    AwaitRound, GetJob, Job, JobRefusal, JobState, ListJobs, RemoveJob, RetryJob, StopJob,
 };
 use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, ListWorkers, Obstacle, TaskFilter, TaskPage, TaskReport, Workforce,
 };
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 /// The name that stands for the newest job, unless a job is really called that.
 pub const LAST: &str = "last";
 /// How often [`Jobs::wait`] reports progress.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
-/// How often a cancellation that has not settled asks whether the job's partitions are there.
+/// How often the wait for a job that was stopped asks whether its partitions are there.
 const OUTAGE_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// The most blocking tasks that an explanation names.
 const BLOCKERS_NAMED: usize = 20;
@@ -90,8 +91,28 @@ impl<'a> Jobs<'a> {
         }
     }
 
-    /// Waits until the job has settled, however long it runs, and shows it to `progress` meanwhile.
+    /// Waits until the job has settled, however long it runs, and shows it to `progress` meanwhile. A job that is
+    /// cancelled or invalid settles when all its partitions have heard, so then the outage of one is an error.
     pub async fn wait(self, job: &Job, mut progress: impl FnMut(&Job)) -> Result<Job> {
+        let stopped = Notify::new();
+        let watch = |found: &Job| {
+            if found.state != JobState::Running {
+                stopped.notify_one();
+            }
+            progress(found);
+        };
+        let outage = async {
+            stopped.notified().await;
+            self.await_outage(job).await
+        };
+        tokio::select! {
+            biased;
+            settled = self.await_settling(job, watch) => settled,
+            outage = outage => Err(outage),
+        }
+    }
+
+    async fn await_settling(self, job: &Job, mut progress: impl FnMut(&Job)) -> Result<Job> {
         let get = |settled| GetJob { name: job.name.clone(), settled };
         let same_job = |found: Result<Job>| match found {
             Ok(found) if found.id == job.id => Ok(found),
@@ -119,12 +140,7 @@ impl<'a> Jobs<'a> {
     /// its tasks. If one cannot be reached, the error is [`Halfway`](Error::Halfway): the job is cancelled all the same.
     pub async fn cancel_and_wait(self, job: &Job) -> Result<Job> {
         self.cancel(job.id).await?;
-        let settled = tokio::select! {
-            biased;
-            settled = self.wait(job, |_| {}) => settled,
-            outage = self.await_outage(job) => Err(outage),
-        };
-        settled.map_err(|error| Error::Halfway(error.into()))
+        self.wait(job, |_| {}).await.map_err(|error| Error::Halfway(error.into()))
     }
 
     /// Returns when one of the job's partitions has not answered for the client's timeout.

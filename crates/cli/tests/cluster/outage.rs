@@ -65,3 +65,14 @@ fn a_cancellation_that_was_saved_is_not_reported_as_no_change() {
         cancelling.join().unwrap().fails(3, "check before you repeat it");
     });
 }
+
+#[test]
+fn a_wait_for_a_cancelled_job_names_the_partition_that_cannot_hear() {
+    let cluster = Cluster::with_job_that_cannot_settle("doomed");
+    cluster
+        .with_client(async |client| Ok(client.jobs().cancel(client.jobs().get("doomed").await?.id).await?));
+    let waited = cluster.run(&["job", "wait", "doomed", "--timeout=8"]);
+    waited.fails(3, "job doomed is cancelled").fails(3, "is unavailable");
+    cluster.heal();
+    cluster.run(&["job", "wait", "doomed"]).fails(1, "was cancelled");
+}

@@ -198,6 +198,33 @@ fn a_cancellation_that_a_partition_cannot_hear_says_so_in_time() {
 }
 
 #[test]
+fn a_wait_outlasts_an_outage_until_its_job_is_cancelled() {
+    let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
+        await_bootstrap(sim).await;
+        let client = sim.connect(sim.new_process(), Duration::from_secs(10)).await;
+        let job = submit(&client, "job", br#"{"id":"t","sim":{}}"#, Pace::default()).await.unwrap();
+        let node = store_of(sim, DOWN);
+        sim.world().crash(node, true);
+        let mut wait = std::pin::pin!(client.jobs().wait(&job, |_| {}));
+        let running = timeout(Duration::from_secs(60), &mut wait).await;
+        assert!(running.is_err(), "{running:?}");
+
+        client.jobs().cancel(job.id).await.unwrap();
+        let cancelled = timeout(Duration::from_secs(15), wait).await;
+        assert!(matches!(cancelled, Ok(Err(Error::Unavailable { partition: DOWN, .. }))), "{cancelled:?}");
+
+        // An outage that ends within the timeout fails no wait.
+        let restart = async {
+            sleep(Duration::from_secs(4)).await;
+            sim.world().restart(node);
+        };
+        let ((), settled) = tokio::join!(biased; restart, client.jobs().wait(&job, |_| {}));
+        assert!(settled.unwrap().settled);
+    });
+    assert_eq!(outcome.violation, None);
+}
+
+#[test]
 fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others() {
     const BULK: PartitionId = PartitionId(5);
     let scenario = Scenario { config: Config::default(), workers: vec![(1, 4)], ..apart(0) };
