@@ -34,3 +34,36 @@ fn a_worker_is_drained_by_its_former_name_and_its_namesake_is_not() {
     cluster.with_job("run", "after", [json!({"id": "t", "sim": {}})]).ok();
     assert!(!cluster.explain("after", "t")["worker"].as_str().unwrap().starts_with(&former));
 }
+
+/// Each partition has a store to itself. Returns the name of the one worker, and the partition where a task keeps it.
+fn with_a_busy_worker() -> (Cluster, String, usize) {
+    let apart = ["--stores=4", "--replicas=1", "--partitions=2", "--bulk-partitions=1"];
+    let cluster = Cluster::start(&[&apart[..], &["--workers=1", "--slots=1"]].concat());
+    cluster.with_job("submit", "long", [json!({"id": "t", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    cluster.await_state("long", "t", "running");
+    let mut session = cluster.session();
+    let name = session.query("select worker from leases");
+    let partition = session.query("select partition_id from leases").parse().unwrap();
+    (cluster, name, partition)
+}
+
+#[test]
+fn a_worker_is_drained_while_another_partition_is_down() {
+    let (cluster, name, partition) = with_a_busy_worker();
+    cluster.kill(&[&cluster.leader(3 - partition)]);
+    cluster.session().query(&format!("call drain_worker('{name}')"));
+    cluster.heal();
+    let mut session = cluster.session();
+    session.query("call cancel_job('long')");
+    session.await_rows("select count(*) from workers where state in ('active', 'draining')", "0");
+}
+
+#[test]
+fn a_worker_that_may_be_at_a_partition_that_is_down_is_not_reported_as_drained() {
+    let (cluster, name, partition) = with_a_busy_worker();
+    cluster.pause("worker-1");
+    cluster.kill(&[&cluster.leader(partition)]);
+    let error = cluster.session().try_query(&format!("call drain_worker('{name}')")).unwrap_err();
+    assert!(error.to_string().contains(&format!("partition {partition} is unavailable")), "{error}");
+    cluster.resume("worker-1");
+}

@@ -117,9 +117,14 @@ async fn gather(wanted: &Wanted) -> Result<Vec<Worker>> {
 }
 
 pub async fn find(snapshot: &GlobalSnapshot, which: WorkerRows) -> Result<Vec<Worker>> {
-    let mut workers: BTreeMap<WorkerId, Worker> = BTreeMap::new();
     let answers = snapshot.ask_work_partitions(which).await?;
-    for seen in answers.into_iter().flat_map(|(_, seen)| seen) {
+    Ok(merge(answers.into_iter().flat_map(|(_, seen)| seen)))
+}
+
+/// Makes one row for each worker of what several partitions see.
+pub fn merge(sightings: impl IntoIterator<Item = Worker>) -> Vec<Worker> {
+    let mut workers: BTreeMap<WorkerId, Worker> = BTreeMap::new();
+    for seen in sightings {
         match workers.entry(seen.id) {
             Entry::Vacant(entry) => _ = entry.insert(seen),
             Entry::Occupied(mut entry) if seen.worker_row.stay < entry.get().worker_row.stay => {
@@ -131,7 +136,7 @@ pub async fn find(snapshot: &GlobalSnapshot, which: WorkerRows) -> Result<Vec<Wo
             }
         }
     }
-    Ok(workers.into_values().collect())
+    workers.into_values().collect()
 }
 
 #[derive(Clone, Serialize, Deserialize)]
