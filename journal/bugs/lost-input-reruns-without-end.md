@@ -13,4 +13,4 @@ Without a leader the fetch waits as in any outage. So the error in between is go
 
 **Cost.** Three more round trips before a reader hears that its file was deleted, while a store is down. If the partition has no leader, it hears of that outage instead.
 
-**Limits.** If the dead store has not denied the bytes, it may have the last good copy. The task then waits for 15 s at a time, and is given back in between. `status` says that replicas are fetching bytes, and the worker's log says why it gave the task back.
+**Limits.** If the dead store has not denied the bytes, it may have the last good copy. The task then waits for 15 s at a time, and [rests in between](readers-of-a-stranded-file-hold-slots.md). `status` says that replicas are fetching bytes, and the worker's log says why it gave the task back.

@@ -183,6 +183,11 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         Obstacle::Outage(partition) => {
             format!("partition {partition}, which is down and has some of what it reads")
         }
+        Obstacle::Stranded(partition) => {
+            format!(
+                "a good copy of what it reads from partition {partition}: the stores that answer have none"
+            )
+        }
         Obstacle::Congestion => "a partition or mailbox that it sends to, which is not taking mail".into(),
     }
 }

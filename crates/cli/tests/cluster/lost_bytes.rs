@@ -55,6 +55,27 @@ fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
 }
 
 #[test]
+fn readers_of_a_file_that_only_a_dead_store_has_leave_the_slots_to_the_rest_of_their_job() {
+    let cluster =
+        Cluster::start(&["--partitions=1", ONE_BULK_PARTITION, SCRUB_NEVER, "--workers=1", "--slots=4"]);
+    let bytes = noise(1, 60_000);
+    cluster.put("/input", &bytes);
+    let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes[..64]));
+    cluster.kill(&["store-3"]);
+    assert!(spots[..2].iter().all(Spot::damage));
+    let task = |id: u32| json!({"id": id.to_string(), "sim": {"reads": &["/input"][..usize::from(id < 20)]}});
+    cluster.with_job("submit", "job", (0..40).map(task)).ok();
+    let count = |filter: &str| {
+        let query = format!("select count(*) as n from tasks where {filter}");
+        cluster.run(&["sql", "--json", &query]).ok().json()[0]["n"].as_u64().unwrap()
+    };
+    eventually("the others are done", || count("state = 'done'") == 20);
+    eventually("the readers say why they wait", || count("waits_for = 'an input'") >= 19);
+    cluster.heal();
+    cluster.run(&["job", "wait", "job"]).ok();
+}
+
+#[test]
 fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
     let cluster = Cluster::start(&[
         "--partitions=1",

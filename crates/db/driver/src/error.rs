@@ -46,6 +46,18 @@ pub enum Error {
 }
 
 impl Error {
+    /// A fetch has timed out, and a replica still says that it is mending the bytes. `cause` is the last trouble of any.
+    pub(crate) fn still_mending(partition: PartitionId, cause: String) -> Error {
+        let mending = Refusal::Mending.to_string();
+        let cause = if cause == mending { cause } else { format!("{mending}; {cause}") };
+        Error::Unavailable { partition, cause }
+    }
+
+    /// Whether a fetch got no bytes though a replica answered, which lacks them and hopes to get them from another.
+    pub fn awaits_mending(&self) -> bool {
+        matches!(self, Error::Unavailable { cause, .. } if cause.starts_with(&Refusal::Mending.to_string()))
+    }
+
     pub fn refused(reason: impl Into<Refusal>) -> Error {
         Error::Refused(reason.into())
     }

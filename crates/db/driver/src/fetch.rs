@@ -102,7 +102,10 @@ impl Driver {
                 return Err(Refusal::NoBytes.into());
             }
             if timed_from.elapsed() >= self.timeout() {
-                return Err(Error::Unavailable { partition, cause });
+                return Err(match misses.is_mending {
+                    true => Error::still_mending(partition, cause),
+                    false => Error::Unavailable { partition, cause },
+                });
             }
             sleep(backoff.next(self.random())).await;
         }

@@ -135,6 +135,8 @@ pub struct Unanswered {
     pub partition: PartitionId,
     /// Whether it was asked for bytes. A partition without a majority has no rows to give, but may still give those.
     pub for_bytes: bool,
+    /// Whether a store said that it should have the bytes and lacks them. Then the worker's own links are not to blame.
+    pub is_stranded: bool,
 }
 
 /// Whose fault a failure is, as far as its worker can tell.

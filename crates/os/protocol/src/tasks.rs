@@ -265,6 +265,8 @@ pub enum Obstacle {
     FileTurn,
     /// Something that it reads is on this partition, which is down.
     Outage(PartitionId),
+    /// Something that it reads is on this partition, whose stores that answer have no good copy.
+    Stranded(PartitionId),
 }
 
 /// Reads what a work partition knows of the workers that have come to it.

@@ -35,6 +35,7 @@ impl Scheduler {
             ("parts of jobs", self.parts.len() + self.empty_parts.len()),
             ("deferred tasks", self.deferred.len()),
             ("outages", self.outages.len()),
+            ("partitions with stranded inputs", self.stranded.len()),
             ("rows about turns on files", self.file_turns.rows()),
             ("claims on slots", self.claims.queues.len() + self.claims.holds.len()),
             ("referred tasks", self.referrals.waiting()),

@@ -74,6 +74,7 @@ impl Service for Scheduler {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);
                 self.review_turns(cx.txn);
+                self.review_stranded(cx.txn);
                 self.activity.note(cx.txn.now(), self.parts.values());
             }
             Occasion::Resume => self.resume(cx),

@@ -21,9 +21,10 @@ impl Attempt {
         let access = access
             .ok_or_else(|| AttemptError::Failed("its job came from a file, and has no values".into()))?;
         self.client().jobs().values(self.assignment.job, access, names).await.map_err(|error| match error {
-            Error::Unavailable { partition, .. } => {
-                AttemptError::CutOff(Unanswered { partition, for_bytes: false }, error.to_string())
-            }
+            Error::Unavailable { partition, .. } => AttemptError::CutOff(
+                Unanswered { partition, for_bytes: false, is_stranded: false },
+                error.to_string(),
+            ),
             error => error.into(),
         })
     }

@@ -115,9 +115,10 @@ impl From<Error> for AttemptError {
                 AttemptError::Failed("no replica has the bytes of an input".into())
             }
             Error::Refused(Refusal::Malformed(why)) => AttemptError::Failed(why.to_string()),
-            Error::Unavailable { partition, .. } => {
-                AttemptError::CutOff(Unanswered { partition, for_bytes: true }, error.to_string())
-            }
+            Error::Unavailable { partition, .. } => AttemptError::CutOff(
+                Unanswered { partition, for_bytes: true, is_stranded: error.awaits_mending() },
+                error.to_string(),
+            ),
             error => AttemptError::Hindered(error.to_string()),
         }
     }

@@ -143,7 +143,7 @@ fn readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_i
         scenario.drain(ALL);
 
         let (lease, partition) = (worker.leases(scenario).remove(0), PartitionId(DOWN as u16));
-        let outcome = Some(Outcome::CutOff(Unanswered { partition, for_bytes }));
+        let outcome = Some(Outcome::CutOff(Unanswered { partition, for_bytes, is_stranded: false }));
         worker.report(scenario, &lease, 0, Effects::default(), outcome);
         scenario.drain(UP);
         pass(scenario, HERE, 10);
@@ -154,6 +154,100 @@ fn readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_i
         assert_eq!(waits(scenario), if for_bytes { 2 } else { 1 });
         scenario.drain(ALL);
         assert_eq!((waits(scenario), worker.leases(scenario).len()), (0, 1));
+    }
+}
+
+/// Four tasks read a file that the first has found stranded, and a worker has one slot.
+fn stranded_readers(keeper: usize) -> (Scenario, Puppet) {
+    let mut scenario = two_directories();
+    scenario.blob_bytes = 1;
+    let content = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
+    let op = FileOp::Write { path: "/up/small".parse().unwrap(), content, replace: false };
+    _ = transact(&mut scenario, keeper, op);
+    scenario.blob_bytes = 0;
+    scenario.drain(ALL);
+    _ = transact(&mut scenario, ROOT, stat("/up/small"));
+    scenario.drain(ALL);
+    submit(&mut scenario, JOB, 4, &["/up/small"]);
+    let worker = Puppet::hire(&mut scenario, HERE, 1);
+    scenario.drain(ALL);
+    give_back_stranded(&mut scenario, &worker, keeper);
+    (scenario, worker)
+}
+
+fn give_back_stranded(scenario: &mut Scenario, worker: &Puppet, keeper: usize) {
+    let unanswered = Unanswered { partition: PartitionId(keeper as u16), for_bytes: true, is_stranded: true };
+    let lease = worker.leases(scenario).remove(0);
+    worker.report(scenario, &lease, 0, Effects::default(), Some(Outcome::CutOff(unanswered)));
+    rest(scenario, worker, 2);
+}
+
+/// Lets so many seconds pass, and returns the tasks that then have leases.
+fn rest(scenario: &mut Scenario, worker: &Puppet, seconds: usize) -> Vec<u32> {
+    for _ in 0..seconds {
+        wait(scenario, ALL, 1);
+        worker.beat(scenario);
+    }
+    worker.leases(scenario).iter().map(|lease| lease.task).collect()
+}
+
+fn resting(scenario: &Scenario, keeper: usize) -> usize {
+    let (scheduler, why) =
+        (&scenario.databases[HERE].os().scheduler, Obstacle::Stranded(PartitionId(keeper as u16)));
+    (0..4).filter(|&it| scheduler.obstacle(JOB, it).as_ref() == Some(&why)).count()
+}
+
+#[test]
+fn readers_of_a_stranded_file_rest_and_try_one_at_a_time() {
+    for keeper in [HERE, DOWN] {
+        let (scenario, worker) = &mut stranded_readers(keeper);
+        assert_eq!(resting(scenario, keeper), 4);
+        submit(scenario, JobId(2), 1, &["/up/f"]);
+        scenario.drain(ALL);
+        let other = worker.leases(scenario).remove(0);
+        assert_eq!(other.job, JobId(2));
+        worker.report(scenario, &other, 0, Effects::default(), DONE);
+
+        for (seconds, scout) in [(15, 0), (30, 1), (60, 2), (60, 3), (60, 0)] {
+            assert_eq!(rest(scenario, worker, seconds - 3), [0; 0]);
+            assert_eq!((rest(scenario, worker, 1), resting(scenario, keeper)), (vec![scout], 3));
+            give_back_stranded(scenario, worker, keeper);
+        }
+
+        rest(scenario, worker, 58);
+        for _ in 0..4 {
+            let lease = worker.leases(scenario).remove(0);
+            worker.report(scenario, &lease, 0, Effects::default(), DONE);
+            rest(scenario, worker, 1);
+        }
+        assert_eq!(scenario.databases[HERE].os().scheduler.parts[&JOB].progress.done, 4);
+        assert!(scenario.databases[HERE].os().scheduler.deferred.is_empty());
+    }
+}
+
+#[test]
+fn readers_of_a_stranded_file_do_not_wait_for_the_end_of_one_that_runs_long() {
+    let (scenario, worker) = &mut stranded_readers(DOWN);
+    assert_eq!((rest(scenario, worker, 42), resting(scenario, DOWN)), (vec![0], 3));
+    assert_eq!((rest(scenario, worker, 1), resting(scenario, DOWN)), (vec![0], 0));
+    assert!(scenario.databases[HERE].os().scheduler.deferred.is_empty());
+}
+
+#[test]
+fn readers_of_a_stranded_file_go_with_their_job_and_leave_no_other_behind() {
+    // With its scout still to come, and with its scout out.
+    for seconds in [0, 14] {
+        let (scenario, worker) = &mut stranded_readers(DOWN);
+        submit(scenario, JobId(2), 1, &["/up/small"]);
+        rest(scenario, worker, seconds);
+        scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
+        scenario.drain(ALL);
+        for lease in worker.leases(scenario) {
+            worker.report(scenario, &lease, 0, Effects::default(), Some(Outcome::Abandoned));
+        }
+        assert!(scenario.databases[HERE].os().scheduler.deferred.iter().all(|(key, ())| key.1 != JOB));
+        rest(scenario, worker, 15);
+        assert_eq!(Vec::from_iter(worker.leases(scenario).iter().map(|lease| lease.job)), [JobId(2)]);
     }
 }
 

@@ -98,8 +98,8 @@ impl Scheduler {
         }
         cx.files.unpark_starts(cx.txn, job);
         // An outage may outlast the job.
-        for &(silent, _) in self.outages.iter() {
-            let until = Until::Back(silent);
+        let outages = self.outages.iter().map(|row| Until::Back(row.0));
+        for until in outages.chain(self.stranded.iter().map(|row| Until::Mended(row.0))) {
             self.deferred.drain_from(&(until, job, 0), |key| (key.0, key.1) == (until, job), |_, _| {});
         }
         for id in self.sessions_where(|session| session.leases.iter().any(|lease| lease.job == job)) {

@@ -1,8 +1,9 @@
 //! How a lease ends.
 //!
-//! From the bottom up: `leases` ends one without effect, `outages` keeps aside the tasks whose inputs are out of reach,
-//! `staging` keeps effects that come in several reports, `races` gives turns to those that lose, `commit` makes effects
-//! count, `stuck` frees the slots of commits that wait long, and `expiry` closes sessions.
+//! From the bottom up: `leases` ends one without effect, `stranded` keeps aside the tasks whose inputs only a dead store may have,
+//! `outages` those whose inputs are on a partition that is down, `staging` keeps effects that come in several reports, `races`
+//! gives turns to those that lose, `commit` makes effects count, `stuck` frees the slots of commits that wait long, and `expiry`
+//! closes sessions.
 
 mod commit;
 mod expiry;
@@ -10,6 +11,7 @@ mod leases;
 mod outages;
 mod races;
 mod staging;
+mod stranded;
 mod stuck;
 
 pub(crate) use outages::first_with_bytes;

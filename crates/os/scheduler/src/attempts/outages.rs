@@ -6,13 +6,13 @@
 //!
 //! It takes a worker's word that no bytes are to be had. Silence alone is not enough, since a minority can still serve small files.
 
+use super::stranded::has_bytes_on;
 use crate::context::Context;
 use crate::messages::SchedulerMessage;
 use crate::tables::{Scheduler, Until};
 use tablestack_engine::{System, Txn};
 use tablestack_files::Inputs;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{LeaseId, Name, PartitionId, SessionId};
@@ -24,11 +24,12 @@ impl Scheduler {
         cx: &mut Context,
         session: SessionId,
         lease_id: LeaseId,
-        Unanswered { partition: silent, for_bytes }: Unanswered,
+        Unanswered { partition: silent, for_bytes, is_stranded }: Unanswered,
     ) {
         let keeps_bytes =
             [PartitionKind::Work, PartitionKind::Bulk].iter().any(|&it| cx.txn.is_kind(silent, it));
-        if !keeps_bytes || silent == cx.txn.here() {
+        let is_here = silent == cx.txn.here();
+        if !keeps_bytes || is_here && !is_stranded {
             return self.take_back(cx, session, lease_id);
         }
         let Some((lease, mut part)) = self.end_lease(cx, session, lease_id) else { return };
@@ -37,7 +38,14 @@ impl Scheduler {
         }
         part.log_event(cx.txn, "attempt_repeated", lease.task, Name::new_static("an input was out of reach"));
         part.tasks.edit(lease.task).state = TaskState::Ready;
-        part.deferred.insert((Until::Back(silent), lease.job, lease.task), ());
+        if is_stranded {
+            self.rest_reader(cx.txn, silent, &lease);
+        } else {
+            part.deferred.insert((Until::Back(silent), lease.job, lease.task), ());
+        }
+        if is_here {
+            return;
+        }
         let is_news = for_bytes && !self.without_bytes().contains(&silent);
         self.note_outage(cx.txn, silent, for_bytes);
         if is_news {
@@ -73,14 +81,6 @@ impl Scheduler {
 
 /// The first of these `partitions` that has bytes of the inputs.
 pub(crate) fn first_with_bytes(partitions: &[PartitionId], inputs: &Inputs) -> Option<PartitionId> {
-    let has_bytes = |wanted: &PartitionId| {
-        inputs.files.iter().any(|(_, content)| match content {
-            Content::Empty => false,
-            Content::Small { partition, .. } => partition == wanted,
-            Content::Large(striped) => {
-                striped.stripes.iter().take(striped.blocks() as usize).any(|it| it == wanted)
-            }
-        })
-    };
+    let has_bytes = |&it: &PartitionId| inputs.files.iter().any(|(_, content)| has_bytes_on(content, it));
     partitions.iter().copied().find(has_bytes)
 }

@@ -171,6 +171,9 @@ impl Scheduler {
                 Until::Back(silent) if self.outages.contains(&silent) => {
                     from = Until::Back(PartitionId(silent.0 + 1))
                 }
+                Until::Mended(keeper) if self.stranded.contains(&keeper) => {
+                    from = Until::Mended(PartitionId(keeper.0 + 1))
+                }
                 _ => {
                     self.deferred.remove(&key);
                     if let Some(mut part) = self.part_if_open(job) {

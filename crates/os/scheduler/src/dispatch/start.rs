@@ -66,6 +66,11 @@ impl Scheduler {
             part.deferred.insert((Until::Back(partition), job, number), ());
             return None;
         }
+        let stranded = part.stranded;
+        if let Some(&(keeper, _)) = stranded.iter().find(|(_, row)| row.keeps_back(job, number, &inputs)) {
+            part.deferred.insert((Until::Mended(keeper), job, number), ());
+            return None;
+        }
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);
         part.last_lease = serial;

@@ -108,6 +108,10 @@ impl Scheduler {
             let mut silent = self.outages.iter().map(|row| row.0);
             silent.find(|&it| self.deferred.contains(&(Until::Back(it), job, number)))
         };
+        let stranded = || {
+            let mut keepers = self.stranded.iter().map(|row| row.0);
+            keepers.find(|&it| self.deferred.contains(&(Until::Mended(it), job, number)))
+        };
         let is_referred = || Need::of(task).is_some_and(|need| self.referrals.has_task(&need, job, number));
         let was_postponed = task.history().is_some_and(|history| history.postponed > 0);
         let waits_for_tick = || {
@@ -123,6 +127,7 @@ impl Scheduler {
             }),
             TaskState::Ready if self.file_turns.awaited.contains(&(job, number)) => Some(Obstacle::FileTurn),
             TaskState::Ready if outage().is_some() => outage().map(Obstacle::Outage),
+            TaskState::Ready if stranded().is_some() => stranded().map(Obstacle::Stranded),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
             TaskState::Ready if is_queued() && part.has_too_many_stuck() => Some(Obstacle::Names),
             TaskState::Ready if is_queued() && (task.slots > 1 || self.knows_of_set_aside()) => {

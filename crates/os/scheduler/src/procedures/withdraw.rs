@@ -6,7 +6,7 @@
 use super::guards::busy_if_early;
 use crate::context::Context;
 use crate::messages::notify;
-use crate::tables::{PartMut, QueueKey, Scheduler};
+use crate::tables::{PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Run, Txn};
 use tablestack_protocol::growing::Withdraw;
 use tablestack_protocol::ids::require_name;
@@ -39,7 +39,9 @@ impl PartMut<'_> {
         if task.is_leased() {
             return Some((task.worker, number));
         }
-        match self.ready.remove(&place) {
+        let (job, stranded) = (self.job, self.stranded);
+        let mut rests = stranded.iter().map(|row| (Until::Mended(row.0), job, number));
+        match self.ready.remove(&place).or_else(|| rests.find_map(|key| self.deferred.remove(&key))) {
             Some(()) => self.skip_withdrawn(txn, number),
             None => self.reconsider(txn, number),
         }

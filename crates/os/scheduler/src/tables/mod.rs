@@ -5,7 +5,7 @@
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
 //! - With `queue`, `sections`, `roster` and `growth`, they make a job's `part`. `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
-//! - `weight`, `session`, `staged`, `worker_rows` and `health` are about workers and their attempts.
+//! - `weight`, `session`, `staged`, `stranded`, `worker_rows` and `health` are about workers and their attempts.
 //! - `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
 //! - `scheduler` gathers them all.
 
@@ -29,6 +29,7 @@ mod scheduler;
 mod sections;
 mod session;
 mod staged;
+mod stranded;
 mod task;
 mod task_rows;
 mod weight;
@@ -61,6 +62,7 @@ pub use sections::Sections;
 pub(crate) use session::Stopped;
 pub use session::{Finished, Lease, Session};
 pub use staged::Staged;
+pub(crate) use stranded::Stranded;
 pub use task::{Fate, History, Pending, Task};
 pub use task_rows::TaskRows;
 pub use weight::Weight;

@@ -11,6 +11,7 @@ use super::referrals::{Need, Referrals};
 use super::roster::{WorkerNames, named};
 use super::session::{Lease, Session};
 use super::staged::Staged;
+use super::stranded::Stranded;
 use super::task::{Pending, Task};
 use super::worker_rows::{Presence, WorkerRow};
 use serde::{Deserialize, Serialize};
@@ -45,13 +46,17 @@ pub struct Scheduler {
     /// An index of `workers` by name.
     #[table(name = "worker_names", key(name, worker))]
     pub(crate) worker_row_names: WorkerNames,
-    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until a partition is back.
+    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until a partition is back or has their bytes again.
     #[table(name = "deferred_tasks", key(until, job, number))]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
     /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
     #[table(key(silent), value(since, lacks_bytes))]
     #[since(10)]
     pub(crate) outages: Tree<PartitionId, (Time, bool)>,
+    /// The partitions whose stores told a worker that they lack bytes which another store may have.
+    #[table(name = "stranded_inputs", key(keeper))]
+    #[since(10)]
+    pub(crate) stranded: Tree<PartitionId, Stranded>,
     #[tables]
     #[since(9)]
     pub claims: Claims,
@@ -87,6 +92,8 @@ pub enum Until {
     Room(PartitionId),
     /// Until this partition's outage is over.
     Back(PartitionId),
+    /// Until this partition seems to have its stranded bytes again.
+    Mended(PartitionId),
 }
 
 /// A job's part for changing, with the other tables that the fate of its tasks can touch. Passing this down saves each
@@ -98,6 +105,7 @@ pub(crate) struct PartMut<'a> {
     pub referrals: &'a mut Referrals,
     pub file_turns: &'a mut FileTurns,
     pub health: &'a mut Health,
+    pub stranded: &'a Tree<PartitionId, Stranded>,
     pub worker_rows: &'a Tree<WorkerId, WorkerRow>,
 }
 
@@ -119,7 +127,7 @@ impl Scheduler {
     /// A job's part for changing. Its tasks can get here before its announcement does. `None` means that the job has
     /// been removed, and its rows freed.
     pub(crate) fn edit_part(&mut self, job: JobId) -> Option<PartMut<'_>> {
-        let Scheduler { parts, deferred, referrals, file_turns, health, worker_rows, .. } = self;
+        let Scheduler { parts, deferred, referrals, file_turns, health, stranded, worker_rows, .. } = self;
         let part: &mut Part = match parts.entry(job) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -131,7 +139,7 @@ impl Scheduler {
             part.unreported = true;
             self.active.insert(job);
         }
-        Some(PartMut { job, part, deferred, referrals, file_turns, health, worker_rows })
+        Some(PartMut { job, part, deferred, referrals, file_turns, health, stranded, worker_rows })
     }
 
     /// `None` means that the job has been stopped or removed, so whatever has come for it is late.
@@ -259,6 +267,7 @@ impl Scheduler {
         self.active.is_empty()
             && self.deferred.is_empty()
             && self.outages.is_empty()
+            && self.stranded.is_empty()
             && self.referrals.is_empty()
             && self.file_turns.is_idle()
             && self.sessions.iter().all(|(_, session)| session.leases.is_empty() && !session.draining)

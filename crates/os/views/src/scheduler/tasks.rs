@@ -64,7 +64,7 @@ view! {
         /// those on which it has failed, `a sound worker` if all are set aside, `names` that
         /// another partition holds, `congestion` on the way to a partition that it sends to, `room` on stores
         /// that are full, `its turn on a file` that it has lost a race for, `its probation` after five deaths of its worker,
-        /// `an input` whose bytes are on a partition that is down, or `its partition` while a new task of a growing job is on its way there.
+        /// `an input` whose bytes are on a partition or a store that is down, or `its partition` while a new task of a growing job is on its way there.
         waits_for: Text = row.waits_for()?,
         /// How many of the tasks that it comes after are not yet known to be done.
         missing_tasks: Integer = row.task.pending().map(|task| task.spec.after.saturating_sub(task.satisfied))?,
@@ -142,7 +142,7 @@ fn describe(obstacle: &Obstacle) -> &'static str {
         Obstacle::Congestion => "congestion",
         Obstacle::Room => "room",
         Obstacle::FileTurn => "its turn on a file",
-        Obstacle::Outage(_) => "an input",
+        Obstacle::Outage(_) | Obstacle::Stranded(_) => "an input",
         Obstacle::Probation => "its probation",
     }
 }

@@ -1,0 +1,102 @@
+//! Tasks whose inputs are stranded: the stores that answer have lost the bytes, and one that does not may still have them.
+//!
+//! The partition is up, so no probe can tell when that is over. Its readers rest, and now and then one of them, each in its
+//! turn, is let out as a *scout*. Unless the scout is given back too, all is forgotten and all go on. So the worst that a
+//! wrong guess can cost is another attempt, or a rest.
+
+use crate::tables::{Lease, Scheduler, Stranded, Task, Until};
+use tablestack_engine::System;
+use tablestack_files::Inputs;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::{Inode, JobId, PartitionId, TaskNumber};
+
+/// The rest before the first scout. It doubles each time, up to a minute.
+const REST_TICKS: u64 = 150;
+const MAX_DOUBLINGS: u8 = 2;
+/// Twice the time in which a worker gives up a fetch.
+const SCOUT_TICKS: u64 = 300;
+/// How many sets of files are kept for a partition, and the most files in one.
+const MAX_SUSPECTS: usize = 64;
+
+impl Scheduler {
+    /// Lets the task of a lease that has ended rest. It is ready, and in no queue.
+    pub(crate) fn rest_reader(&mut self, system: &System, keeper: PartitionId, lease: &Lease) {
+        self.deferred.insert((Until::Mended(keeper), lease.job, lease.task), ());
+        let due = system.ticks() + REST_TICKS;
+        let row = self.stranded.get_or_insert_with(&keeper, || Stranded { due, ..Stranded::default() });
+        if row.has_out(lease.job, lease.task) {
+            row.is_out = false;
+            row.in_vain = row.in_vain.saturating_add(1);
+            row.due = system.ticks() + (REST_TICKS << row.in_vain.min(MAX_DOUBLINGS));
+        }
+        // Otherwise it may have been a message's body that was missing, or a function's argument.
+        let reads_only_files =
+            lease.messages == 0 && self.parts.get(&lease.job).is_some_and(|part| !part.growth.is_in_use());
+        let there = lease.inputs.files.iter().filter(|(_, content)| has_bytes_on(content, keeper));
+        let files: Vec<Inode> = there.map(|&(inode, _)| inode).collect();
+        if reads_only_files
+            && (1..=MAX_SUSPECTS).contains(&files.len())
+            && row.suspects.len() < MAX_SUSPECTS
+            && !row.is_among(&lease.inputs)
+        {
+            row.suspects.push(files);
+        }
+    }
+
+    /// Lets out the scouts that are due, and forgets the partitions whose scouts have not come back.
+    pub(crate) fn review_stranded(&mut self, system: &System) {
+        for keeper in self.stranded.iter().map(|row| row.0).collect::<Vec<_>>() {
+            let Some(&Stranded { scout: (job, number), is_out, due, .. }) = self.stranded.get(&keeper) else {
+                continue;
+            };
+            let has_ended = || !self.is_open(job) || self.task(job, number).is_none_or(Task::has_ended);
+            let is_over = match is_out {
+                true => system.ticks() >= due || has_ended(),
+                false => system.ticks() >= due && self.let_out_scout(system, keeper).is_none(),
+            };
+            if is_over {
+                self.stranded.remove(&keeper);
+            }
+        }
+    }
+
+    /// `None` means that nobody rests, or that the next one's job has gone.
+    fn let_out_scout(&mut self, system: &System, keeper: PartitionId) -> Option<()> {
+        let (until, row) = (Until::Mended(keeper), self.stranded.get_mut(&keeper)?);
+        let first_from = |job, number| {
+            self.deferred.iter_from(&(until, job, number)).next().map(|it| it.0).filter(|key| key.0 == until)
+        };
+        let next = first_from(row.scout.0, row.scout.1.saturating_add(1));
+        let key @ (_, job, number) = next.or_else(|| first_from(JobId(0), 0))?;
+        (row.scout, row.is_out, row.due) = ((job, number), true, system.ticks() + SCOUT_TICKS);
+        self.deferred.remove(&key);
+        self.part_if_open(job)?.requeue(number);
+        Some(())
+    }
+}
+
+impl Stranded {
+    /// Whether a task with these inputs would start in vain.
+    pub(crate) fn keeps_back(&self, job: JobId, number: TaskNumber, inputs: &Inputs) -> bool {
+        !self.has_out(job, number) && self.is_among(inputs)
+    }
+
+    fn has_out(&self, job: JobId, number: TaskNumber) -> bool {
+        self.is_out && self.scout == (job, number)
+    }
+
+    fn is_among(&self, inputs: &Inputs) -> bool {
+        let is_read = |file: &Inode| inputs.files.iter().any(|(inode, _)| inode == file);
+        self.suspects.iter().any(|files| files.iter().all(is_read))
+    }
+}
+
+pub(super) fn has_bytes_on(content: &Content, wanted: PartitionId) -> bool {
+    match content {
+        Content::Empty => false,
+        Content::Small { partition, .. } => *partition == wanted,
+        Content::Large(striped) => {
+            striped.stripes.iter().take(striped.blocks() as usize).any(|&it| it == wanted)
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! What is known of bytes that a partition's stores should have, and cannot give for now.
+
+use serde::{Deserialize, Serialize};
+use tablestack_protocol::{Inode, JobId, TaskNumber};
+use tablestack_tables::Row;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
+pub(crate) struct Stranded {
+    /// Sets of files, each with at least one that could not be read.
+    pub suspects: Vec<Vec<Inode>>,
+    /// The job and the number of the task that was last let out to try.
+    pub scout: (JobId, TaskNumber),
+    /// Whether that task is still out.
+    pub is_out: bool,
+    /// How many such tasks have come back without their bytes.
+    pub in_vain: u8,
+    /// The tick at which the next is let out, or at which the one that is out is taken to have its bytes.
+    pub due: u64,
+}
