@@ -6,7 +6,7 @@
 As a rule another store leads it, but a starved store hands its partitions over. The failure did not say which session it was, so we tried twelve mailboxes: the transaction counted 0 for one,
 and lost another store's snapshot for the other eleven. The session without a transaction failed for all twelve, as it must.
 
-**Fix.** The transaction may fail, or answer from its own snapshot. It may still not see the mail. The other three sessions are judged as before.
+**Fix.** The transaction reads all work partitions, so it needs another store, and must fail as before. Merely to accept its 0 would have let a partial answer pass.
 
 **Test.** That one.
 

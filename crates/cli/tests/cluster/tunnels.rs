@@ -206,15 +206,12 @@ fn an_open_session_leaves_a_store_that_is_cut_off_unless_it_would_lose_something
     scene.run("mail send box hello");
 
     scene.runtime.block_on(join_all(sessions.map(async |(mut session, first, moves)| {
-        let query = b"select count(*) as boxes from mailboxes where mailbox = 'box';\n";
-        session.stdin.take().unwrap().write_all(query).await.unwrap();
+        // An equality would read one partition, whose snapshot the first store may hold itself.
+        let filter = if first == "begin;" { "like 'box%'" } else { "= 'box'" };
+        let query = format!("select count(*) as boxes from mailboxes where mailbox {filter};\n");
+        session.stdin.take().unwrap().write_all(query.as_bytes()).await.unwrap();
         let ended = session.wait_with_output().await.unwrap();
-        // The transaction's snapshot, from before the mail, is still at hand if the first store led that partition then.
-        let (code, answer) = match moves {
-            true => (0, &b"boxes\n1\n"[..]),
-            false if first == "begin;" && ended.status.success() => (0, &b"boxes\n0\n"[..]),
-            false => (3, &b""[..]),
-        };
+        let (code, answer) = if moves { (0, &b"boxes\n1\n"[..]) } else { (3, &b""[..]) };
         assert_eq!((ended.status.code(), &ended.stdout[..]), (Some(code), answer), "{first} {ended:?}");
     })));
 }
