@@ -78,6 +78,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `16786f9`, with that fixed | 35002 | five and rebuild, without lies; 1,000; 55 to 490 | 208,425 | 13 | passed |
 | the same | 35003 | 4 of 23; 1,000; 400 to 490 | | | It was stopped after two minutes, to spare other tests on the machine, and was not judged |
 | the same | 35003 | all 23; 1,000; 21 to 249 | 1,781,140 | 173 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed in rebuild, by a new bug**: `stays-up`. A store that was ending over a full disk logged a panic, since a thread still waited on the runtime that was being shut down. 24 stops by hand did not repeat it. `majority-serves` met `restart-before-excuse` twice |
+| `09196b0`, a release build | 35004 | all 23; 1,000; 24 to 477 | 2,003,574 | 168 | Nothing was lost or answered wrongly. **Failed**: `steady`, [on a starved machine](#the-check-of-09196b0). So the lie for that could not be told; the other 82 were caught. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -174,6 +175,23 @@ The other partitions took as long to learn of the room, but had begun in time.
 
 **The known issues**, on a development build: all 17 showed, `fifth-death-delays-tasks` only once its script no longer called the binary by one particular name. In a run of CI before, `starved-store-reruns-tasks` had not shown, so it now has four tries.
 There `observer-slows-failover` counted as unable to run, though it had come to its last line, with none of its sends saved. Why is not known, and it did not repeat. Its threads now end before it does, and the runner names such a code.
+
+### The check of `09196b0`
+
+This was a release build in format 10, with the fixes since `252a270`. The Python package was a development build.
+
+**The histories** are in the table. `steady` saw 24 new terms in its 20 s, at a load average of 440 to 480. In those seconds the stores logged 24 hand-overs by a store that was starved of CPU, so none is unexplained. It was not run again.
+
+**The scripts and attacks**, with `CHECK_SEED=35004` at load averages of 21 to 477: all 146 passed. The upgrade was from the release build of `252a270`, in format 9.
+
+**The known issues'** scripts were not part of this run. Each of the 21 counts against its promises.
+
+**The two changed scripts** of the check before were read by somebody who had not changed them.
+
+| script | verdict |
+| --- | --- |
+| `a_handle_never` | As strict as U5. `ENOENT` is true of the handle's own directory, and the mount's test `moved_directory` demands it in the case that was dropped |
+| `some_folders` | As strict as C23. But the demand that moved became looser: the known issue's script took any store's name, where this one had wanted that of a restored store. Both forms fail while `status` names none |
 
 ### A function fails over an input that is only out of reach
 
