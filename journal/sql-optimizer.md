@@ -45,3 +45,6 @@ Most took the same time, within the noise. These did not:
 | `sql-differs-from-postgres.py`, seed 352 | 2,672 | 0 | 97 (3.5%) |
 
 `7d4ea00` answered about 79% of that script's queries rightly. Even if all that are refused now were among those, 95.6 in 100 of them are still answered.
+
+**Compared again** after all the mends, at `7da3b08`, on seeds 353000 to 353059: 51,922 answers, of which none differed. Another 2,899 queries (5.3%) were refused.
+In between, at `d0cda03`, one of 43,232 had counted as different (seed 352129 of the shapes). PostgreSQL fails there with `21000` on the right of an `INTERSECT` whose left is empty, and we return no rows.
