@@ -184,13 +184,16 @@ This was a release build in format 10, with the fixes since `252a270`. The Pytho
 
 **The scripts and attacks**, with `CHECK_SEED=35004` at load averages of 21 to 477: all 146 passed. The upgrade was from the release build of `252a270`, in format 9.
 
+**The 135 scripts of old bugs**, at load averages of 12 to 60: 132 passed. Those that need forged calls were not run.
+The other three meet known issues, as before: `idle-transactions-fill-stores`, `first-partition-down-hides-all-files` and `rename-makes-files-unreadable`. `foreign-inputs-overrun-memory` had no election, at a load average of 16.
+
 **The known issues'** scripts were not part of this run. Each of the 21 counts against its promises.
 
 **The two changed scripts** of the check before were read by somebody who had not changed them.
 
 | script | verdict |
 | --- | --- |
-| `a_handle_never` | As strict as U5. `ENOENT` is true of the handle's own directory, and the mount's test `moved_directory` demands it in the case that was dropped |
+| `a_handle_never` | As strict as U5. `ENOENT` is true of the handle's own directory, and the mount's test `moved_directory` demands it in the case that was dropped. A copy that also had that case, and demanded `ESTALE` of every write, passed once |
 | `some_folders` | As strict as C23. But the demand that moved became looser: the known issue's script took any store's name, where this one had wanted that of a restored store. Both forms fail while `status` names none |
 
 ### A function fails over an input that is only out of reach
