@@ -127,6 +127,15 @@ def test_to_create_replaces_nothing(files, other, name, monkeypatch):
         other.rm(name)
 
 
+def test_a_copy_that_is_to_create_replaces_nothing(files, name):
+    files.pipe({f"/{name}/source": b"source", f"/{name}/taken": b"taken"})
+    for copy in [files.copy, files.cp_file]:
+        with pytest.raises(FileExistsError):
+            copy(f"/{name}/source", f"/{name}/taken", mode="create")
+    files.copy(f"/{name}/source", f"/{name}/free", mode="create")
+    assert contents(files, f"/{name}") == {"/source": b"source", "/taken": b"taken", "/free": b"source"}
+
+
 def test_a_transaction_saves_all_that_it_wrote_in_order(files, name):
     parts = {f"/{name}/parts/{number}": os.urandom(60_000) for number in range(20)}
     parts[f"/{name}/parts/large"] = os.urandom(7 << 20)

@@ -315,12 +315,12 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         lpath, rpath = ends_of_copy(local, lpath, self, rpath, recursive, maxdepth)
         super().put(lpath, rpath, recursive, callback, maxdepth, **options)
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+    def cp_file(self, path1: str, path2: str, mode: str = "overwrite", **options: Any) -> None:
         try:
             source = self._connection.open(self._strip_protocol(path1))
         except IsADirectoryError:
             return self.makedirs(path2, exist_ok=True)
-        with self.open(path2, "wb") as target:
+        with self.open(path2, _WRITE_MODES[mode]) as target:
             for piece in pieces_of(source):
                 target.write(piece)
 
