@@ -12,6 +12,7 @@ import time
 from pathlib import PurePath
 
 import fsspec
+import pandas
 import pytest
 
 import tablestack
@@ -526,6 +527,40 @@ def test_a_file_that_is_appended_to_tells_its_position_from_its_start(files, nam
             file.write(b"row ")
             end = file.tell()
     assert (files.cat_file(name), end) == (b"head row row ", 13)
+
+
+def test_an_append_counts_what_its_transaction_has_written(files, name):
+    files.pipe(f"/{name}/old", b"old ")
+    with files.transaction:
+        for path in ["new", "new", "old", "old"]:
+            with files.open(f"/{name}/{path}", "ab") as file:
+                file.write(b"%d " % file.tell())
+        files.pipe(f"/{name}/anew", b"anew ")
+        with files.open(f"/{name}/anew", "ab") as file:
+            file.write(b"%d " % file.tell())
+    assert contents(files, f"/{name}") == {"/new": b"0 2 ", "/old": b"old 4 6 ", "/anew": b"anew 5 "}
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+@pytest.mark.parametrize("way", ["open", "gzip", "url", "pandas"])
+def test_text_has_one_byte_order_mark_at_its_start(files, name, encoding, way):
+    compression = "gzip" if way == "gzip" else None
+
+    def write_a_line(path, mode):
+        url = f"tablestack://{path}"
+        if way == "pandas":
+            return pandas.Series([1]).to_csv(url, mode=mode, encoding=encoding, header=False, index=False)
+        opener = fsspec.open if way == "url" else files.open
+        with opener(url, mode, compression=compression, encoding=encoding) as file:
+            file.write("1\n")
+
+    for first in "wa":
+        for mode in [first, "a"]:
+            write_a_line(f"/{name}/{first}", mode)
+        with files.open(f"/{name}/{first}", compression=compression) as file:
+            assert file.read() == "1\n1\n".encode(encoding)
+    with files.open(f"/{name}/binary", "wb") as file:
+        assert not file.seekable()
 
 
 def test_a_move_takes_any_collection_for_a_list(files, name):

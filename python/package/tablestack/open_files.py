@@ -7,6 +7,7 @@ temporary file instead, since it may have to be put after somebody else's bytes.
 from __future__ import annotations
 
 import collections
+import contextlib
 import dis
 import errno
 import functools
@@ -24,6 +25,7 @@ from types import FrameType
 from typing import IO, TYPE_CHECKING, Any
 
 import fsspec.transaction
+from fsspec.core import PickleableTextIOWrapper
 from fsspec.spec import AbstractBufferedFile
 
 from . import _native
@@ -72,6 +74,19 @@ def is_a_cache_leaving_a_failed_block() -> bool:
     return "fsspec.implementations.cached" in modules and packages <= {"contextlib", "fsspec", "tablestack"}
 
 
+def _makes_a_text_wrapper(frame: FrameType | None) -> bool:
+    """Whether it is the constructor of a `TextIOWrapper` that asks if a file is seekable, and not the frame itself.
+
+    It puts a byte-order mark in its place only if so. Others that are told so go back to change what they wrote.
+    """
+    if frame is None:
+        return False
+    code = frame.f_code
+    if code in (Text.__init__.__code__, PickleableTextIOWrapper.__init__.__code__):
+        return True
+    return "TextIOWrapper" in code.co_names and "seekable" not in code.co_names
+
+
 class File(AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
         self._writer: _native.Writer | None = None
@@ -100,16 +115,26 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
 
+    def seekable(self) -> bool:
+        return self.readable() or _makes_a_text_wrapper(sys._getframe().f_back)
+
     def tell(self) -> int:
-        return self.loc + (self._size_before if self.mode == "ab" else 0)  # type: ignore[no-any-return]
+        return self.size_before + self.loc  # type: ignore[no-any-return]
 
     @functools.cached_property
-    def _size_before(self) -> int:
-        """As it is when this is first asked. Others may yet append before this file is saved."""
-        try:
-            return self.fs.size(self.path)  # type: ignore[no-any-return]
-        except FileNotFoundError:
+    def size_before(self) -> int:
+        """What is appended to, when this is first asked. Others may yet append before this file is saved."""
+        if self.mode != "ab":
             return 0
+        size = 0
+        for part in reversed(self._transaction.written if self._transaction else []):
+            if part.path == self.path:
+                size += part.loc
+                if part.mode != "ab":
+                    return size
+        with contextlib.suppress(FileNotFoundError):
+            size += self.fs.size(self.path)
+        return size
 
     def read(self, length: int | None = -1) -> bytes:
         with self._lock:
@@ -245,7 +270,7 @@ class Compressed(io.BufferedIOBase):
 
     def __init__(self, compressor: IO[bytes], file: File) -> None:
         self._compressor, self._file, self.end_block = compressor, file, file.end_block
-        file.compressor = compressor
+        file.compressor, self._written = compressor, 0
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self.end_block(self, has_raised=kind is not None)
@@ -253,12 +278,17 @@ class Compressed(io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    def seekable(self) -> bool:
+        return _makes_a_text_wrapper(sys._getframe().f_back)
+
     def tell(self) -> int:
-        return self._compressor.tell()
+        """What is appended to counts as it is stored. So this is 0 only at the start of the file."""
+        return self._file.size_before + self._written
 
     def write(self, data: Any) -> int:
         self._compressor.write(data)
-        return memoryview(data).nbytes
+        self._written += (size := memoryview(data).nbytes)
+        return size
 
     def close(self) -> None:
         if self.closed:
