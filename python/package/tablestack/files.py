@@ -26,19 +26,11 @@ from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
+from .caches import patch_caches
 from .client import find_access_file
 from .copying import ends_of_copy, path_or_list
 from .errors import Error
-from .open_files import (
-    Compressed,
-    File,
-    Text,
-    Transaction,
-    details_of,
-    is_a_cache_leaving_a_failed_block,
-    lineage,
-    pieces_of,
-)
+from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
 
 # How many names one transaction moves or removes.
 _NAMES_AT_ONCE = 1000
@@ -302,11 +294,6 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         local, lpath, rpath = LocalFileSystem(), path_or_list(lpath), path_or_list(rpath)
         paths = _listed(local, lpath)
-        if is_a_cache_leaving_a_failed_block():
-            # The cache would otherwise serve the half that was not saved.
-            for half in filter(os.path.exists, paths):
-                os.remove(half)
-            return
         if isinstance(lpath, str) or isinstance(rpath, str):
             _require_sources(local, paths, recursive)
             paths = _outermost(local.expand_path(paths, maxdepth=maxdepth)) if recursive else []
@@ -500,3 +487,4 @@ def _make_plain_mappings_ours() -> None:
 
 
 _make_plain_mappings_ours()
+patch_caches()

@@ -67,11 +67,17 @@ def _is_a_librarys(frame: FrameType) -> bool:
     return is_installed or package in sys.stdlib_module_names or package in ("fsspec", "tablestack")
 
 
-def is_a_cache_leaving_a_failed_block() -> bool:
-    """fsspec's caches write to a local file, and `put` that when it is closed, also if its block has raised."""
-    modules = [frame.f_globals.get("__name__", "") for frame in _frames_since_a_failed_block() or []]
-    packages = {module.partition(".")[0] for module in modules}
-    return "fsspec.implementations.cached" in modules and packages <= {"contextlib", "fsspec", "tablestack"}
+def discard_if_a_block_has_failed(file: Any, handled_at_open: BaseException | None) -> None:
+    """For a `close`. A library's wrapper only closes the file, also when its block has raised. That saves nothing.
+
+    The program's own `__exit__` may be such a wrapper, or may mean to save a report of the failure. It gets an error.
+    """
+    if sys.exc_info()[1] in (None, handled_at_open) or (frames := _frames_since_a_failed_block()) is None:
+        return
+    file.discard()
+    if not all(map(_is_a_librarys, frames)):
+        why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
+        raise OSError(errno.ECANCELED, why, file.path)
 
 
 def _makes_a_text_wrapper(frame: FrameType | None) -> bool:
@@ -131,7 +137,7 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
             if part.path == self.path:
                 size += part.loc
                 if part.mode != "ab":
-                    return size
+                    return size  # type: ignore[no-any-return]
         with contextlib.suppress(FileNotFoundError):
             size += self.fs.size(self.path)
         return size
@@ -219,21 +225,10 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
             yield piece
 
     def close(self) -> None:
-        """A library's wrapper only closes the file, also when its block has raised. That saves nothing.
-
-        The program's own `__exit__` may be such a wrapper, or may mean to save a report of the failure. It gets an error.
-        """
-        is_in_doubt = self._block_has_raised is None and sys.exc_info()[1] not in (
-            None,
-            self._handled_at_open,
-        )
         if self.writable() and self._block_has_raised:
             self.discard()
-        elif self.writable() and is_in_doubt and (frames := _frames_since_a_failed_block()) is not None:
-            self.discard()
-            if not all(map(_is_a_librarys, frames)):
-                why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
-                raise OSError(errno.ECANCELED, why, self.path)
+        elif self.writable() and self._block_has_raised is None:
+            discard_if_a_block_has_failed(self, self._handled_at_open)
         try:
             super().close()
         finally:
