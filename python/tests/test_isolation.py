@@ -12,6 +12,7 @@ import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import types
@@ -408,6 +409,18 @@ def test_a_task_that_redirects_its_output_silences_no_other(executor):
     later = executor.submit(lambda: [print("heard", file=stream) for stream in (sys.stdout, sys.stderr)])
     later.result()
     assert executor.log(later) == (0, b"heard\n", b"heard\n")
+
+
+def test_a_file_that_is_kept_on_the_descriptor_of_the_log_loses_no_later_write(executor):
+    def record(line):
+        if not hasattr(sys, "record"):
+            os.close(1)
+            sys.record = tempfile.TemporaryFile(buffering=0)
+        sys.record.write(line)
+        return sys.record.fileno(), os.fstat(1).st_size > 0
+
+    for future in [executor.submit(record, b"line\n") for _ in range(3)]:
+        assert future.result() == (1, True) and executor.log(future).stdout == b""
 
 
 def test_a_finalizer_prints_into_the_log_of_the_task_that_left_it_and_into_no_other(executor):

@@ -75,6 +75,7 @@ class _Log:
             self._pipes = socket.recv_fds(line, 1, 2)[1]
         for pipe in self._pipes:
             os.set_inheritable(pipe, False)
+        self._stats = [os.fstat(pipe) for pipe in self._pipes]
         self._nowhere = [os.open(os.devnull, os.O_WRONLY)] * 2
         self._flush_c = _flusher_of_c()
         self._texts: tuple[Any, ...] = ()
@@ -88,6 +89,13 @@ class _Log:
             except Exception:
                 continue
         self._flush_c()
+
+    def is_displaced(self) -> bool:
+        """Whether a task has closed descriptor 1 or 2, or given it to a file. It may keep that for a later task."""
+        try:
+            return not all(os.path.samestat(os.fstat(n), stat) for n, stat in enumerate(self._stats, 1))
+        except OSError:
+            return True
 
     def open(self) -> None:
         self._lead_to(self._pipes)
@@ -246,6 +254,7 @@ def _serve(worker: _native.Worker, log: _Log) -> None:
         garbage.collect()
         with task.lock:
             task.end()
+        is_spent = is_spent or log.is_displaced()
         # Nobody can tell whose objects print in a sweep.
         log.close()
         garbage.put_away(time.monotonic() - began)
