@@ -11,5 +11,6 @@ file whose encoding is refused no longer replaces the old one with an empty one.
 
 **Test.** `python/tests/test_files_together.py`: `a_report_of_a_failing_block_is_saved_or_refused`, `a_file_that_is_given_up`.
 
-**Cost.** A program's own wrapper that closes a file after a failed block gets an `OSError`, with the first exception as its context. Code in an
-installed package counts as a library's, and its `close` discards quietly.
+**Cost.** A program's own wrapper that closes a file after a failed block gets an `OSError`, with the first exception as its context.
+
+**Later.** Code in any installed package counted as a library's, and [now does not](fsspec-installed-code-drops-file.md).

@@ -8,6 +8,7 @@ import glob
 import gzip
 import os
 import pickle
+import runpy
 import time
 from pathlib import PurePath
 
@@ -229,6 +230,21 @@ def test_a_report_of_a_failing_block_is_saved_or_refused(files, name, mode, comp
     with pytest.raises(KeyError), reporting(by_with):
         raise KeyError
     assert files.read_text(name, compression=compression) == "it failed"
+
+
+def test_an_installed_package_that_closes_a_report_of_a_failing_block_is_told(files, name, tmp_path):
+    module = tmp_path / "site-packages/reporting.py"
+    module.parent.mkdir()
+    module.write_text(
+        "def end(self, *_):\n    self.file.write(b'failed')\n    self.file.close()\n    return True"
+    )
+
+    class Reporter(contextlib.AbstractContextManager):
+        file = files.open(name, "wb")
+        __exit__ = runpy.run_path(str(module), run_name="reporting")["end"]
+
+    with pytest.raises(OSError, match="not saved"), Reporter():
+        raise KeyError
 
 
 @pytest.mark.filterwarnings("error")

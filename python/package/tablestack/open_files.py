@@ -38,6 +38,8 @@ if TYPE_CHECKING:
 _PIECE_BYTES = 16 << 20
 # What an append meets if the file is saved, deleted or made by somebody else meanwhile.
 _LOST_RACE = (errno.ESTALE, errno.ENOENT, errno.EEXIST)
+# They close a file after a failed block only to be rid of it. An error would take the place of that block's.
+_WRAPPERS = {"dask", "fsspec", "numpy", "pandas", "polars", "pyarrow", "tablestack", "xarray", "zarr"}
 
 
 def details_of(path: str, stat: _Stat) -> dict[str, Any]:
@@ -61,21 +63,20 @@ def _frames_since_a_failed_block() -> list[FrameType] | None:
     return None
 
 
-def _is_a_librarys(frame: FrameType) -> bool:
+def _is_a_wrappers(frame: FrameType) -> bool:
     package = frame.f_globals.get("__name__", "").partition(".")[0]
-    is_installed = f"-packages{os.sep}" in frame.f_code.co_filename
-    return is_installed or package in sys.stdlib_module_names or package in ("fsspec", "tablestack")
+    return package in _WRAPPERS or package in sys.stdlib_module_names
 
 
 def discard_if_a_block_has_failed(file: Any, handled_at_open: BaseException | None) -> None:
     """For a `close`. A library's wrapper only closes the file, also when its block has raised. That saves nothing.
 
-    The program's own `__exit__` may be such a wrapper, or may mean to save a report of the failure. It gets an error.
+    An `__exit__` that we do not know may be such a wrapper, or may mean to save a report of the failure. It gets an error.
     """
     if sys.exc_info()[1] in (None, handled_at_open) or (frames := _frames_since_a_failed_block()) is None:
         return
     file.discard()
-    if not all(map(_is_a_librarys, frames)):
+    if not all(map(_is_a_wrappers, frames)):
         why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
         raise OSError(errno.ECANCELED, why, file.path)
 
