@@ -420,7 +420,7 @@ def test_a_file_that_is_kept_on_the_descriptor_of_the_log_loses_no_later_write(e
         return sys.record.fileno(), os.fstat(1).st_size > 0
 
     for future in [executor.submit(record, b"line\n") for _ in range(3)]:
-        assert future.result() == (1, True) and executor.log(future).stdout == b""
+        assert future.result() == (1, True) and executor.log(future) is None
 
 
 def test_a_finalizer_prints_into_the_log_of_the_task_that_left_it_and_into_no_other(executor):
