@@ -3,7 +3,9 @@
 use super::Mount;
 use crate::harness::{Cluster, Outcome, STORES, noise};
 use std::fs;
+use std::io::{Read, Write};
 use std::process::Command;
+use std::time::Duration;
 
 const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mount/sharing.py");
 
@@ -104,6 +106,35 @@ fn a_mount_that_runs_through_a_restore_shows_no_undone_bytes() {
         cluster.down().ok();
         fs::remove_dir_all(cluster.path("store-1")).unwrap();
         cluster.copy_folder("backup", "store-1");
+    }
+}
+
+#[test]
+fn a_file_that_is_open_through_a_restore_puts_no_undone_bytes_over_a_new_one() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=1"]);
+    let Some(mount) = Mount::new(&cluster, "here", &["--timeout=120"]) else { return };
+    cluster.down().ok();
+    cluster.copy_folder("store-1", "backup");
+    cluster.heal();
+    let [mut log, mut table] = [("log", true), ("table", false)].map(|(name, appends)| {
+        cluster.put(&format!("/{name}"), b"undone");
+        let path = format!("{}/{name}", mount.folder);
+        let mut file = fs::File::options().read(true).write(true).append(appends).open(path).unwrap();
+        file.read_exact(&mut [0; 6]).unwrap();
+        file
+    });
+    cluster.down().ok();
+    // No restore by hand is quicker, and for so long the mount trusts what it has found.
+    std::thread::sleep(Duration::from_secs(1));
+    fs::remove_dir_all(cluster.path("store-1")).unwrap();
+    cluster.copy_folder("backup", "store-1");
+    cluster.heal();
+    for (path, file) in [("/log", &mut log), ("/table", &mut table)] {
+        cluster.put(path, b"saved");
+        let is_saved = file.write_all(b"+").and_then(|()| file.sync_all()).is_ok();
+        let expected = if is_saved && path == "/log" { "saved+" } else { "saved" };
+        assert_eq!(String::from_utf8_lossy(&cluster.get(path)), expected);
+        assert!(!is_saved || path == "/log");
     }
 }
 

@@ -48,6 +48,8 @@ struct State {
     lost_page: Option<Errno>,
     /// The saves that got no answer, since the last that did.
     in_doubt: Vec<Attempt>,
+    /// When the file was found or last saved.
+    known_at: Instant,
 }
 
 #[derive(Default)]
@@ -98,7 +100,8 @@ impl File {
 impl State {
     fn new(version: Arc<Version>) -> State {
         let (readers, writers, time, unfinished, lost_page, in_doubt) = Default::default();
-        State { draft: Draft::new(version), readers, writers, time, unfinished, lost_page, in_doubt }
+        let (draft, known_at) = (Draft::new(version), Instant::now());
+        State { draft, readers, writers, time, unfinished, lost_page, in_doubt, known_at }
     }
 
     fn is_open(&self) -> bool {
