@@ -90,6 +90,31 @@ def test_a_transaction_leaves_out_the_file_whose_block_has_failed(files, cache, 
     assert files.cat(files.find(name)) == {f"/{name}/whole": b"whole"}
 
 
+def test_a_transaction_that_fails_saves_nothing_and_leaves_nothing_in_the_cache(files, cache, name):
+    files.pipe(name, b"old")
+    with pytest.raises(KeyError), cache.transaction:
+        with cache.open(name, "wb") as file:
+            file.write(b"new")
+        raise KeyError
+    assert files.cat(name) == cache.cat_file(name) == b"old"
+    with pytest.raises(ValueError, match="must be closed"), cache.transaction:
+        cache.open(name, "wb").write(b"unclosed")
+    assert files.cat(name) == b"old"
+    file = cache.open(name, "wb", autocommit=False)
+    file.write(b"by hand")
+    file.close()
+    assert files.cat(name) == b"old"
+    file.commit()
+    assert files.cat(name) == b"by hand"
+
+
+def test_files_that_are_opened_together_keep_their_compression_and_encoding(files, name, url, options):
+    for _ in range(2):
+        with fsspec.open_files([url], "a", compression="gzip", encoding="latin-1", **options) as (file,):
+            file.write("é")
+    assert gzip.decompress(files.cat(name)) == b"\xe9\xe9"
+
+
 def test_files_that_are_opened_together_appear_only_whole(files, name, url, options, monkeypatch):
     sent, put_file = [], FileSystem.put_file
 
@@ -112,7 +137,7 @@ def test_an_append_undoes_no_other(files, cache, name, url, options):
             assert cache.cat_file(name) == files.cat(name)
             with files.open(name, "ab") as theirs:
                 theirs.write(b"-")
-    with pytest.raises(ValueError, match="would undo"), cache.transaction:
+    with pytest.raises(ValueError, match="cannot put off"), cache.transaction:
         cache.open(name, "ab")
     file = cache.open(name, "ab")
     file.write(b"4")

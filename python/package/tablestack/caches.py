@@ -19,8 +19,10 @@ from fsspec.implementations.cached import (
     LocalTempFile,
     SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
+    WriteCachedTransaction,
 )
 from fsspec.spec import AbstractFileSystem
+from fsspec.transaction import Transaction
 
 from .open_files import discard_if_a_block_has_failed
 
@@ -56,9 +58,9 @@ class _Rewrite(LocalTempFile):  # type: ignore[misc]
             raise
 
     def commit(self) -> None:
+        if not self.closed:
+            raise ValueError(f"{self.path} must be closed before it is committed")
         super().commit()
-        # A transaction of `filecache` commits it again.
-        self.kwargs.pop("mode", None)
 
     def discard(self) -> None:
         self.closed = True
@@ -78,10 +80,7 @@ class _Append(LocalTempFile):  # type: ignore[misc]
         self.fh.close()
         if not os.path.getsize(self.fn):
             _drop(self.fn)
-        is_cache = isinstance(self.fs, CachingFileSystem)
-        if is_cache and self.fs._intrans:
-            raise ValueError("an append in the transaction of a cache would undo those of others")
-        self.fh = (self.fs.fs if is_cache else self.fs).open(self.path, self.mode)
+        self.fh = self.fs.fs.open(self.path, self.mode)
 
     def __exit__(self, *failure: object) -> None:
         try:
@@ -107,15 +106,24 @@ def _init(plain: Callable[..., None], file: Any, *args: Any, **options: Any) -> 
         file.begin()
 
 
+def _open_many(plain: Callable[..., Any], cache: Any, files: Any, **options: Any) -> Any:
+    """For writing, fsspec's own forgets the compression, the encoding and the transaction."""
+    if "r" in files.mode or not _is_ours(cache):
+        return plain(cache, files, **options)
+    return [file.__enter__() for file in files]
+
+
 def _commit_many(plain: Callable[..., None], cache: Any, files: list[Any]) -> None:
     """fsspec's own first publishes what has been flushed of each."""
     if not _is_ours(cache):
         return plain(cache, files)
-    with contextlib.ExitStack() as closing:
-        for file in reversed(files):
-            closing.callback(_drop, file.fn)
-            closing.callback(file.close)
-    cache._cache_size = None
+    for file in files:
+        file.close()
+
+
+def _complete(plain: Callable[..., None], transaction: Any, commit: bool = True) -> None:
+    """That of `simplecache` never asks its files, and leaves them in the cache if it fails."""
+    (Transaction.complete if _is_ours(transaction.fs) else plain)(transaction, commit)
 
 
 def _open(
@@ -128,14 +136,25 @@ def _open(
     compression: str | None = None,
     **options: Any,
 ) -> Any:
-    """A compressor does not close its file, so fsspec's own would never send it."""
-    if "r" in mode or not _is_ours(cache) or not get_compression(str(path), compression):
+    if "r" in mode or not _is_ours(cache):
         return plain(cache, path, mode, block_size, cache_options, compression, **options)
-    if cache._intrans:
-        raise ValueError("a compressed file cannot be written in the transaction of a cache")
-    path = cache._strip_protocol(path)
-    _drop(os.path.join(cache.storage[-1], cache._mapper(path)))
-    return cache.fs.open(path, mode, block_size, cache_options, compression, **options)
+    is_deferred = cache._intrans or not options.get("autocommit", True)
+    is_compressed = get_compression(str(path), compression) is not None
+    if is_compressed or (mode == "ab" and isinstance(cache, WholeFileCacheFileSystem)):
+        if is_deferred:
+            raise ValueError("a cache cannot put off the save of an append or of a compressed file")
+        path = cache._strip_protocol(path)
+        cache._mkcache()
+        copy = os.path.join(cache.storage[-1], cache._mapper(path))
+        if not is_compressed:
+            return LocalTempFile(cache, path, copy, mode)
+        # A compressor does not close its file, so the cache would never send it.
+        _drop(copy)
+        return cache.fs.open(path, mode, block_size, cache_options, compression, **options)
+    file = plain(cache, path, mode, block_size, cache_options, compression, **options)
+    if is_deferred and isinstance(file, _Rewrite):
+        file.autocommit = False
+    return file
 
 
 def _pipe_file(plain: Callable[..., None], cache: Any, path: str, value: Any = None, **options: Any) -> None:
@@ -165,6 +184,8 @@ def _patch(owner: type, name: str, replacement: Callable[..., Any]) -> None:
 
 def patch_caches() -> None:
     _patch(LocalTempFile, "__init__", _init)
+    _patch(WholeFileCacheFileSystem, "open_many", _open_many)
     _patch(WholeFileCacheFileSystem, "commit_many", _commit_many)
+    _patch(WriteCachedTransaction, "complete", _complete)
     _patch(CachingFileSystem, "open", _open)
     _patch(SimpleCacheFileSystem, "pipe_file", _pipe_file)
