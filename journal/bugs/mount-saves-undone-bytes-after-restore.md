@@ -4,8 +4,8 @@
 
 **Cause.** A save names the version that it replaces by its inode alone, and a restored cluster gives out inodes again.
 
-**Fix.** If the file was found or last saved over a second ago, an append or a change in place first looks it up, and compares [the whole identity of the version](mount-shows-undone-bytes-after-restore.md).
-Other bytes then count as another machine's save: an append goes after them, and a change in place gets `ESTALE`. The step that saves could compare that itself, but only in a new format.
+**Fix.** If the file was found or last saved over 300 ms ago, an append or a change in place first looks it up, and compares [the whole identity of the version](mount-shows-undone-bytes-after-restore.md).
+Other bytes then count as another machine's save: an append goes after them, and a change in place gets `ESTALE`. A second was tried first, but a script restored a single store in 0.8 s. The step that saves could compare that itself, but only in a new format.
 
 **Test.** `mount::sharing::a_file_that_is_open_through_a_restore_puts_no_undone_bytes_over_a_new_one`.
 

@@ -5,7 +5,6 @@ use crate::harness::{Cluster, Outcome, STORES, noise};
 use std::fs;
 use std::io::{Read, Write};
 use std::process::Command;
-use std::time::Duration;
 
 const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mount/sharing.py");
 
@@ -124,8 +123,6 @@ fn a_file_that_is_open_through_a_restore_puts_no_undone_bytes_over_a_new_one() {
         file
     });
     cluster.down().ok();
-    // No restore by hand is quicker, and for so long the mount trusts what it has found.
-    std::thread::sleep(Duration::from_secs(1));
     fs::remove_dir_all(cluster.path("store-1")).unwrap();
     cluster.copy_folder("backup", "store-1");
     cluster.heal();

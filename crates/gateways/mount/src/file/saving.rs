@@ -21,8 +21,9 @@ use tablestack_protocol::files::FileOp;
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
 const BACK_OFF: Duration = Duration::from_millis(4);
 const MOST_BACK_OFFS: u32 = 64;
-/// After this long the cluster may have been restored, and have given a version's inode to other bytes.
-const INODE_IS_TRUSTED_FOR: Duration = Duration::from_secs(1);
+/// After this long the cluster may have been restored, and have given a version's inode to other bytes. Its stores
+/// take longer than that to start and to elect leaders.
+const INODE_IS_TRUSTED_FOR: Duration = Duration::from_millis(300);
 
 /// One try at a save.
 #[derive(Clone, Copy)]
