@@ -5,7 +5,7 @@
 **Cause.** The keeper took an output's size once, and opened it by name for each block. That relied on the program's processes being gone, but a link can lead to a file of somebody else's.
 
 **Fix.** The keeper notes each output's inode, size and time of writing, and compares them after each block. It also tries to read beyond the size. If either shows a difference, the attempt fails, and says why.
-A write in place that leaves the size and the time as they were cannot be seen.
+A write in place that leaves the size and the time as they were needed [another fix](linked-output-rewritten-in-place.md).
 
 **Test.** `sandbox`: `an_output_is_not_read_from_two_versions`. `cli`: `an_output_that_tells_no_size_is_not_saved_empty`.
 

@@ -197,11 +197,14 @@ impl Keeper {
     }
 
     fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
-        let size = self.measures.take(name, &self.output(name)?);
+        let folder = self.folder.path();
+        let real_paths = folder.join(name).canonicalize().ok().zip(folder.canonicalize().ok());
+        let is_outside = real_paths.is_none_or(|(output, folder)| !output.starts_with(folder));
+        let size = self.measures.take(name, &self.output(name)?, is_outside);
         size.map_err(cannot(format_args!("read the output {name:?}")))
     }
 
-    fn read(&self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
         let bytes = self.measures.read(name, &self.output(name)?, offset, len);
         bytes.map_err(cannot(format_args!("read the output {name:?}")))
     }
