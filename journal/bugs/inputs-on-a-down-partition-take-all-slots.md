@@ -11,6 +11,6 @@ An upload that fails is given back as before, since the next can go elsewhere.
 
 **Cost.** Format 10, for an outcome, a table and two partition messages. Such a task waits for the partition's majority, also if its input is replaced meanwhile, or is one that its function would not have opened.
 
-**Limits.** The first such tasks of an outage hold their slots for 15 s. So does, once, each task that lacks a message's body or a function's argument.
+**Limits.** The first such tasks of an outage hold their slots for 15 s, unless the stores refuse connections. So does, once, each task that lacks a message's body or a function's argument.
 That is the known issue [`first-readers-of-an-outage-hold-slots`](first-readers-of-an-outage-hold-slots.md).
 Tasks whose input only a dead store has, of a partition that is up, needed [another fix](readers-of-a-stranded-file-hold-slots.md).

@@ -38,6 +38,11 @@ impl Client {
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { driver: self.driver.with_timeout(timeout), lost_mail: self.lost_mail.clone() }
     }
+
+    /// See [`Driver::hasty`].
+    pub fn hasty(&self) -> Client {
+        Client { driver: self.driver.hasty(), lost_mail: self.lost_mail.clone() }
+    }
 }
 
 impl From<Driver> for Client {

@@ -6,7 +6,7 @@ use crate::sightings::Sightings;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_wire::cluster::{ClusterMap, History, PartitionKind, StoreStatus};
+use tablestack_wire::cluster::{ClusterMap, Health, History, PartitionKind, StoreStatus};
 use tablestack_wire::{Name, NodeId, PartitionId};
 use tokio::time::Instant;
 
@@ -88,6 +88,25 @@ impl Directory {
 
     pub fn replicas(&self, partition: PartitionId) -> &[NodeId] {
         self.map.partitions.get(&partition).map_or(&[], |partition| &partition.replicas)
+    }
+
+    pub fn note_refusal(&mut self, address: &str) {
+        if let Some(store) = self.map.store_at(address) {
+            self.sightings.note_refusal(store);
+        }
+    }
+
+    /// Whether a store's process has been gone for seconds, as both the map and its own machine say.
+    pub fn has_ended(&self, node: NodeId) -> bool {
+        self.map.stores.get(&node).is_some_and(|store| store.health != Health::Up)
+            && self.sightings.is_refusing(node)
+    }
+
+    /// Whether the replicas that have not [ended](Directory::has_ended) are no majority.
+    pub fn is_down(&self, partition: PartitionId) -> bool {
+        let replicas = self.replicas(partition);
+        let left = replicas.iter().filter(|&&node| !self.has_ended(node)).count();
+        !replicas.is_empty() && left <= replicas.len() / 2
     }
 
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {

@@ -40,6 +40,8 @@ const STATUS_LIMIT: Duration = Duration::from_secs(1);
 /// A map is [recent](Driver::recent_map) for this long, and a newer one is waited for no longer than that.
 const MAP_AGE: Duration = Duration::from_secs(1);
 const MAP_PATIENCE: Duration = Duration::from_millis(250);
+/// Even a [hasty](Driver::hasty) driver tries for this long, in which it hears of any newer map.
+const HASTY_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -54,6 +56,7 @@ pub struct Options {
 pub struct Driver {
     shared: Arc<Shared>,
     timeout: Duration,
+    is_hasty: bool,
 }
 
 struct Shared {
@@ -85,7 +88,7 @@ impl Driver {
             detours: Mutex::default(),
             throttle,
         };
-        Driver { shared: Arc::new(shared), timeout: options.timeout }
+        Driver { shared: Arc::new(shared), timeout: options.timeout, is_hasty: false }
     }
 
     /// Asks one store for its status, without retrying.
@@ -125,7 +128,18 @@ impl Driver {
 
     /// A clone with a different timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Driver {
-        Driver { shared: self.shared.clone(), timeout }
+        Driver { timeout, ..self.clone() }
+    }
+
+    /// A clone that does not wait out its timeout for a partition most of whose stores' processes have ended. It waits
+    /// as usual through a failover, and for stores that are slow, stall or are out of reach.
+    pub fn hasty(&self) -> Driver {
+        Driver { is_hasty: true, ..self.clone() }
+    }
+
+    /// Whether a request that has been tried in vain `since` should end before its timeout.
+    pub(crate) fn gives_up_early(&self, partition: PartitionId, since: Instant) -> bool {
+        self.is_hasty && since.elapsed() >= HASTY_PATIENCE && self.directory().is_down(partition)
     }
 
     pub fn timeout(&self) -> Duration {

@@ -101,7 +101,10 @@ impl Driver {
             if doubtful >= rounds && Box::pin(self.is_denied_by_leader(partition, extents)).await? {
                 return Err(Refusal::NoBytes.into());
             }
-            if timed_from.elapsed() >= self.timeout() {
+            // A minority can serve bytes, so one that is only slow is waited for.
+            let is_hopeless = self.gives_up_early(partition, timed_from)
+                && replicas.iter().filter(|&&it| !self.directory().has_ended(it)).count() <= misses.not_there;
+            if is_hopeless || timed_from.elapsed() >= self.timeout() {
                 return Err(match misses.is_mending {
                     true => Error::still_mending(partition, cause),
                     false => Error::Unavailable { partition, cause },

@@ -292,6 +292,8 @@ impl Carrier {
         state.waiting.clear();
         if state.connected {
             self.ears.push(Push::Disconnected);
+        } else if error.kind() == io::ErrorKind::ConnectionRefused {
+            lock(&self.ears.directory).note_refusal(address);
         }
     }
 }

@@ -305,6 +305,7 @@ impl<'a> Errand<'a> {
 
     fn out_of_time(&self) -> bool {
         self.started.elapsed() >= self.driver.timeout()
+            || self.driver.gives_up_early(self.partition, self.started)
     }
 
     fn give_up(&self, cause: String) -> Error {

@@ -23,6 +23,8 @@ pub(crate) struct Sightings {
     named: BTreeMap<NodeId, BTreeMap<NodeId, Instant>>,
     /// When each store last answered a survey that went through no tunnel.
     answered: BTreeMap<NodeId, Instant>,
+    /// When each store's machine last refused a connection, unless the store has answered since.
+    refused: BTreeMap<NodeId, Instant>,
     /// When a replica of the map partition last knew of no leader. The map then calls dead stores up.
     map_stood_still: Option<Instant>,
     /// Followers take turns, so that one which fails is not the next to be tried.
@@ -32,6 +34,7 @@ pub(crate) struct Sightings {
 impl Sightings {
     pub fn note(&mut self, status: &StoreStatus) {
         let now = Instant::now();
+        self.refused.remove(&status.node);
         if status.replicas.iter().any(|it| it.partition == PartitionId::MAP && it.leader.is_none()) {
             self.map_stood_still = Some(now);
         }
@@ -43,6 +46,15 @@ impl Sightings {
 
     pub fn note_direct_answer(&mut self, store: NodeId) {
         self.answered.insert(store, Instant::now());
+    }
+
+    pub fn note_refusal(&mut self, store: NodeId) {
+        self.refused.insert(store, Instant::now());
+    }
+
+    /// Whether nothing listens at its address. A store that only stalls refuses no connection.
+    pub fn is_refusing(&self, store: NodeId) -> bool {
+        self.refused.get(&store).is_some_and(|at| at.elapsed() < STALE)
     }
 
     /// Whether a leader that has been silent `since` is alive, and is more than slow to commit.

@@ -128,6 +128,9 @@ impl ConnectError {
 impl From<ConnectError> for io::Error {
     fn from(error: ConnectError) -> io::Error {
         match error {
+            ConnectError::Unreachable(ref cause) if cause.kind() == io::ErrorKind::ConnectionRefused => {
+                io::Error::new(io::ErrorKind::ConnectionRefused, error)
+            }
             error if !error.is_permanent() => io::Error::other(error),
             ConnectError::Refused(refusal) => io::Error::new(io::ErrorKind::PermissionDenied, refusal),
             error => io::Error::new(io::ErrorKind::PermissionDenied, error),

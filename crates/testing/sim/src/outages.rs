@@ -5,7 +5,7 @@ use crate::workers::Workers;
 use crate::{Climate, Scenario, checks, simulate, workloads};
 use futures::future::{join_all, pending};
 use rand::Rng;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, submit};
@@ -19,6 +19,7 @@ use tablestack_replica::Config;
 use tablestack_sim_core::checks::{await_emptiness, await_rest};
 use tablestack_sim_core::faults::await_bootstrap;
 use tablestack_sim_core::record::violate;
+use tablestack_sim_core::world::Endpoint;
 use tablestack_sim_core::{RECOVERY, STORM, world};
 use tablestack_worker::{Host, Settings};
 use tokio::time::{sleep, timeout};
@@ -260,6 +261,56 @@ fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others(
         assert_eq!(ended.unwrap().unwrap().progress.done, 400);
     });
     assert_eq!(outcome.violation, None);
+}
+
+/// Four tasks on four slots read a file whose store has just been struck, and another job has an empty task. Returns how long
+/// that task took, and how often the readers were run again.
+fn first_readers(strike: impl AsyncFn(&Sim, NodeId)) -> (Duration, u64) {
+    let scenario = Scenario { config: Config::default(), workers: vec![(1, 4)], ..apart(0) };
+    let found = OnceLock::new();
+    let outcome = simulate(&scenario, false, async |sim| {
+        await_bootstrap(sim).await;
+        let _workers = Workers::start(sim);
+        let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
+        let input =
+            client.files().write(&path("/input"), &vec![1; 100_000][..], WriteOptions::default()).await;
+        input.unwrap();
+        let line = |id| format!("{{\"id\":\"{id}\",\"sim\":{{\"reads\":[\"/input\"]}}}}\n");
+        let file: String = (0..4).map(line).collect();
+        let work = async {
+            let began = sim.now();
+            let readers = submit(&client, "readers", file.as_bytes(), Pace::default()).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            let other = submit(&client, "other", br#"{"id":"t","sim":{}}"#, Pace::default()).await.unwrap();
+            client.jobs().wait(&other, |_| {}).await.unwrap();
+            let took = sim.now() - began;
+            let progress = client.jobs().wait(&readers, |_| {}).await.unwrap().progress;
+            assert_eq!(progress.done, 4);
+            found.set((took, progress.reruns)).unwrap();
+        };
+        tokio::join!(biased; strike(sim, store_of(sim, PartitionId(5))), work);
+    });
+    assert_eq!(outcome.violation, None);
+    found.into_inner().unwrap()
+}
+
+#[test]
+fn the_first_readers_of_a_partition_whose_stores_have_ended_soon_leave_their_slots() {
+    let (took, _) = first_readers(async |sim, node| {
+        sim.world().crash(node, true);
+        sleep(Duration::from_secs(20)).await;
+        sim.world().restart(node);
+    });
+    assert!(took < Duration::from_secs(6), "it took {took:?}");
+}
+
+#[test]
+fn readers_of_a_partition_whose_stores_stall_are_not_run_again() {
+    let (took, reruns) = first_readers(async |sim, node| {
+        sim.world().network.pause(Endpoint::Store(node), Duration::from_secs(10));
+    });
+    assert!(took > Duration::from_secs(9), "they did not wait for the store");
+    assert_eq!(reruns, 0);
 }
 
 #[test]

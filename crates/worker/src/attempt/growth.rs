@@ -20,12 +20,14 @@ impl Attempt {
         let access = self.assignment.values.as_deref();
         let access = access
             .ok_or_else(|| AttemptError::Failed("its job came from a file, and has no values".into()))?;
-        self.client().jobs().values(self.assignment.job, access, names).await.map_err(|error| match error {
-            Error::Unavailable { partition, .. } => AttemptError::CutOff(
-                Unanswered { partition, for_bytes: false, is_stranded: false },
-                error.to_string(),
-            ),
-            error => error.into(),
+        self.client().hasty().jobs().values(self.assignment.job, access, names).await.map_err(|error| {
+            match error {
+                Error::Unavailable { partition, .. } => AttemptError::CutOff(
+                    Unanswered { partition, for_bytes: false, is_stranded: false },
+                    error.to_string(),
+                ),
+                error => error.into(),
+            }
         })
     }
 

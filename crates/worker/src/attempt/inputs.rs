@@ -2,6 +2,8 @@
 //!
 //! Small inputs mostly come with the lease. The rest are taken from the process's cache or fetched:
 //! small ones many to a round trip, and large ones a few blocks ahead of the reader.
+//!
+//! They are read before the work is done, so an attempt that gives up on a partition that is down loses nothing, and frees its slots.
 
 use super::{Attempt, AttemptError, Turn, WINDOW, WINDOW_BYTES, Workshop};
 use crate::memory::{Key, Room};
@@ -185,7 +187,7 @@ impl<'a> Reader<'a> {
         }
         self.room = Room::default();
         self.room = host.budget.reserve(wanted.iter().map(|(_, extent)| extent.len as usize).sum()).await;
-        let fetched = client.fetch_scattered(&wanted).await?;
+        let fetched = client.hasty().fetch_scattered(&wanted).await?;
         for (((partition, extent), gap), bytes) in wanted.into_iter().zip(gaps).zip(fetched) {
             host.cache.insert(Key::Small(partition, extent), Bytes::copy_from_slice(&bytes));
             *gap = Some(bytes);
@@ -207,7 +209,7 @@ impl<'a> Reader<'a> {
         self.room = Room::default();
         let room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
         let (upload, linked_at, count) = (striped.upload, striped.linked_at, striped.blocks());
-        let source = Arc::new((Blocks::new(client, striped), room));
+        let source = Arc::new((Blocks::new(&client.hasty(), striped), room));
         let read = move |block| {
             let (key, source) = (Key::Block { upload, linked_at, block }, source.clone());
             async move {

@@ -123,7 +123,7 @@ async fn send_values(
     interpreter: &mut Interpreter,
     names: &[ValueName],
 ) -> Result<(), AttemptError> {
-    let (client, mut bodies) = (attempt.client(), attempt.find_values(names).await?);
+    let (client, mut bodies) = (attempt.client().hasty(), attempt.find_values(names).await?);
     while !bodies.is_empty() {
         let count = batch_len(bodies.iter().map(|body| body.size() as usize));
         for value in client.open_values(bodies.drain(..count).collect()).await? {
