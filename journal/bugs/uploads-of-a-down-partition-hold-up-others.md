@@ -11,3 +11,5 @@
 **Cost.** At the throttle's lowest limit, a process has one upload in flight for each partition at which it works, and not one in all.
 
 **Limits.** Tasks that are held keep their memory. If they have all of the process's 256 MiB for buffers, others with large files still wait for those 15 s.
+That is the known issue `held-tasks-keep-the-buffers`, whose script shows 14 s. No fix was tried. Their bytes are in that memory, so it is free only once they are stopped, and a stall of 10 s must rerun no task.
+To lend it twice would break the bound, and a share for each partition would idle the rest whenever a process works at few.
