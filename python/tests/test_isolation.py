@@ -410,36 +410,6 @@ def test_a_task_that_redirects_its_output_silences_no_other(executor):
     assert executor.log(later) == (0, b"heard\n", b"heard\n")
 
 
-@pytest.mark.parametrize("descriptor", [1, 2])
-def test_a_file_that_is_kept_on_the_descriptor_of_a_stream_gets_what_is_written_to_it(
-    executor, tmp_path, descriptor
-):
-    def note(word):
-        if not hasattr(sys, "notes"):
-            os.close(descriptor)
-            sys.notes = (tmp_path / "notes").open("ab", buffering=0)
-            assert sys.notes.fileno() == descriptor
-        sys.notes.write(word)
-
-    for word in (b"one ", b"two"):
-        (future := executor.submit(note, word)).result()
-        assert executor.log(future) is None
-    assert (tmp_path / "notes").read_bytes() == b"one two"
-
-
-def test_a_task_that_closes_silences_or_joins_its_streams_keeps_its_interpreter(executor):
-    def run(change):
-        change()
-        return os.getpid()
-
-    changes = [
-        lambda: os.close(1),
-        lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), 1),
-        lambda: os.dup2(1, 2),
-    ]
-    assert len({executor.submit(run, change).result() for change in [*changes, int]}) == 1
-
-
 def test_a_finalizer_prints_into_the_log_of_the_task_that_left_it_and_into_no_other(executor):
     class Noisy:
         def __init__(self, words):

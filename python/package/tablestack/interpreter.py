@@ -76,7 +76,6 @@ class _Log:
         for pipe in self._pipes:
             os.set_inheritable(pipe, False)
         self._nowhere = [os.open(os.devnull, os.O_WRONLY)] * 2
-        self._own = [os.fstat(it) for it in (*self._pipes, self._nowhere[0])]
         self._flush_c = _flusher_of_c()
         self._texts: tuple[Any, ...] = ()
 
@@ -89,17 +88,6 @@ class _Log:
             except Exception:
                 continue
         self._flush_c()
-
-    def is_displaced(self) -> bool:
-        """Whether a file has descriptor 1 or 2. Whatever still holds that file would write into later logs."""
-        for descriptor in (1, 2):
-            with contextlib.suppress(OSError):
-                found = os.fstat(descriptor)
-                # What `dup2` has put there is inheritable, and what `open` has is not.
-                is_redirected = os.get_inheritable(descriptor)
-                if not (is_redirected and any(os.path.samestat(found, it) for it in self._own)):
-                    return True
-        return False
 
     def open(self) -> None:
         self._lead_to(self._pipes)
@@ -258,14 +246,10 @@ def _serve(worker: _native.Worker, log: _Log) -> None:
         garbage.collect()
         with task.lock:
             task.end()
-        if log.is_displaced():
-            log.flush()
-            is_spent = True
-        else:
-            # Nobody can tell whose objects print in a sweep.
-            log.close()
-            garbage.put_away(time.monotonic() - began)
-            log.open()
+        # Nobody can tell whose objects print in a sweep.
+        log.close()
+        garbage.put_away(time.monotonic() - began)
+        log.open()
         # What a failed attempt has started must not run beside the next.
         is_spent = is_spent or (error is not None and _may_have_processes())
         worker.end(error, value, is_spent or _is_still_active())
