@@ -38,8 +38,8 @@ use std::path::PathBuf;
 pub struct Settings {
     /// Where the programs' folders are made.
     pub scratch: PathBuf,
-    /// A secret, which programs must not read. So are the other credentials in its folder.
-    pub access_file: PathBuf,
+    /// The access file is a secret, which programs must not read. So are the other credentials beside each path to it.
+    pub access_paths: Vec<PathBuf>,
     /// Files and folders that are secrets too.
     pub hidden: Vec<PathBuf>,
     pub confinement: Confinement,

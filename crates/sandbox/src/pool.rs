@@ -85,7 +85,9 @@ impl Keepers {
     /// When this executable is started with `arguments`, it must call [`keep`](crate::keep); and with `--warden`
     /// after those, [`ward`](crate::ward).
     pub fn new(arguments: &[&str], mut settings: Settings) -> Result<Keepers, SettingsError> {
-        for path in settings.hidden.iter_mut().chain([&mut settings.scratch, &mut settings.access_file]) {
+        for path in
+            settings.hidden.iter_mut().chain(&mut settings.access_paths).chain([&mut settings.scratch])
+        {
             *path = path::absolute(&path)?;
         }
         let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"TABLESTACK_");

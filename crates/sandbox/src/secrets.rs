@@ -12,8 +12,13 @@ use tablestack_worker::sandbox::Secrets;
 const CLOCK_STEP: Duration = Duration::from_secs(2);
 
 pub fn secrets(settings: &Settings) -> BTreeSet<PathBuf> {
-    let named = settings.hidden.iter().chain([&settings.access_file]).cloned();
-    named.chain(credentials_beside(&settings.access_file)).collect()
+    let named = settings.hidden.iter().chain(&settings.access_paths).cloned();
+    named.chain(settings.access_paths.iter().flat_map(|path| credentials_beside(path))).collect()
+}
+
+/// When the access file's folder last changed.
+pub fn changed_beside(access_file: &Path) -> Option<SystemTime> {
+    access_file.parent()?.metadata().ok()?.modified().ok()
 }
 
 /// The readable files in the access file's folder that hold a private key.
@@ -31,26 +36,26 @@ type Identity = (u64, u64, Option<SystemTime>);
 
 /// The secrets at one moment.
 pub struct Survey {
-    settings: Settings,
     found: BTreeMap<PathBuf, Option<Identity>>,
-    /// When the access file's folder had last changed, as of a look into it that can have missed nothing.
-    searched: Option<SystemTime>,
+    /// When the folder of each path to the access file had last changed, as of a look that can have missed nothing.
+    searched: Vec<(PathBuf, Option<SystemTime>)>,
 }
 
 impl Survey {
     pub fn of(settings: &Settings) -> Survey {
         let found = secrets(settings).into_iter().map(|path| (path.clone(), identity(&path))).collect();
-        Survey { settings: settings.clone(), found, searched: None }
+        Survey { found, searched: settings.access_paths.iter().map(|path| (path.clone(), None)).collect() }
     }
 
     fn finds_new_credential(&mut self) -> bool {
-        let access_file = &self.settings.access_file;
-        let changed_at = access_file.parent().and_then(|folder| folder.metadata().ok()?.modified().ok());
-        if changed_at.is_some() && changed_at == self.searched {
-            return false;
-        }
-        self.searched = changed_at.filter(|at| at.elapsed().is_ok_and(|age| age > CLOCK_STEP));
-        credentials_beside(access_file).iter().any(|path| !self.found.contains_key(path))
+        self.searched.iter_mut().any(|(access_file, searched)| {
+            let changed_at = changed_beside(access_file);
+            if changed_at.is_some() && changed_at == *searched {
+                return false;
+            }
+            *searched = changed_at.filter(|at| at.elapsed().is_ok_and(|age| age > CLOCK_STEP));
+            credentials_beside(access_file).iter().any(|path| !self.found.contains_key(path))
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::{Exit, Global, OrExit, issuer};
 use std::num::NonZeroU32;
 use std::path::{self, PathBuf};
-use std::{env, mem, thread};
+use std::{env, iter, mem, thread};
 use tablestack_sandbox::{Confinement, Keepers, Settings};
 use tablestack_worker::Python;
 
@@ -59,19 +59,27 @@ impl Programs {
     }
 
     pub fn keepers(&self, global: &Global) -> anyhow::Result<Keepers> {
-        let (mut access_file, mut hidden) = (path::absolute(global.access_file()?)?, self.hide.clone());
-        if let Some(link) = issuer::link_to(&access_file) {
-            hidden.push(mem::replace(&mut access_file, link));
+        let given = path::absolute(global.access_file()?)?;
+        // A pipe has no real path.
+        let real = given.canonicalize().ok();
+        let (mut access_paths, mut hidden) =
+            (Vec::from_iter(iter::once(given).chain(real)), self.hide.clone());
+        for path in &mut access_paths {
+            if let Some(link) = issuer::link_to(path) {
+                hidden.push(mem::replace(path, link));
+            }
         }
+        access_paths.dedup();
         let confinement = match &self.run_as {
             Some(user) => Confinement::User(user.clone()),
             None if self.trust_programs => Confinement::None,
             None => Confinement::Hiding,
         };
         if matches!(confinement, Confinement::Hiding) {
-            hidden.extend(issuer::folder_to_hide(&access_file));
+            hidden.extend(access_paths.iter().filter_map(|path| issuer::folder_to_hide(path)));
         }
         let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
-        Keepers::new(&["keeper"], Settings { scratch, access_file, hidden, confinement }).or_exit(Exit::Usage)
+        Keepers::new(&["keeper"], Settings { scratch, access_paths, hidden, confinement })
+            .or_exit(Exit::Usage)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::cannot;
 use crate::Settings;
-use crate::secrets::{credentials_beside, secrets};
+use crate::secrets::{changed_beside, credentials_beside, secrets};
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -20,9 +20,8 @@ use tablestack_worker::sandbox::SandboxError;
 /// The mounts that cover the secrets, by their identities. A secret that is new, or was replaced, has no cover.
 pub struct Covers {
     identities: Vec<(PathBuf, Option<(u64, u64)>)>,
-    access_file: PathBuf,
-    /// When the access file's folder had last changed, as of the last look into it.
-    searched: Option<SystemTime>,
+    /// When the folder of each path to the access file had last changed, as of the last look into it.
+    searched: Vec<(PathBuf, Option<SystemTime>)>,
     /// The table of the worker's mounts. The keeper has a copy, which later mounts may never reach.
     mounts: File,
 }
@@ -30,9 +29,11 @@ pub struct Covers {
 impl Covers {
     /// Whether the secrets and mounts are still as a new keeper would find them. A change may be reported only once.
     pub fn are_intact(&mut self) -> bool {
-        let changed_at = self.access_file.parent().and_then(|folder| folder.metadata().ok()?.modified().ok());
-        let is_searched = mem::replace(&mut self.searched, changed_at) == changed_at;
-        (is_searched || credentials_beside(&self.access_file).is_empty())
+        let has_no_new_credential = self.searched.iter_mut().all(|(access_file, searched)| {
+            let changed_at = changed_beside(access_file);
+            mem::replace(searched, changed_at) == changed_at || credentials_beside(access_file).is_empty()
+        });
+        has_no_new_credential
             && self.identities.iter().all(|(path, cover)| identity(path) == *cover)
             && poll(&mut [PollFd::new(self.mounts.as_fd(), PollFlags::POLLPRI)], PollTimeout::ZERO) == Ok(0)
     }
@@ -68,11 +69,15 @@ pub fn hide(settings: &Settings) -> io::Result<Covers> {
     // Folders come first, since a link into one leads elsewhere once that is covered.
     let (folders, files): (Vec<_>, Vec<_>) =
         secrets(settings).into_iter().partition(|secret| secret.is_dir());
-    let covered = folders.into_iter().chain(files).map(|secret| cover(&secret).map(|cover| (secret, cover)));
-    let identities = covered.collect::<io::Result<_>>()?;
+    folders.iter().try_for_each(|folder| cover(folder).map(drop))?;
+    // One cover may lie on another, if two paths lead to the same folder.
+    let folders = folders.into_iter().map(|folder| Ok((folder.clone(), identity(&folder))));
+    let files = files.into_iter().map(|file| cover(&file).map(|cover| (file, cover)));
+    let identities = folders.chain(files).collect::<io::Result<_>>()?;
     // Mounts that a namespace inherits are locked, even against its root.
     enter_namespaces()?;
-    Ok(Covers { identities, access_file: settings.access_file.clone(), searched: None, mounts })
+    let searched = settings.access_paths.iter().map(|path| (path.clone(), None)).collect();
+    Ok(Covers { identities, searched, mounts })
 }
 
 /// Returns the identity of the cover, if there was anything to cover.

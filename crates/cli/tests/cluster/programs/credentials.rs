@@ -8,7 +8,7 @@ use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, eventually, report_untested};
 use serde_json::json;
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -125,6 +125,30 @@ fn a_worker_that_is_given_the_real_path_of_an_issued_file_hides_the_clusters_fol
     cluster.terminate("worker-1");
     let _worker = cluster.start_worker(&["--cluster", &cluster.path("issued-credentials/zoe.toml")]);
     assert_nothing_is_stolen(&cluster, "second");
+}
+
+#[test]
+fn a_worker_that_is_given_a_link_from_elsewhere_hides_the_clusters_folder_too() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1"]);
+    assert_nothing_is_stolen(&cluster, "first");
+    cluster.run(&["credentials", "issue", "worker", "zoe"]).ok();
+    cluster.terminate("worker-1");
+    let elsewhere = cluster.path("elsewhere");
+    fs::create_dir(&elsewhere).unwrap();
+    for (link, target, rest) in [
+        ("first", "../worker.toml", ""),
+        ("issued", "../zoe.toml", ""),
+        ("hidden", "../issued-credentials", "/zoe.toml"),
+        ("folder", "..", "/zoe.toml"),
+    ] {
+        symlink(target, format!("{elsewhere}/{link}")).unwrap();
+        let worker = cluster.start_worker(&["--cluster", &format!("{elsewhere}/{link}{rest}")]);
+        assert_nothing_is_stolen(&cluster, &format!("by-{link}"));
+        assert!(worker.terminate());
+    }
 }
 
 #[test]
