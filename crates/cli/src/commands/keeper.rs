@@ -3,7 +3,7 @@
 use crate::{Exit, Global, OrExit, issuer};
 use std::num::NonZeroU32;
 use std::path::{self, PathBuf};
-use std::{env, iter, mem, thread};
+use std::{env, mem, thread};
 use tablestack_sandbox::{Confinement, Keepers, Settings};
 use tablestack_worker::Python;
 
@@ -62,8 +62,11 @@ impl Programs {
         let given = path::absolute(global.access_file()?)?;
         // A pipe has no real path.
         let real = given.canonicalize().ok();
+        // In a keeper, the name of a descriptor would lead to one of that keeper's own.
+        let is_descriptor = ["/dev/stdin", "/dev/fd", "/proc/self/fd"].iter().any(|it| given.starts_with(it));
+        let given = (!is_descriptor).then_some(given);
         let (mut access_paths, mut hidden) =
-            (Vec::from_iter(iter::once(given).chain(real)), self.hide.clone());
+            (Vec::from_iter(given.into_iter().chain(real)), self.hide.clone());
         for path in &mut access_paths {
             if let Some(link) = issuer::link_to(path) {
                 hidden.push(mem::replace(path, link));

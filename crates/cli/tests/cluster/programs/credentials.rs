@@ -152,6 +152,25 @@ fn a_worker_that_is_given_a_link_from_elsewhere_hides_the_clusters_folder_too() 
 }
 
 #[test]
+fn a_worker_that_is_given_its_file_by_a_descriptor_runs_programs_and_hides_that_file() {
+    if !has_namespaces() {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1"]);
+    cluster.terminate("worker-1");
+    for (job, path) in [("stdin", "/dev/stdin"), ("fd", "/dev/fd/0"), ("proc", "/proc/self/fd/0")] {
+        let file = File::open(cluster.path("worker.toml")).unwrap();
+        let mut command = cluster.command(&["worker", "--cluster", path]);
+        let worker = Background::start(command.env("TABLESTACK_LOG", "error").stdin(file));
+        cluster.with_job("submit", job, [script("t", "true", json!({}))]).ok();
+        let is_done = || cluster.run(&["task", "log", job, "t"]).code == Some(0);
+        eventually("it has run a program", is_done);
+        assert_nothing_is_stolen(&cluster, &format!("by-{job}"));
+        assert!(worker.terminate());
+    }
+}
+
+#[test]
 fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
     let cluster = Cluster::start(&["--workers=1", "--slots=16"]);
     let [access, guest] = ["access.toml", "guest.toml"].map(|name| cluster.path(name));
