@@ -81,7 +81,9 @@ impl Engine {
     pub async fn plan(&self, mut query: ast::Statement, now: SystemTime) -> Result<LogicalPlan> {
         let tables = self.tables_in(&query).await;
         dialect::translate(&mut query, &tables, now.into())?;
-        Ok(dialect::resolve(self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?)?)
+        let plan = self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?;
+        dependent::check_aggregates(&plan)?;
+        Ok(dialect::resolve(plan)?)
     }
 
     async fn tables_in(&self, query: &ast::Statement) -> dialect::Tables {

@@ -190,6 +190,8 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select sum(random()) = sum(random()) from tasks",
         "select (select string_agg('x', ',' order by t.slots)) from tasks t",
         "select (select max((select t.slots))) from tasks t",
+        "select (select max((select (select t.slots)))) from tasks t",
+        "select (select count(*) filter (where exists (select 1 where exists (select 1 where t.slots > 9)))) from tasks t",
         "select '01' in ('1', slots) from tasks",
         "select case 9007199254740993 when 9007199254740992 then 'a' when 1::float8 then 'b' end",
         "select slots not in (1, 2) from tasks group by grouping sets ((slots in (1, 2)), (slots))",

@@ -121,3 +121,5 @@ select count(*) between 1 and 49 from generate_series(1, 50) g where exists (sel
 select n << 31 from (select 1 as n intersect select slots from tasks) t
 select n << 31 from (select 1 as n except all select -slots from tasks) t
 select g from generate_series(18, 22) g except select slots from tasks
+-- An aggregate belongs to the nearest query whose columns it names, however deep in its subqueries.
+select (select max(t.slots + (select (select u.slots))) from tasks u) from tasks t where slots < 3

@@ -3,9 +3,8 @@
 use super::scope::{Scope, drop_repeats};
 use crate::dialect::aggregates::{Aggregate, DistinctTexts};
 use crate::dialect::types::Type;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result, ScalarValue, not_impl_err, plan_err};
-use datafusion::logical_expr::expr::{AggregateFunction, Exists, InSubquery, SetComparison, WindowFunction};
+use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{Expr, WindowFrameBound, WindowFrameUnits};
 use std::sync::Arc;
 
@@ -14,19 +13,6 @@ impl Scope<'_> {
         self,
         AggregateFunction { func, params }: &mut AggregateFunction,
     ) -> Result<()> {
-        let keys = params.order_by.iter().map(|sort| &sort.expr);
-        let (mut has_own, mut has_outer) = (false, false);
-        for part in params.args.iter().chain(params.filter.as_deref()).chain(keys) {
-            has_own |= part.any_column_refs();
-            has_outer |= part.contains_outer();
-            for column in named_by_subqueries(part)? {
-                *if self.0.has_column(&column) { &mut has_own } else { &mut has_outer } = true;
-            }
-        }
-        if has_outer && !has_own {
-            // To PostgreSQL it is an aggregate of that query.
-            return not_impl_err!("an aggregate of only the outer query's columns must stand in that query");
-        }
         self.resolve_arguments(func.name(), &mut params.args)?;
         self.coerce_all(params.filter.as_deref_mut(), Type::Bool)?;
         self.make_comparable(params.order_by.iter_mut().map(|sort| &mut sort.expr))?;
@@ -94,25 +80,6 @@ impl Scope<'_> {
             (_, _, all) => plan_err!("{name} does not take {} arguments", all.len()),
         }
     }
-}
-
-/// The columns that an expression's subqueries take from the queries around them.
-fn named_by_subqueries(expression: &Expr) -> Result<Vec<Column>> {
-    let mut columns = Vec::new();
-    expression.apply(|part| {
-        if let Expr::ScalarSubquery(subquery)
-        | Expr::Exists(Exists { subquery, .. })
-        | Expr::InSubquery(InSubquery { subquery, .. })
-        | Expr::SetComparison(SetComparison { subquery, .. }) = part
-        {
-            columns.extend(subquery.outer_ref_columns.iter().filter_map(|outer| match outer {
-                Expr::OuterReferenceColumn(_, column) => Some(column.clone()),
-                _ => None,
-            }));
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(columns)
 }
 
 fn require_constant(function: &str, rows: &Expr) -> Result<()> {

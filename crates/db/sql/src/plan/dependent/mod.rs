@@ -10,6 +10,7 @@ mod steps;
 mod tied;
 
 pub use each_row::Planner;
+pub use references::check_aggregates;
 
 use super::once;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};

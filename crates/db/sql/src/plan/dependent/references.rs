@@ -38,6 +38,27 @@ pub fn named_in(expression: &Expr) -> Result<Vec<Column>> {
     Ok(named)
 }
 
+/// To PostgreSQL, an aggregate that names only the columns of a query around its own is an aggregate of that query.
+pub fn check_aggregates(query: &LogicalPlan) -> Result<()> {
+    let check = |operator: &LogicalPlan, part: &Expr| {
+        if let Expr::AggregateFunction(_) = part {
+            let named = named_in(part)?;
+            let is_own = |column| operator.inputs().iter().any(|rows| rows.schema().has_column(column));
+            if (part.contains_outer() || !named.is_empty()) && !named.iter().any(is_own) {
+                return not_impl_err!(
+                    "an aggregate of only the outer query's columns must stand in that query"
+                );
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    query
+        .apply_with_subqueries(|operator| {
+            operator.apply_expressions(|it| it.apply(|part| check(operator, part)))
+        })
+        .map(drop)
+}
+
 /// A subquery was given its types first, with those that the columns around it seemed to have.
 pub fn check(subquery: &LogicalPlan, row: &DFSchema) -> Result<()> {
     let columns = row.columns();
