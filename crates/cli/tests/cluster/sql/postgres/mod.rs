@@ -193,6 +193,8 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select (select max((select (select t.slots)))) from tasks t",
         "select (select count(*) filter (where exists (select 1 where exists (select 1 where t.slots > 9)))) from tasks t",
         "select '01' in ('1', slots) from tasks",
+        "select '01' in ('1', (select t.slots)) from tasks t",
+        "select 9007199254740993 in (1::float8, (select (select 9007199254740991 + t.slots))) from tasks t",
         "select case 9007199254740993 when 9007199254740992 then 'a' when 1::float8 then 'b' end",
         "select slots not in (1, 2) from tasks group by grouping sets ((slots in (1, 2)), (slots))",
         "select 5 as k, 5 as l, count(*) from tasks group by rollup (k)",

@@ -81,7 +81,7 @@ impl Scope<'_> {
             }
         }
         if let ("in", [value, list @ ..]) = (name, &arguments[..])
-            && list.iter().any(Expr::any_column_refs)
+            && list.iter().any(may_name_columns)
         {
             self.check_pairs(value, list.iter())?;
         }
@@ -249,6 +249,15 @@ pub(super) fn drop_repeats<T>(keys: &mut Vec<T>, expression: fn(&T) -> &Expr) {
             keys.push(key);
         }
     }
+}
+
+/// Any subquery is taken to, since DataFusion does not list those that its own subqueries name.
+fn may_name_columns(expression: &Expr) -> bool {
+    use Expr::{Column, Exists, InSubquery, ScalarSubquery, SetComparison};
+    let may = |it: &Expr| {
+        matches!(it, Column(_) | ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_))
+    };
+    expression.exists(|part| Ok(may(part))).unwrap_or(true)
 }
 
 /// Undoes [`Scope::hide`].
