@@ -9,7 +9,7 @@
 
 | need | now |
 | --- | --- |
-| constants as keys and limits | our own folding. Of other expressions only `NOT a = b`, `a = true`, `a BETWEEN 2 AND 2` and the branches that a constant rules out are simplified |
+| constants as keys and limits | our own folding. Of other expressions only `NOT a = b`, comparisons with `true` or `false`, `coalesce(a, false)`, `a BETWEEN 2 AND 2` and the branches that a constant rules out are simplified |
 | conditions at the scans and the joins | our own rule. It follows columns by position, drops no condition, and carries only keys across a join. It [orders inner joins](bugs/tables-tied-from-outside.md) by the equalities that it brings |
 | `DISTINCT`, hash joins, the order of a `FROM` list, unused columns, `WHERE false`, `LIMIT 0` | DataFusion's, each run once |
 | the smaller side of a join in memory, and cancelling | DataFusion's |

@@ -212,6 +212,18 @@ fn lookups_agree_with_scans_and_work_is_done_where_the_rows_are() {
         assert_eq!(plan.matches("HashJoinExec").count(), 2, "{plan}");
     }
 
+    for condition in [
+        "true = (a.id = b.id)",
+        "(a.id <> b.id) = false",
+        "(a.id = b.id) <> false",
+        "coalesce(a.id = b.id, false)",
+        "a.id between b.id and b.id",
+        "case when true then a.id = b.id end",
+    ] {
+        let plan = session.query(&format!("explain select 1 from tasks a join tasks b on {condition}"));
+        assert!(plan.contains("HashJoinExec"), "{plan}");
+    }
+
     cluster.with_job("run", "one", [json!({"id": "only", "sim": {}})]).ok();
     let row = session.query("select worker, partition_id from tasks where job = 'one'");
     let (worker, partition) = row.split_once('|').unwrap();

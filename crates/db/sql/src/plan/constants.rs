@@ -7,7 +7,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Filter, Join, LogicalPlan, Operator, lit};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_expr::create_physical_expr;
 
@@ -21,10 +21,16 @@ impl OptimizerRule for Fold {
             let name = names.save(&expression);
             Ok(expression.transform_up(fold)?.update_data(|folded| name.restore(folded)))
         };
-        operator.map_expressions(|expression| match expression {
+        let mut folded = operator.map_expressions(|expression| match expression {
             Expr::GroupingSet(_) => expression.map_children(fold_all),
             _ => fold_all(expression),
-        })
+        })?;
+        if let LogicalPlan::Filter(Filter { predicate, .. })
+        | LogicalPlan::Join(Join { filter: Some(predicate), .. }) = &mut folded.data
+        {
+            folded.transformed |= drop_is_true(predicate);
+        }
+        Ok(folded)
     }
 
     fn apply_order(&self) -> Option<ApplyOrder> {
@@ -51,30 +57,62 @@ fn fold(expression: Expr) -> Result<Transformed<Expr>> {
             Ok(value) => Transformed::yes(lit(value)),
             Err(_) => Transformed::no(expression),
         },
-        Expr::Case(case @ Case { expr: None, else_expr: Some(_), .. }) => {
+        Expr::Case(case @ Case { expr: None, .. })
+            if case.else_expr.is_some()
+                || case.when_then_expr.iter().any(|(when, _)| **when == lit(true)) =>
+        {
             Transformed::yes(open_branches(case))
         }
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) if *right == lit(true) => {
-            Transformed::yes(*left)
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Eq | Operator::NotEq), right })
+            if is_truth_value(&left) || is_truth_value(&right) =>
+        {
+            let (condition, truth) = if is_truth_value(&right) { (left, right) } else { (right, left) };
+            Transformed::yes(if *truth == lit(op == Operator::Eq) { *condition } else { negated(*condition) })
         }
         Expr::BinaryExpr(BinaryExpr { ref left, op: Operator::And, ref right }) => {
             only_value(left, right).map_or(Transformed::no(expression), Transformed::yes)
         }
-        Expr::Not(condition) => Transformed::yes(match *condition {
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => Expr::not_eq(*left, *right),
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::NotEq, right }) => Expr::eq(*left, *right),
-            other => Expr::Not(other.into()),
-        }),
+        Expr::Not(condition) => Transformed::yes(negated(*condition)),
         _ => Transformed::no(expression),
     })
 }
 
-/// `n = 2`, for `n >= 2` and `n <= 2`.
+fn is_truth_value(expression: &Expr) -> bool {
+    matches!(expression.as_literal(), Some(ScalarValue::Boolean(Some(_))))
+}
+
+fn negated(condition: Expr) -> Expr {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => Expr::not_eq(*left, *right),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::NotEq, right }) => Expr::eq(*left, *right),
+        other => Expr::Not(other.into()),
+    }
+}
+
+/// For a condition that rows must meet, where null is as good as false. Tells whether it had an `IS TRUE`.
+fn drop_is_true(condition: &mut Expr) -> bool {
+    match condition {
+        Expr::IsTrue(tested) => {
+            *condition = std::mem::take(tested);
+            drop_is_true(condition);
+            true
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            drop_is_true(left) | drop_is_true(right)
+        }
+        _ => false,
+    }
+}
+
+/// `n = 2`, for `n >= 2` and `n <= 2`. The value may also be a column.
 fn only_value(lower: &Expr, upper: &Expr) -> Option<Expr> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::GtEq, right }) = lower else { return None };
     let (column, value) = (Expr::from(left.try_as_col()?.clone()), (**right).clone());
-    let is_exact =
-        matches!(value.as_literal()?, ScalarValue::Int32(_) | ScalarValue::Int64(_) | ScalarValue::Utf8(_));
+    let is_exact = value.try_as_col().is_some()
+        || matches!(
+            value.as_literal()?,
+            ScalarValue::Int32(_) | ScalarValue::Int64(_) | ScalarValue::Utf8(_)
+        );
     (is_exact && *upper == column.clone().lt_eq(value.clone())).then(|| column.eq(value))
 }
 
@@ -95,6 +133,9 @@ fn first_not_null(mut values: Vec<Expr>) -> Expr {
     let last = values.pop().unwrap_or_default();
     if values.is_empty() {
         return last;
+    }
+    if values.len() == 1 && last == lit(false) {
+        return values.remove(0).is_true();
     }
     let cases = values.into_iter().map(|value| (value.clone().is_not_null().into(), value.into()));
     Expr::Case(Case::new(None, cases.collect(), Some(last.into())))

@@ -123,3 +123,8 @@ select n << 31 from (select 1 as n except all select -slots from tasks) t
 select g from generate_series(18, 22) g except select slots from tasks
 -- An aggregate belongs to the nearest query whose columns it names, however deep in its subqueries.
 select (select max(t.slots + (select (select u.slots))) from tasks u) from tasks t where slots < 3
+-- Conditions that mean a plainer one, also where they are null.
+select b, true = b, b = false, b <> true, false <> b, (i4 = i8) = false, coalesce(b, false), coalesce(null, b, false) from edges
+select n, i4 between i2 and i2, s not between s and s, d between d and d, case when n = 1 then 0 when true then i4 end from edges
+select x.n, y.n from edges x left join edges y on coalesce(x.i2 = y.i2, false) and (x.b and y.b is true) is true
+select n from edges where not coalesce(b, false) and (b is true) = false
