@@ -128,3 +128,10 @@ select b, true = b, b = false, b <> true, false <> b, (i4 = i8) = false, coalesc
 select n, i4 between i2 and i2, s not between s and s, d between d and d, case when n = 1 then 0 when true then i4 end from edges
 select x.n, y.n from edges x left join edges y on coalesce(x.i2 = y.i2, false) and (x.b and y.b is true) is true
 select n from edges where not coalesce(b, false) and (b is true) = false
+-- Subqueries in VALUES.
+values ((select max(slots) from tasks), 'x'), (2.5, (select min(id) from tasks)), (null, null), ((select 1 where false), 'y')
+values (exists (select 1 from tasks)), (77 in (select slots from tasks)), (null)
+select t.id, v.n from tasks t, lateral (values ((select count(*) from tasks u where u.slots < t.slots)), (7)) v(n) where slots < 4
+select string_agg(n::text, ',') from (values (5), ((select 1)), (3), ((select 9))) v(n)
+select count(distinct x) from (values ((select random())), ((select random()))) v(x)
+values (1), ((select slots from tasks)) -- fails

@@ -5,6 +5,7 @@
 //! get that column from a join. Any other is run for [each row](each_row), which is what SQL says that it means.
 
 mod each_row;
+mod listed;
 mod references;
 mod steps;
 mod tied;
@@ -57,6 +58,10 @@ impl Names {
         let uses_subquery = operator.expressions().iter().any(has_dependent);
         let wider = match operator {
             LogicalPlan::SubqueryAlias(_) => return once::share_if_marked(operator),
+            LogicalPlan::Values(list) if list.values.iter().flatten().any(listed::has_subquery) => {
+                let lifted = listed::lift_subqueries(list, self.next())?;
+                return self.unnest(lifted);
+            }
             LogicalPlan::Join(join)
                 if is_lateral(&join.right) && depends(&join.right, join.left.schema())? =>
             {
