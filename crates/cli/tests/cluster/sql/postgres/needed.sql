@@ -135,3 +135,6 @@ select t.id, v.n from tasks t, lateral (values ((select count(*) from tasks u wh
 select string_agg(n::text, ',') from (values (5), ((select 1)), (3), ((select 9))) v(n)
 select count(distinct x) from (values ((select random())), ((select random()))) v(x)
 values (1), ((select slots from tasks)) -- fails
+-- A subquery in the ON of a lateral join.
+select t.id, l.n from tasks t left join lateral (select u.slots as n from tasks u where u.slots / 2 = t.slots) l on l.n in (select slots * 3 from tasks) where t.slots < 5
+select t.id, l.n from tasks t left join lateral (select count(*) as n from tasks u where u.slots < t.slots) l on l.n not in (select slots from tasks v where v.slots > t.slots - 2 * (t.slots % 2)) where t.slots < 5

@@ -114,7 +114,7 @@ impl Names {
 
     /// In an outer join, a subquery becomes a column of the one side that it depends on.
     fn join_on_subquery(&mut self, join: Join) -> Result<LogicalPlan> {
-        let (mut left, mut right) = ((*join.left).clone(), (*join.right).clone());
+        let (mut left, mut right) = (unmarked((*join.left).clone())?, unmarked((*join.right).clone())?);
         let condition = join.filter.unwrap_or(lit(true));
         if join.join_type == JoinType::Inner {
             return self.filter(LogicalPlanBuilder::from(left).cross_join(right)?.build()?, condition);
