@@ -49,7 +49,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let text = translated.as_deref().unwrap_or(text);
     size::check_text(text)?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
-    let tokens = words::without_bare_from(tokens.map_err(ParserError::from)?);
+    let tokens = words::with_plain_lists(words::without_bare_from(tokens.map_err(ParserError::from)?));
     let statements =
         Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements()?;
     statements.into_iter().map(classify).collect()

@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// PostgreSQL cuts a name off after so many bytes.
 const NAME_BYTES: usize = 63;
@@ -37,6 +37,52 @@ pub fn without_bare_from(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         !(is_in_trim && word(token) == "from")
     });
     tokens
+}
+
+/// The parser takes `x IN ((SELECT …), y)` for `IN` with a query, and fails at the comma. So such a first value
+/// is put into a `coalesce`, which changes nothing.
+pub fn with_plain_lists(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let (places, words): (Vec<_>, Vec<_>) = tokens
+        .iter()
+        .map(|it| &it.token)
+        .enumerate()
+        .filter(|(_, it)| !matches!(it, Token::Whitespace(_)))
+        .unzip();
+    let (mut starts, mut ends) = (HashSet::new(), HashSet::new());
+    for at in 2..words.len() {
+        if word(words[at - 2]) == "in"
+            && *words[at - 1] == Token::LParen
+            && let Some(last) = end_of_first_value(&words[at..])
+        {
+            starts.insert(places[at]);
+            ends.insert(places[at + last]);
+        }
+    }
+    let mut plain = Vec::new();
+    for (at, token) in tokens.into_iter().enumerate() {
+        if starts.contains(&at) {
+            plain.extend([Token::make_word("coalesce", None), Token::LParen].map(TokenWithSpan::wrap));
+        }
+        plain.push(token);
+        plain.extend(ends.contains(&at).then(|| TokenWithSpan::wrap(Token::RParen)));
+    }
+    plain
+}
+
+/// If a list begins with parentheses and a query, and is no query itself: where the first of them is closed.
+fn end_of_first_value(list: &[&Token]) -> Option<usize> {
+    let first = list.iter().position(|token| **token != Token::LParen).filter(|&open| open > 0)?;
+    if !matches!(&*word(list[first]), "select" | "values" | "with") {
+        return None;
+    }
+    let mut depth = 0;
+    let end = list.iter().position(|token| {
+        depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
+        depth == 0
+    })?;
+    let next = *list.get(end + 1)?;
+    let goes_on = "union intersect except order limit offset fetch for".split(' ').any(|it| it == word(next));
+    (*next != Token::RParen && !goes_on).then_some(end)
 }
 
 fn misread(first: &str, rest: &[&Token]) -> Option<&'static str> {

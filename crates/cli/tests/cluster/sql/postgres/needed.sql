@@ -138,3 +138,8 @@ values (1), ((select slots from tasks)) -- fails
 -- A subquery in the ON of a lateral join.
 select t.id, l.n from tasks t left join lateral (select u.slots as n from tasks u where u.slots / 2 = t.slots) l on l.n in (select slots * 3 from tasks) where t.slots < 5
 select t.id, l.n from tasks t left join lateral (select count(*) as n from tasks u where u.slots < t.slots) l on l.n not in (select slots from tasks v where v.slots > t.slots - 2 * (t.slots % 2)) where t.slots < 5
+-- A list that begins with a subquery, and a query that begins with parentheses.
+select id from tasks where slots in ((select min(slots) from tasks), (select max(slots) from tasks))
+select id, slots not in (((select 1)) + 1, 3), slots in ((select 1 where false), 3), position('1' in ((select '') || id)) from tasks
+select id from tasks where slots in ((select slots * 7 from tasks)) or slots in ((select 1) union (select 2)) or slots in ((select slots from tasks) order by 1 desc limit 1) order by id
+select id from tasks where slots in ((select slots from tasks), 3) -- fails
