@@ -176,6 +176,8 @@ fn clauses_that_would_have_another_meaning_are_refused() {
         "select count(*) from tasks t having exists (select 1 from tasks u where u.slots = min(t.slots))",
         "select slots, count(*) from tasks group by grouping sets ((slots), (1))",
         "select 7, count(*) from tasks group by rollup (1)",
+        "select grouping(slots + 1) from tasks group by rollup (slots + 1)",
+        "select grouping(x) from (select slots / 2.0 as x from tasks) t group by x",
         "with recursive r(n) as (with s as (select 4) select * from s union all select n + 1 from r where n < 6) select * from r",
         "select (select max(z) as slots from (values (1), (2)) t(z) having slots > 2) from tasks",
         "select (select count(*) from (select z * 0 as slots from (values (1), (2)) t(z) group by z * 0, z * slots) y) from tasks",

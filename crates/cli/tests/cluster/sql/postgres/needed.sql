@@ -143,3 +143,7 @@ select id from tasks where slots in ((select min(slots) from tasks), (select max
 select id, slots not in (((select 1)) + 1, 3), slots in ((select 1 where false), 3), position('1' in ((select '') || id)) from tasks
 select id from tasks where slots in ((select slots * 7 from tasks)) or slots in ((select 1) union (select 2)) or slots in ((select slots from tasks) order by 1 desc limit 1) order by id
 select id from tasks where slots in ((select slots from tasks), 3) -- fails
+-- What the manual says to write for grouping(expression), and to guard a division.
+select k, grouping(k), count(*) from (select slots % 2 as k from tasks) t group by rollup (k)
+select id from tasks where slots = 3 or 10 / nullif(slots - 3, 0) > 0
+select id from tasks where case when slots = 3 then true else 10 / (slots - 3) > 0 end

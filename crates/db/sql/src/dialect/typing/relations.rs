@@ -67,6 +67,7 @@ fn resolve_operator(mut operator: LogicalPlan) -> Result<LogicalPlan> {
         sorting @ (LogicalPlan::Sort(_) | LogicalPlan::Window(_)) => draws::draw_keys_first(sorting),
         LogicalPlan::Aggregate(aggregate) => {
             let has_total = matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]);
+            check_grouping(&aggregate)?;
             let grouped = group_synonyms(aggregate)?;
             if has_total { fence(grouped) } else { Ok(grouped) }
         }
@@ -85,6 +86,23 @@ fn check_sets(operator: &LogicalPlan) -> Result<()> {
             return not_impl_err!(
                 "a key of ROLLUP, CUBE or GROUPING SETS cannot be constant or hold another; make it a column of a subquery in FROM"
             );
+        }
+    }
+    Ok(())
+}
+
+/// DataFusion does not find a key for `grouping` once that has been given a name, or made comparable.
+fn check_grouping(aggregate: &Aggregate) -> Result<()> {
+    let (keys, scope) =
+        (utils::grouping_set_to_exprlist(&aggregate.group_expr)?, Scope(aggregate.input.schema()));
+    for call in aggregate.aggr_expr.iter().map(|it| it.clone().unalias()) {
+        let Expr::AggregateFunction(call) = call else { continue };
+        for key in call.params.args.iter().filter(|_| call.func.name() == "grouping") {
+            if !keys.contains(&key) || scope.type_of(key)?.has_synonyms() {
+                return not_impl_err!(
+                    "grouping takes columns of GROUP BY, and no numeric, float or interval; make the key a column of a subquery in FROM"
+                );
+            }
         }
     }
     Ok(())
