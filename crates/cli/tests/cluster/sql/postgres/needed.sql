@@ -121,3 +121,29 @@ select count(*) between 1 and 49 from generate_series(1, 50) g where exists (sel
 select n << 31 from (select 1 as n intersect select slots from tasks) t
 select n << 31 from (select 1 as n except all select -slots from tasks) t
 select g from generate_series(18, 22) g except select slots from tasks
+-- An aggregate belongs to the nearest query whose columns it names, however deep in its subqueries.
+select (select max(t.slots + (select (select u.slots))) from tasks u) from tasks t where slots < 3
+-- Conditions that mean a plainer one, also where they are null.
+select b, true = b, b = false, b <> true, false <> b, (i4 = i8) = false, coalesce(b, false), coalesce(null, b, false) from edges
+select n, i4 between i2 and i2, s not between s and s, d between d and d, case when n = 1 then 0 when true then i4 end from edges
+select x.n, y.n from edges x left join edges y on coalesce(x.i2 = y.i2, false) and (x.b and y.b is true) is true
+select n from edges where not coalesce(b, false) and (b is true) = false
+-- Subqueries in VALUES.
+values ((select max(slots) from tasks), 'x'), (2.5, (select min(id) from tasks)), (null, null), ((select 1 where false), 'y')
+values (exists (select 1 from tasks)), (77 in (select slots from tasks)), (null)
+select t.id, v.n from tasks t, lateral (values ((select count(*) from tasks u where u.slots < t.slots)), (7)) v(n) where slots < 4
+select string_agg(n::text, ',') from (values (5), ((select 1)), (3), ((select 9))) v(n)
+select count(distinct x) from (values ((select random())), ((select random()))) v(x)
+values (1), ((select slots from tasks)) -- fails
+-- A subquery in the ON of a lateral join.
+select t.id, l.n from tasks t left join lateral (select u.slots as n from tasks u where u.slots / 2 = t.slots) l on l.n in (select slots * 3 from tasks) where t.slots < 5
+select t.id, l.n from tasks t left join lateral (select count(*) as n from tasks u where u.slots < t.slots) l on l.n not in (select slots from tasks v where v.slots > t.slots - 2 * (t.slots % 2)) where t.slots < 5
+-- A list that begins with a subquery, and a query that begins with parentheses.
+select id from tasks where slots in ((select min(slots) from tasks), (select max(slots) from tasks))
+select id, slots not in (((select 1)) + 1, 3), slots in ((select 1 where false), 3), position('1' in ((select '') || id)) from tasks
+select id from tasks where slots in ((select slots * 7 from tasks)) or slots in ((select 1) union (select 2)) or slots in ((select slots from tasks) order by 1 desc limit 1) order by id
+select id from tasks where slots in ((select slots from tasks), 3) -- fails
+-- What the manual says to write for grouping(expression), and to guard a division.
+select k, grouping(k), count(*) from (select slots % 2 as k from tasks) t group by rollup (k)
+select id from tasks where slots = 3 or 10 / nullif(slots - 3, 0) > 0
+select id from tasks where case when slots = 3 then true else 10 / (slots - 3) > 0 end
