@@ -27,3 +27,17 @@ starved, slow or stuttering had handed over. Sampled once, a store's replica thr
 On a quiet machine all 40,801 tasks ended, with 397 MiB, no election and no failed query. Loans still go back no sooner when memory is short.
 
 That costs a job with deep inputs speed where round trips are long, since fewer of its tasks wait for them side by side. Format 9 has one more counter.
+
+## Its elections
+
+The script allows four, and on a busy machine it still has more. Three runs of the release build of `fe4a60e` kept their logs, on 32 cores that builds were filling:
+
+| the cluster had | load average | tasks done in 70 s | memory | elections | reruns |
+| --- | --- | --- | --- | --- | --- |
+| any core | 212 | 21,231 | 396 MiB | 20 | none |
+| two cores, shared with the builds | 121 | all | 345 MiB | 3 | none |
+| one core, likewise | 206 | 2,899 | 321 MiB | none | 693 |
+
+Ten of the 20 came within 0.2 s, each right after its leader had logged `this store is starved of CPU; transferring a leadership`. The other ten took the same partitions back to the stores that had them before, 15 to 28 s later.
+The three of the second run were such returns too. So no leader was voted out for missing its heartbeats, as in this bug. These are the [hand-overs](../overload.md) that a starved store is meant to make, and they failed no query.
+In the third run, workers got no answer in time and lost their sessions. That is the known issue [`starved-store-reruns-tasks`](starved-store-reruns-tasks.md). Nothing was changed, in the system or in the script.

@@ -9,6 +9,8 @@ its replicas' or its SQL threads, or was paused for 90 to 1,500 ms with next to 
 
 **What does.** Sessions that are already open at that store, and 256 spinners. In five runs of seven a query failed, and in one other all twelve programs ran again. With 128 spinners, one run in four failed a query.
 
+The script of `foreign-inputs-overrun-memory` meets this too, [on a machine that other programs fill](foreign-inputs-overrun-memory.md#its-elections): by hand-overs when starvation is mild, and by reruns when it is not.
+
 **Cause.** A session's own store gives each partition 5 s for its snapshot, and here does not reach even itself in that time. A new `tablestack sql` goes to the store that answers first.
 The reruns were not traced. A worker ends its programs after 4.7 s without a renewal, and a leader that gets just enough time for its heartbeats is not voted out. It has to hand over by itself, which takes time that it lacks.
 
