@@ -9,7 +9,7 @@ An upload that fails is given back as before, since the next can go elsewhere.
 
 **Test.** `tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others` in the simulator. `a_task_whose_upload_meets_an_outage_goes_to_another_partition` and the kernel's `readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_it` guard the exceptions.
 
-**Cost.** Format 10, for an outcome, a table and two partition messages. Such a task waits for the partition's majority, also if its input is replaced meanwhile, or is one that its function would not have opened.
+**Cost.** Format 10, for an outcome, a table and two partition messages. Such a task waits for the partition's majority, also if its input is one that its function would not have opened. Before format 11 it did so even [if its input was replaced](replaced-input-waits-behind-a-stranded-one.md).
 
 **Limits.** The first such tasks of an outage hold their slots for 15 s. So does, once, each task that lacks a message's body or a function's argument.
 That is the known issue [`first-readers-of-an-outage-hold-slots`](first-readers-of-an-outage-hold-slots.md).

@@ -12,7 +12,7 @@ A rest for each task alone would not have done: twenty readers' first attempts t
 
 **Test.** `lost_bytes::readers_of_a_file_that_only_a_dead_store_has_leave_the_slots_to_the_rest_of_their_job`, and the kernel's three `outages::readers_of_a_stranded_file_*`.
 
-**Cost.** Format 10, for a table and a field of an outcome. When the store is back or removed, the readers go on up to 90 s later. So they do when the file is replaced, unless another is still stranded: that is the known issue [`replaced-input-waits-behind-a-stranded-one`](replaced-input-waits-behind-a-stranded-one.md).
+**Cost.** Format 10, for a table and a field of an outcome. When the store is back or removed, the readers go on up to 90 s later. So they do when the file is replaced, though that took [another fix](replaced-input-waits-behind-a-stranded-one.md) where a second file is still stranded.
 Meanwhile each work partition that has such readers gives them one task's slots for 15 s in 75.
 
 **Limits.** The worker does not say which input it lacked. So a reader still holds its slots once, for 15 s, unless it reads all the files that an earlier one read from that partition, and always if those before it had mail or were of a growing job. Only 64 such sets of files are kept.

@@ -36,6 +36,7 @@ impl Scheduler {
             ("deferred tasks", self.deferred.len()),
             ("outages", self.outages.len()),
             ("partitions with stranded inputs", self.stranded.len()),
+            ("rechecks of inputs", self.rechecks.len()),
             ("rows about turns on files", self.file_turns.rows()),
             ("claims on slots", self.claims.queues.len() + self.claims.holds.len()),
             ("referred tasks", self.referrals.waiting()),

@@ -75,6 +75,8 @@ impl Service for Scheduler {
                 self.free_slots_of_stuck_commits(cx.txn);
                 self.review_turns(cx.txn);
                 self.review_stranded(cx.txn);
+                self.review_outages(cx.txn);
+                self.continue_rechecks();
                 self.activity.note(cx.txn.now(), self.parts.values());
             }
             Occasion::Resume => self.resume(cx),

@@ -23,6 +23,7 @@ mod proofs;
 mod puppet;
 mod recount;
 mod reserves;
+mod resting_readers;
 mod restores;
 mod retries;
 mod runaways;

@@ -17,13 +17,25 @@ pub fn session_proof() -> SessionProof {
 pub struct Puppet {
     at: usize,
     slots: u32,
+    session: SessionId,
 }
 
 impl Puppet {
     pub fn hire(scenario: &mut Scenario, at: usize, slots: u32) -> Puppet {
-        let (puppet, worker) = (Puppet { at, slots }, Worker { name: "w".into(), node: "n".into(), slots });
-        puppet.exchange(scenario, Some(Opening { worker, at: Time(0) }), Vec::new());
+        let puppet = Puppet { at, slots, session: session_proof().session };
+        puppet.open(scenario);
         puppet
+    }
+
+    /// Begins another stay, when its session has been closed.
+    pub fn come_back(&mut self, scenario: &mut Scenario) {
+        self.session.stay += 1;
+        self.open(scenario);
+    }
+
+    fn open(&self, scenario: &mut Scenario) {
+        let worker = Worker { name: "w".into(), node: "n".into(), slots: self.slots };
+        self.exchange(scenario, Some(Opening { worker, at: Time(0) }), Vec::new());
     }
 
     pub fn report(
@@ -49,14 +61,14 @@ impl Puppet {
         self.database(scenario)
             .os()
             .scheduler
-            .assignments(session_proof().session, 0)
+            .assignments(self.session, 0)
             .into_iter()
             .flat_map(|assignments| assignments.assignments)
             .collect()
     }
 
     pub fn must_stop(&self, scenario: &Scenario, lease: &Assignment) -> bool {
-        self.database(scenario).os().scheduler.assignments(session_proof().session, lease.lease_id)[0]
+        self.database(scenario).os().scheduler.assignments(self.session, lease.lease_id)[0]
             .cancelled
             .contains(&lease.lease_id)
     }
@@ -64,7 +76,7 @@ impl Puppet {
     pub fn exchange(&self, scenario: &mut Scenario, opening: Option<Opening>, reports: Vec<Report>) {
         let lent = self.slots.into();
         let exchange = Exchange {
-            session: session_proof().session,
+            session: self.session,
             opening,
             lent,
             reserve: 0,

@@ -5,17 +5,20 @@
 //! found meanwhile to read files there. The other work partitions are told, and each probes for itself.
 //!
 //! It takes a worker's word that no bytes are to be had. Silence alone is not enough, since a minority can still serve small files.
+//! An input may be replaced meanwhile, so there is a [recheck](super::rechecks) every minute.
 
-use super::stranded::has_bytes_on;
+use super::rechecks::{Spell, has_bytes_on};
 use crate::context::Context;
 use crate::messages::SchedulerMessage;
-use crate::tables::{Scheduler, Until};
+use crate::tables::{PartMut, Scheduler, Until};
 use tablestack_engine::{System, Txn};
 use tablestack_files::Inputs;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{LeaseId, Name, PartitionId, SessionId};
+use tablestack_protocol::{LeaseId, Name, PartitionId, SessionId, TaskNumber};
+
+const RECHECK_EVERY_TICKS: u64 = 600;
 
 impl Scheduler {
     /// Ends a lease whose worker could not read from the `silent` partition.
@@ -48,6 +51,9 @@ impl Scheduler {
         }
         let is_news = for_bytes && !self.without_bytes().contains(&silent);
         self.note_outage(cx.txn, silent, for_bytes);
+        if let Some(&(since, _)) = self.outages.get(&silent).filter(|_| !is_stranded) {
+            self.note_vain_attempt(cx.txn, Spell { partition: silent, began: since.0 }, &lease);
+        }
         if is_news {
             let others = cx.txn.other_work_partitions().filter(|&it| it != silent && !cx.txn.is_stalled(it));
             for other in others.collect::<Vec<_>>() {
@@ -73,14 +79,25 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn review_outages(&mut self, txn: &Txn) {
+        if txn.is_time_for(RECHECK_EVERY_TICKS) {
+            self.without_bytes().into_iter().for_each(|silent| self.begin_recheck(txn, Until::Back(silent)));
+        }
+    }
+
     /// The partitions whose files are out of reach.
-    pub(crate) fn without_bytes(&self) -> Vec<PartitionId> {
+    fn without_bytes(&self) -> Vec<PartitionId> {
         self.outages.iter().filter_map(|&(it, (_, lacks_bytes))| lacks_bytes.then_some(it)).collect()
     }
 }
 
-/// The first of these `partitions` that has bytes of the inputs.
-pub(crate) fn first_with_bytes(partitions: &[PartitionId], inputs: &Inputs) -> Option<PartitionId> {
-    let has_bytes = |&it: &PartitionId| inputs.files.iter().any(|(_, content)| has_bytes_on(content, it));
-    partitions.iter().copied().find(has_bytes)
+impl PartMut<'_> {
+    /// The first partition for whose outage a task with these inputs would start in vain.
+    pub(crate) fn silent_keeper(&self, number: TaskNumber, inputs: &Inputs) -> Option<PartitionId> {
+        self.outages.iter().find_map(|&(partition, (since, lacks_bytes))| {
+            let reads_there = || inputs.files.iter().any(|(_, content)| has_bytes_on(content, partition));
+            let has_failed = || Spell { partition, began: since.0 }.has_failed(self, number, inputs);
+            (lacks_bytes && reads_there() || has_failed()).then_some(partition)
+        })
+    }
 }

@@ -2,12 +2,13 @@
 //!
 //! The partition is up, so no probe can tell when that is over. Its readers rest, and now and then one of them, each in its
 //! turn, is let out as a *scout*. Unless the scout is given back too, all is forgotten and all go on. So the worst that a
-//! wrong guess can cost is another attempt, or a rest.
+//! wrong guess can cost is another attempt, or a rest. A scout that is given back says nothing about a file that has been
+//! replaced meanwhile, so a [recheck](super::rechecks) follows.
 
-use crate::tables::{Lease, Scheduler, Stranded, Task, Until};
+use super::rechecks::{Spell, files_on};
+use crate::tables::{Lease, PartMut, Scheduler, Stranded, Task, Until};
 use tablestack_engine::System;
 use tablestack_files::Inputs;
-use tablestack_protocol::content::Content;
 use tablestack_protocol::{Inode, JobId, PartitionId, TaskNumber};
 
 /// The rest before the first scout. It doubles each time, up to a minute.
@@ -23,8 +24,11 @@ impl Scheduler {
     pub(crate) fn rest_reader(&mut self, system: &System, keeper: PartitionId, lease: &Lease) {
         self.deferred.insert((Until::Mended(keeper), lease.job, lease.task), ());
         let due = system.ticks() + REST_TICKS;
-        let row = self.stranded.get_or_insert_with(&keeper, || Stranded { due, ..Stranded::default() });
-        if row.has_out(lease.job, lease.task) {
+        let began = if system.format().has::<11>() { system.ticks() } else { 0 };
+        let row =
+            self.stranded.get_or_insert_with(&keeper, || Stranded { due, began, ..Stranded::default() });
+        let is_scout = row.has_out(lease.job, lease.task);
+        if is_scout {
             row.is_out = false;
             row.in_vain = row.in_vain.saturating_add(1);
             row.due = system.ticks() + (REST_TICKS << row.in_vain.min(MAX_DOUBLINGS));
@@ -32,14 +36,18 @@ impl Scheduler {
         // Otherwise it may have been a message's body that was missing, or a function's argument.
         let reads_only_files =
             lease.messages == 0 && self.parts.get(&lease.job).is_some_and(|part| !part.growth.is_in_use());
-        let there = lease.inputs.files.iter().filter(|(_, content)| has_bytes_on(content, keeper));
-        let files: Vec<Inode> = there.map(|&(inode, _)| inode).collect();
+        let files = files_on(&lease.inputs, keeper);
         if reads_only_files
             && (1..=MAX_SUSPECTS).contains(&files.len())
             && row.suspects.len() < MAX_SUSPECTS
             && !row.is_among(&lease.inputs)
         {
             row.suspects.push(files);
+        }
+        let spell = Spell { partition: keeper, began: row.began };
+        self.note_vain_attempt(system, spell, lease);
+        if is_scout {
+            self.begin_recheck(system, Until::Mended(keeper));
         }
     }
 
@@ -75,12 +83,18 @@ impl Scheduler {
     }
 }
 
-impl Stranded {
-    /// Whether a task with these inputs would start in vain.
-    pub(crate) fn keeps_back(&self, job: JobId, number: TaskNumber, inputs: &Inputs) -> bool {
-        !self.has_out(job, number) && self.is_among(inputs)
+impl PartMut<'_> {
+    /// The partition for whose stranded bytes a task with these inputs would start in vain.
+    pub(crate) fn stranded_keeper(&self, number: TaskNumber, inputs: &Inputs) -> Option<PartitionId> {
+        let keeps_back = |&&(partition, ref row): &&(PartitionId, Stranded)| {
+            let has_failed = || Spell { partition, began: row.began }.has_failed(self, number, inputs);
+            !row.has_out(self.job, number) && (row.is_among(inputs) || has_failed())
+        };
+        self.stranded.iter().find(keeps_back).map(|row| row.0)
     }
+}
 
+impl Stranded {
     fn has_out(&self, job: JobId, number: TaskNumber) -> bool {
         self.is_out && self.scout == (job, number)
     }
@@ -88,15 +102,5 @@ impl Stranded {
     fn is_among(&self, inputs: &Inputs) -> bool {
         let is_read = |file: &Inode| inputs.files.iter().any(|(inode, _)| inode == file);
         self.suspects.iter().any(|files| files.iter().all(is_read))
-    }
-}
-
-pub(super) fn has_bytes_on(content: &Content, wanted: PartitionId) -> bool {
-    match content {
-        Content::Empty => false,
-        Content::Small { partition, .. } => *partition == wanted,
-        Content::Large(striped) => {
-            striped.stripes.iter().take(striped.blocks() as usize).any(|&it| it == wanted)
-        }
     }
 }

@@ -1,6 +1,5 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
-use crate::attempts::first_with_bytes;
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
@@ -47,7 +46,6 @@ impl Scheduler {
         self.pack_if_swollen(cx);
         let number = place.number;
         let serial = self.leases_granted + 1;
-        let silent = self.without_bytes();
         let mut part = self.edit_part(job).or_broken("a queued task has a part")?;
         part.ready.remove(&place);
         if part.put_aside(cx.txn, number, congested)? {
@@ -62,12 +60,11 @@ impl Scheduler {
             }
             Found::Refused => return None,
         };
-        if let Some(partition) = first_with_bytes(&silent, &inputs) {
+        if let Some(partition) = part.silent_keeper(number, &inputs) {
             part.deferred.insert((Until::Back(partition), job, number), ());
             return None;
         }
-        let stranded = part.stranded;
-        if let Some(&(keeper, _)) = stranded.iter().find(|(_, row)| row.keeps_back(job, number, &inputs)) {
+        if let Some(keeper) = part.stranded_keeper(number, &inputs) {
             part.deferred.insert((Until::Mended(keeper), job, number), ());
             return None;
         }

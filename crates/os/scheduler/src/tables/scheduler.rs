@@ -56,7 +56,11 @@ pub struct Scheduler {
     /// The partitions whose stores told a worker that they lack bytes which another store may have.
     #[table(name = "stranded_inputs", key(keeper))]
     #[since(10)]
-    pub(crate) stranded: Tree<PartitionId, Stranded>,
+    pub(crate) stranded: Tree<PartitionId, Stranded, 73>,
+    /// How far the deferred tasks that wait for a partition's bytes have been queued again, to see whether their inputs have been replaced.
+    #[table(key(until), value(job, number))]
+    #[since(11)]
+    pub(crate) rechecks: Tree<Until, (JobId, TaskNumber)>,
     #[tables]
     #[since(9)]
     pub claims: Claims,
@@ -105,7 +109,8 @@ pub(crate) struct PartMut<'a> {
     pub referrals: &'a mut Referrals,
     pub file_turns: &'a mut FileTurns,
     pub health: &'a mut Health,
-    pub stranded: &'a Tree<PartitionId, Stranded>,
+    pub outages: &'a Tree<PartitionId, (Time, bool)>,
+    pub stranded: &'a Tree<PartitionId, Stranded, 73>,
     pub worker_rows: &'a Tree<WorkerId, WorkerRow>,
 }
 
@@ -127,7 +132,9 @@ impl Scheduler {
     /// A job's part for changing. Its tasks can get here before its announcement does. `None` means that the job has
     /// been removed, and its rows freed.
     pub(crate) fn edit_part(&mut self, job: JobId) -> Option<PartMut<'_>> {
-        let Scheduler { parts, deferred, referrals, file_turns, health, stranded, worker_rows, .. } = self;
+        let Scheduler {
+            parts, deferred, referrals, file_turns, health, outages, stranded, worker_rows, ..
+        } = self;
         let part: &mut Part = match parts.entry(job) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -139,7 +146,7 @@ impl Scheduler {
             part.unreported = true;
             self.active.insert(job);
         }
-        Some(PartMut { job, part, deferred, referrals, file_turns, health, stranded, worker_rows })
+        Some(PartMut { job, part, deferred, referrals, file_turns, health, outages, stranded, worker_rows })
     }
 
     /// `None` means that the job has been stopped or removed, so whatever has come for it is late.
@@ -268,6 +275,7 @@ impl Scheduler {
             && self.deferred.is_empty()
             && self.outages.is_empty()
             && self.stranded.is_empty()
+            && self.rechecks.is_empty()
             && self.referrals.is_empty()
             && self.file_turns.is_idle()
             && self.sessions.iter().all(|(_, session)| session.leases.is_empty() && !session.draining)

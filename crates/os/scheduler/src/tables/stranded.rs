@@ -1,7 +1,7 @@
 //! What is known of bytes that a partition's stores should have, and cannot give for now.
 
 use serde::{Deserialize, Serialize};
-use tablestack_protocol::{Inode, JobId, TaskNumber};
+use tablestack_protocol::{Inode, JobId, Since, TaskNumber};
 use tablestack_tables::Row;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
@@ -16,4 +16,7 @@ pub(crate) struct Stranded {
     pub in_vain: u8,
     /// The tick at which the next is let out, or at which the one that is out is taken to have its bytes.
     pub due: u64,
+    /// The tick at which the first task was given back.
+    #[serde(with = "Since::<11>")]
+    pub began: u64,
 }

@@ -107,6 +107,9 @@ pub struct History {
     pub outages: u8,
     /// Whether it has been left in a reserve, by a worker that died or found no slots for it. It is not reserved again.
     pub stranded: bool,
+    /// A digest of what it read from the partition that gave it no bytes, when it was last given back for that.
+    #[serde(with = "Since::<11>")]
+    pub tried_in_vain: Option<u32>,
     /// How often there was no room for its effects.
     pub postponed: u8,
     /// Why its last attempt failed, or why it was skipped.

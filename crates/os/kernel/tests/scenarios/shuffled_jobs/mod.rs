@@ -55,6 +55,8 @@ struct Shuffle {
     now: Time,
     up: Vec<usize>,
     is_stormy: bool,
+    /// Whether workers also give tasks back because an input is out of reach.
+    lacks_inputs: bool,
     plans: BTreeMap<Name, Plan>,
     submissions: Vec<Submission>,
     hands: Vec<Hand>,
@@ -182,6 +184,15 @@ impl Shuffle {
 
 #[test]
 fn every_job_ends_with_the_right_counts_and_leaves_nothing_behind() {
+    shuffle_jobs(false);
+}
+
+#[test]
+fn so_does_every_job_whose_tasks_rest_for_their_inputs() {
+    shuffle_jobs(true);
+}
+
+fn shuffle_jobs(lacks_inputs: bool) {
     let mut ends = BTreeMap::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
@@ -191,6 +202,7 @@ fn every_job_ends_with_the_right_counts_and_leaves_nothing_behind() {
             now: Time(0),
             up: ALL.to_vec(),
             is_stormy: false,
+            lacks_inputs,
             plans: BTreeMap::new(),
             submissions: Vec::new(),
             hands: Vec::new(),

@@ -5,10 +5,12 @@ use crate::crew::DONE;
 use crate::scenario::{Kernel, MAP, write};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tablestack_protocol::exchange::{Assignment, Blame, Effects, Exchange, Opening, Outcome, Report, Worker};
+use tablestack_protocol::exchange::{
+    Assignment, Blame, Effects, Exchange, Opening, Outcome, Report, Unanswered, Worker,
+};
 use tablestack_protocol::growing::{Additions, Yield};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
-use tablestack_protocol::{Name, SessionId, WorkerId};
+use tablestack_protocol::{Name, PartitionId, SessionId, WorkerId};
 use tablestack_scheduler::Session;
 
 impl Shuffle {
@@ -110,6 +112,11 @@ impl Shuffle {
             4 => Some(Outcome::Abandoned),
             5 => Some(Outcome::Returned),
             6..9 => None,
+            9..15 if self.lacks_inputs => Some(Outcome::CutOff(Unanswered {
+                partition: PartitionId(self.random.random_range(1..ALL.len() as u16)),
+                for_bytes: self.random.random(),
+                is_stranded: self.random.random(),
+            })),
             _ => Some(DONE),
         };
         Report { lease_id: lease.lease_id, part, effects, outcome, worked: None }
