@@ -232,6 +232,20 @@ fn their_job_is_cancelled_at_once_and_none_of_them_runs_afterwards() {
 }
 
 #[test]
+fn one_that_is_withdrawn_is_skipped_at_once_and_the_others_still_run() {
+    for why in &WHY {
+        let (readers, job, ids) = &mut Readers::at_rest(why);
+        for _ in 0..2 {
+            readers.scenario.call(HERE, Withdraw { job: *job, ids: ids[..2].into() }).unwrap();
+        }
+        let part = &readers.scenario.databases[HERE].os().scheduler.parts[job];
+        assert_eq!((part.progress.skipped, readers.waiting_for(*job, why)), (2, 2), "{why:?}");
+        assert_eq!(readers.mend(), 2);
+        assert_eq!(readers.scenario.job().progress.skipped, 2);
+    }
+}
+
+#[test]
 fn a_scout_that_is_withdrawn_leaves_nobody_behind() {
     let (readers, job, _) = &mut Readers::at_rest(&WHY[1]);
     readers.wait(15);

@@ -39,9 +39,11 @@ impl PartMut<'_> {
         if task.is_leased() {
             return Some((task.worker, number));
         }
-        let (job, stranded) = (self.job, self.stranded);
-        let mut rests = stranded.iter().map(|row| (Until::Mended(row.0), job, number));
-        match self.ready.remove(&place).or_else(|| rests.find_map(|key| self.deferred.remove(&key))) {
+        let (job, outages, stranded) = (self.job, self.outages, self.stranded);
+        let outages = outages.iter().filter(|_| txn.format().has::<11>()).map(|row| Until::Back(row.0));
+        let waits = outages.chain(stranded.iter().map(|row| Until::Mended(row.0)));
+        let has_rested = waits.map(|until| (until, job, number)).find_map(|key| self.deferred.remove(&key));
+        match self.ready.remove(&place).or(has_rested) {
             Some(()) => self.skip_withdrawn(txn, number),
             None => self.reconsider(txn, number),
         }
