@@ -5,7 +5,7 @@ The store then refused its peers, so it never heard better and did not exit. It 
 
 **Cause.** [Such a map ends](revoked-admin-destroys-cluster.md) when the store is shown the cluster's, which takes a connection to another store.
 
-**Fix.** A store takes no imposed map that revokes a store's credential, unless it knew of that revocation already. An unsafe recovery revokes nothing.
+**Fix.** A store takes no imposed map that revokes a store's credential, unless it knew of that revocation already. An unsafe recovery revokes nothing. [An ordinary revocation could still do the same](revoked-admin-keeps-a-store.md).
 
 **Test.** `no_imposed_map_revokes_a_store` in `roles/revoking.rs`.
 

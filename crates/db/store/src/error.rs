@@ -18,6 +18,11 @@ pub enum StoreError {
     #[error("store {0} has been removed from the cluster; to use its machine, join it with an empty folder")]
     Removed(NodeId),
     #[error(
+        "this store's credential has been revoked; start it with the one that the other stores have. \
+         If that is the same, move its data folder away, and start with an empty one"
+    )]
+    Revoked,
+    #[error(
         "the data folder {0} is not of the history that the other stores serve: the cluster was begun anew, \
          or a map was imposed on only some stores. It is untouched; move it away, and start with an empty one"
     )]

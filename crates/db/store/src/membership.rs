@@ -133,7 +133,10 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
     loop {
         let map = node.maps.next();
         node.gate.revoke(&map.revoked);
-        if map.revoked != node.maps.kept().revoked {
+        // A revoked admin may have done this, and no peer could tell this store so. A new folder must then be enough.
+        if !map.impositions.is_empty() && map.revoked.contains(&node.settings.access.credential()?) {
+            revocations::forget(&node.settings);
+        } else if map.revoked != node.maps.kept().revoked {
             revocations::keep(&node.settings, &map);
         }
         node.folder.write_map(&map, node.settings.node)?;
@@ -158,6 +161,9 @@ fn is_landmark(old: &ClusterMap, new: &ClusterMap, here: NodeId) -> bool {
 fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
     if map.is_removed(settings.node) {
         return Err(StoreError::Removed(settings.node));
+    }
+    if map.revoked.contains(&settings.access.credential()?) {
+        return Err(StoreError::Revoked);
     }
     // An operator may have edited the stores' addresses, and those must hold without a majority.
     let initial = settings.map.stores.iter().map(|(node, store)| (node, &store.address));

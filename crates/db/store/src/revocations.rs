@@ -39,7 +39,7 @@ pub fn keep(settings: &Settings, map: &ClusterMap) -> ClusterMap {
     kept
 }
 
-/// The store has found that its folder is of another history than the cluster.
+/// The store's folder is of another history than the cluster, or may be.
 pub fn forget(settings: &Settings) {
     let _ = fs::remove_file(file(settings));
 }

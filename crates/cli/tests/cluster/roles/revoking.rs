@@ -3,20 +3,24 @@
 use super::{Line, block_on};
 use crate::driving::FOR_EVER;
 use crate::harness::{Cluster, DEADLINE, Outcome, STORES, eventually, files_under};
-use futures::poll;
+use futures::future::pending;
+use futures::{FutureExt, poll};
 use serde_json::json;
 use std::fs;
 use std::io::Cursor;
 use std::pin::pin;
 use std::process::Command;
+use std::time::Duration;
 use tablestack::bootstrap::StoreFile;
 use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
 use tablestack_net::{ConnectError, Gate, Role, Service};
+use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::frames::Ask;
-use tablestack_protocol::{Refusal, codec};
+use tablestack_protocol::{PartitionId, Refusal, codec};
 use tablestack_sql::client::Client;
+use tokio::time::{sleep, timeout};
 
 #[test]
 fn revoking_ends_live_connections_and_outlasts_a_restart_and_a_wipe() {
@@ -128,6 +132,45 @@ fn no_imposed_map_revokes_a_store() {
         line.ask(Ask::Impose(map.into())).await.unwrap();
         Line::open(&peer, Service::Replication).await.unwrap();
     });
+}
+
+/// She makes it a cluster of its own first, and then revokes by an ordinary call.
+#[test]
+fn a_store_on_which_a_revoked_admin_revokes_the_stores_stops_and_returns_with_a_new_folder() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let mallory = cluster.issue(Role::Admin, "mallory");
+    let stores = StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
+    cluster.put("/file", b"saved");
+    cluster.await_health();
+    cluster.kill(&["store-3"]);
+    cluster.run(&["credentials", "revoke", "mallory"]).ok();
+    // The stores are on machines of their own, where the admin's list is not.
+    fs::remove_file(cluster.path("revoked")).unwrap();
+    cluster.kill(&STORES[..2]);
+    let mut third = cluster.start_store_on(3, "store-3");
+    let abandon = ["node", "abandon", "store-1", "store-2", "--accept-data-loss"];
+    eventually("it serves alone", || cluster.run_as("mallory", &abandon).code == Some(0));
+    block_on(async {
+        let client = tablestack::global::connect(&mallory, DEADLINE).await.unwrap();
+        let admin = cluster.access("access.toml").credential().unwrap();
+        client.call(PartitionId::MAP, Revoke(admin)).await.unwrap();
+        let last = client.call(PartitionId::MAP, Revoke(stores.credential().unwrap()));
+        let has_stopped = async {
+            while third.0.try_wait().unwrap().is_none() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        // The answer may never come.
+        let both = async {
+            tokio::select! { _ = last.then(|_| pending::<()>()) => {}, () = has_stopped => {} }
+        };
+        timeout(DEADLINE, both).await.expect("it stops");
+    });
+    Outcome::of(&mut cluster.store_on(3, "store-3"), &[]).fails(2, "credential has been revoked");
+
+    fs::remove_dir_all(cluster.path("store-3")).unwrap();
+    cluster.heal();
+    assert_eq!(cluster.get("/file"), b"saved");
 }
 
 #[test]
