@@ -160,7 +160,7 @@ The other partitions took as long to learn of the room, but had begun in time.
 
 | class | script that did not | why |
 | --- | --- | --- |
-| crash or hang | `idle-transactions-fill-stores` | A store refused a file, at a load average of 91. That is now the known issue [`idle-transactions-take-the-last-room`](bugs/idle-transactions-take-the-last-room.md) |
+| crash or hang | `idle-transactions-fill-stores` | A store refused a file, at a load average of 91. That became the known issue [`idle-transactions-take-the-last-room`](bugs/idle-transactions-take-the-last-room.md) |
 | crash or hang | `foreign-inputs-overrun-memory` | It had 23 elections where it allows 4, at a load average of 114, as on `abacf7c`. Its job ended in time, with no rerun or failed query, in 436 MiB. It keeps no logs, so that starved stores handed over is only likely |
 | other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql` |
 

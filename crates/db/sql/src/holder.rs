@@ -34,6 +34,8 @@ const GRACE: Duration = Duration::from_secs(10);
 
 /// How often a snapshot looks whether its store still has room for it.
 const WEIGH_EVERY: Duration = Duration::from_millis(100);
+/// The memory limit divided by this is the room that is not for the snapshots of idle transactions.
+const LAST_ROOM_DIVISOR: u64 = 16;
 
 /// The snapshots of the partitions that this store leads.
 pub trait Snapshots: Send + Sync {
@@ -203,6 +205,10 @@ impl Holder {
             }
             Request::For(_) | Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
             Request::Now => return Ok(Begun::Answer(codec::encode(&snapshots.now()))),
+            Request::IsFull => {
+                let (used, limit) = snapshots.memory();
+                return Ok(Begun::Answer(codec::encode(&(used > limit - limit / LAST_ROOM_DIVISOR))));
+            }
             Request::Release(epoch) => {
                 snapshots.release(epoch);
                 return Ok(Begun::Silent);

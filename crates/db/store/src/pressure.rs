@@ -95,7 +95,7 @@ fn room(settings: &Settings, shortage: Option<Shortage>) -> Room {
 
 /// The memory to keep free for receiving a checkpoint, which a replica holds beside its old tables. There is room above
 /// the limit for a small checkpoint, so this is zero unless a store has few partitions.
-fn reserve(node: &Node) -> u64 {
+pub fn reserve(node: &Node) -> u64 {
     let largest = largest_checkpoints(node).max().unwrap_or(0);
     largest.saturating_sub((node.settings.memory_limit as f64 * SMALL_CHECKPOINT) as u64)
 }

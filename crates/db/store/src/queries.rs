@@ -3,6 +3,7 @@
 use crate::Instruments;
 use crate::machine::resident_memory;
 use crate::node::{Input, Node};
+use crate::pressure::reserve;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -37,9 +38,9 @@ impl Snapshots {
         snapshot.await.unwrap_or(Err(Refusal::Busy))
     }
 
-    /// The bytes that the store uses, and beyond which it refuses new work.
+    /// The bytes that the store uses or keeps free for a checkpoint, and beyond which it refuses new work.
     pub fn memory(&self) -> (u64, u64) {
-        (resident_memory().unwrap_or(0), self.0.settings.memory_limit)
+        (resident_memory().unwrap_or(0) + reserve(&self.0), self.0.settings.memory_limit)
     }
 
     /// The cluster's time.

@@ -1,6 +1,6 @@
 //! What a reader leaves open takes only so much of a store's files and memory.
 
-use crate::harness::{Cluster, Outcome, eventually, tablestack};
+use crate::harness::{Cluster, Outcome, eventually, noise, tablestack};
 use serde_json::json;
 use std::fs;
 use std::process::Command;
@@ -68,4 +68,35 @@ fn a_store_that_is_filling_gives_up_the_snapshot_of_an_idle_transaction() {
     });
     assert!(ending.unwrap().to_string().contains("--memory-limit"));
     idle.await_rows("rollback; select count(*) from tasks where job = 'small'", "1");
+}
+
+/// Each transaction alone has the rows of one job, and together those are more than the store's limit.
+#[test]
+fn idle_transactions_and_their_cursors_make_way_for_new_work() {
+    let cluster = Cluster::start(&[
+        "--stores=1",
+        "--workers=0",
+        "--memory-limit=300M",
+        // So the store's growth alone ends none of them.
+        "--sql-memory=100G",
+        "--sql-timeout=1000",
+    ]);
+    // Packing does not make this smaller.
+    let text: String = noise(0, 800 * 40_000).iter().map(|byte| char::from(b'0' + byte % 43)).collect();
+    let heavy = |n: usize| json!({"id": n.to_string(), "exec": {"argv": [text[n * 40_000..][..40_000]]}});
+    let job: String = (0..800).map(|n| format!("{}\n", heavy(n))).collect();
+    let (mut watcher, mut idle, count) = (cluster.session(), Vec::new(), "select count(id) from tasks");
+    for _ in 0..12 {
+        cluster.run_with_input(&["submit", "-", "--name=job"], job.as_bytes()).ok();
+        let mut session = cluster.session();
+        session.query("begin; declare c cursor for select id from tasks; fetch 1 from c");
+        idle.push(session);
+        cluster.run(&["job", "cancel", "job"]).ok();
+        cluster.run(&["job", "rm", "job"]).ok();
+        watcher.await_rows(count, "0");
+    }
+    let errors = Vec::from_iter(idle.iter_mut().filter_map(|it| it.try_query("fetch 1 from c").err()));
+    assert!(!errors.is_empty());
+    assert!(errors.iter().all(|error| error.to_string().contains("--memory-limit")), "{errors:?}");
+    assert_eq!(idle[0].query(&format!("rollback; {count}")), "0");
 }

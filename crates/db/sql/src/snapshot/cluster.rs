@@ -102,6 +102,12 @@ impl Cluster {
         Ok(SystemTime::UNIX_EPOCH + Duration::from_micros(micros))
     }
 
+    /// A store that gives no answer is not taken for full.
+    pub(super) async fn is_full(&self, store: NodeId) -> bool {
+        let answer = self.peers.exchange(store, &Request::IsFull).await;
+        answer.is_ok_and(|answer| codec::decode(&answer).unwrap_or(false))
+    }
+
     /// An epoch that is opened after this is called.
     pub(super) async fn next_cut(self: Arc<Self>) -> Result<Arc<Cut>> {
         let lost = |broken: Broken| broken.losing(PartitionId::MAP);
@@ -169,6 +175,17 @@ impl Cut {
         })
     }
 
+    pub fn is_held(&self) -> bool {
+        !lock(&self.holding).is_empty()
+    }
+
+    /// Whoever asks for one of its snapshots afterwards may find it gone.
+    pub fn let_go(&self) {
+        for mut line in std::mem::take(&mut *lock(&self.holding)) {
+            tokio::spawn(async move { line.send(&Request::LetGo).await.map(|()| line.park()) });
+        }
+    }
+
     async fn hold_on(&self, store: NodeId, partition: PartitionId) -> Result<Bytes, Broken> {
         let mut line =
             self.cluster.peers.send(store, &Request::Hold { epoch: self.epoch, partition }).await?;
@@ -188,9 +205,7 @@ impl Cut {
 
 impl Drop for Cut {
     fn drop(&mut self) {
-        for mut line in std::mem::take(&mut *lock(&self.holding)) {
-            tokio::spawn(async move { line.send(&Request::LetGo).await.map(|()| line.park()) });
-        }
+        self.let_go();
     }
 }
 

@@ -8,12 +8,17 @@ use crate::error::{Error, Result};
 use crate::sync::lock;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
-use futures::{FutureExt, Stream, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
-use tablestack_wire::{NodeId, PartitionId, codec};
-use tokio::time::timeout;
+use tablestack_wire::{NodeId, PartitionId, Refusal, codec};
+use tokio::time::{sleep, timeout};
+
+/// How often an idle transaction asks whether the stores still have room for its snapshot.
+const ASK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -92,6 +97,27 @@ impl GlobalSnapshot {
         join_all(partitions.into_iter().map(|partition| self.promise(partition))).await;
     }
 
+    /// For a snapshot that nobody is reading. Waits until a store that holds a part of it is nearly full, lets go of all
+    /// parts, and returns the error for its readers.
+    pub async fn make_way(&self) -> Error {
+        loop {
+            sleep(ASK_FOR_ROOM_EVERY).await;
+            let held = |(&partition, promised): (_, &Promised<Hold>)| {
+                let hold = promised.peek()?.as_ref().ok()?;
+                Some((hold.store, (partition, hold.cut.clone()))).filter(|_| hold.cut.is_held())
+            };
+            let stores: BTreeMap<_, _> = lock(&self.holds).iter().filter_map(held).collect();
+            let ask = |(store, held)| async move { self.cluster.is_full(store).await.then_some(held) };
+            let mut answers: FuturesUnordered<_> = stores.into_iter().map(ask).collect();
+            while let Some(answer) = answers.next().await {
+                if let Some((partition, cut)) = answer {
+                    cut.let_go();
+                    return Broken::Refused(Refusal::NoSnapshot).losing(partition);
+                }
+            }
+        }
+    }
+
     pub async fn hold(&self, partitions: impl IntoIterator<Item = PartitionId>) -> Result<()> {
         try_join_all(partitions.into_iter().map(|partition| self.promise(partition))).await.map(drop)
     }
@@ -154,7 +180,7 @@ impl GlobalSnapshot {
             #[cfg(debug_assertions)]
             Isolation::Torn => {
                 // Read at once, the partitions would mostly agree by luck.
-                let apart = std::time::Duration::from_millis(20) * holds.len() as u32;
+                let apart = Duration::from_millis(20) * holds.len() as u32;
                 let cluster = self.cluster.clone();
                 tokio::time::sleep(apart).then(|()| cluster.next_cut()).boxed().shared()
             }

@@ -42,6 +42,8 @@ pub enum Request {
     },
     /// Is answered with the cluster's time.
     Now,
+    /// Is answered with whether the store is about to refuse new work for want of memory, or does so already.
+    IsFull,
 }
 
 /// The last three end a request.

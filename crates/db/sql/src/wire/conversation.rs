@@ -6,6 +6,7 @@ use crate::alarm::Alarm;
 use crate::error::{Error, Result};
 use crate::session::{Session, Statement, Transaction, parse};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use pgwire::error::ErrorInfo;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -18,7 +19,7 @@ use pgwire::messages::{
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 use tokio::net::UnixStream;
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
 /// How long a client may take to read an error, or the end of an answer.
 pub const READS_WITHIN: Duration = Duration::from_secs(10);
@@ -76,20 +77,23 @@ impl Conversation {
         }
     }
 
-    /// Waits for the next message. A client that says nothing keeps no snapshot beyond its time.
+    /// Waits for the next message. A client that says nothing keeps no snapshot beyond its time, nor on a full store.
     async fn idle_until(&mut self, incoming: &mut Incoming) -> Option<Result<Asked>> {
         loop {
             self.session.expire();
             self.portals.expire();
-            let transaction = match self.session.transaction() {
-                Transaction::Reading { until, .. } => Some(*until),
-                _ => None,
+            let (snapshot, transaction) = match self.session.transaction() {
+                Transaction::Reading { snapshot, until } => (Some(snapshot), Some(*until)),
+                _ => (None, None),
             };
             let Some(expiry) = transaction.into_iter().chain(self.portals.next_expiry()).min() else {
                 return incoming.next().await;
             };
-            if let Ok(message) = tokio::time::timeout_at(expiry, incoming.next()).await {
-                return message;
+            tokio::select! {
+                biased;
+                message = incoming.next() => return message,
+                () = sleep_until(expiry) => {}
+                Some(lost) = OptionFuture::from(snapshot.map(|it| it.make_way())) => self.portals.fail(&lost),
             }
         }
     }

@@ -178,6 +178,15 @@ impl Portals {
             self.portals.values_mut().filter(|portal| portal.expiry().is_some_and(|at| at <= Instant::now()));
         expired.for_each(|portal| portal.progress = Progress::Expired);
     }
+
+    /// Ends the scans of those that are suspended. Whoever fetches from one gets the error.
+    pub fn fail(&mut self, error: &Error) {
+        for portal in self.portals.values_mut() {
+            if let Progress::Suspended(rows, _) = &mut portal.progress {
+                *rows = stream::iter([Err(error.clone())]).boxed();
+            }
+        }
+    }
 }
 
 fn no_portal(name: &str) -> Error {
