@@ -153,12 +153,22 @@ impl Storage {
         self.miscounted_at > time
     }
 
+    /// When the latest such loss was found.
+    pub fn miscounted_at(&self) -> Time {
+        self.miscounted_at
+    }
+
+    /// A number that rises with each doubt that the partition hears of.
+    pub fn doubts_raised(&self) -> u64 {
+        self.doubts.iter().map(|(_, doubt)| u64::from(doubt.raised)).sum()
+    }
+
     /// Whether it is still being found out if an unsafe recovery since that time has lost such entries.
     pub fn is_in_doubt_since(&self, time: Time) -> bool {
         self.doubted_at >= time && self.is_in_doubt()
     }
 
-    fn is_in_doubt(&self) -> bool {
+    pub fn is_in_doubt(&self) -> bool {
         self.doubts.iter().any(|(_, doubt)| doubt.is_open())
     }
 

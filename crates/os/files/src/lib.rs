@@ -56,7 +56,8 @@ impl Service for Files {
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),
-            Occasion::Upgraded { .. } | Occasion::Elected { .. } | Occasion::Begin => {}
+            Occasion::Begin => self.note_losses(txn),
+            Occasion::Upgraded { .. } | Occasion::Elected { .. } => {}
         }
     }
 

@@ -5,7 +5,8 @@
 //!
 //! That fails after an unsafe recovery which has lost what others had acted on. A directory that was [moved](super::moved)
 //! before it may have two names, and one that was deleted before it may have its name again. Such a directory is *spared*:
-//! its rows stay, though perhaps no path reaches them.
+//! its rows stay, though perhaps no path reaches them. The news of a move may be late, or lost too. So from format 11 on, a
+//! maker also spares every directory that it had when it heard of the loss.
 
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, TxnTimestamp, in_directory};
@@ -28,6 +29,11 @@ pub(super) fn may_have_two_names(txn: &Txn) -> bool {
     txn.content.is_miscounted() && txn.format().has::<9>()
 }
 
+/// Whether a directory was there when its maker's latest inode had that serial number.
+fn is_made_by(directory: Inode, serial: u64) -> bool {
+    directory <= Inode::new(directory.maker(), serial)
+}
+
 impl Files {
     /// Whether an unsafe recovery since that time has yet to show what it has lost, or the others have yet to repeat their
     /// moves. The first may last for ever, if another unsafe recovery has lost an answer.
@@ -40,16 +46,37 @@ impl Files {
         self.moved.get(&directory).map_or(asked_at, |moved| moved.at.min(asked_at))
     }
 
+    /// Notes which directories are older than the news of an unsafe recovery. That news comes ahead of any purge by a name
+    /// that has come back.
+    pub(crate) fn note_losses(&mut self, txn: &Txn) {
+        if !txn.format().has::<11>() {
+            return;
+        }
+        let (loss, doubts) = (txn.content.miscounted_at(), txn.content.doubts_raised());
+        if loss > self.loss_noted {
+            (self.loss_noted, self.spared_through) = (loss, self.inodes_made);
+        }
+        if doubts > self.doubts_noted {
+            (self.doubts_noted, self.put_off_through) = (doubts, self.inodes_made);
+        }
+    }
+
+    fn must_wait(&self, txn: &Txn, directory: Inode, asked_at: Time) -> bool {
+        self.is_in_doubt_since(txn, self.first_unnamed(directory, asked_at))
+            || is_made_by(directory, self.put_off_through) && txn.content.is_in_doubt()
+    }
+
     /// Spares the directory, or puts off a step of its purge. Returns whether it did either.
     pub(super) fn holds_back_purge(&mut self, txn: &Txn, directory: Inode, asked_at: Time) -> bool {
         if directory.maker() != txn.here() || !txn.format().has::<10>() {
             return false;
         }
+        self.note_losses(txn);
         let since = self.first_unnamed(directory, asked_at);
-        if txn.content.is_miscounted_since(since) {
+        if txn.content.is_miscounted_since(since) || is_made_by(directory, self.spared_through) {
             return true;
         }
-        let is_in_doubt = self.is_in_doubt_since(txn, since);
+        let is_in_doubt = self.must_wait(txn, directory, asked_at);
         if is_in_doubt {
             self.put_off_purges.get_or_insert_with(&directory, || asked_at);
         }
@@ -57,9 +84,7 @@ impl Files {
     }
 
     pub(crate) fn resume_purges(&mut self, txn: &mut Txn) {
-        let is_due = |&(directory, asked_at): &(Inode, Time)| {
-            !self.is_in_doubt_since(txn, self.first_unnamed(directory, asked_at))
-        };
+        let is_due = |&(directory, asked_at): &(Inode, Time)| !self.must_wait(txn, directory, asked_at);
         let due = Vec::from_iter(self.put_off_purges.iter().copied().filter(is_due).take(NAMES_A_STEP));
         for (directory, asked_at) in due {
             self.put_off_purges.remove(&directory);

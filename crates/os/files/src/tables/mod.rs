@@ -72,6 +72,18 @@ pub struct Files {
     #[table(key(directory), value(asked_at))]
     #[since(10)]
     pub put_off_purges: Tree<Inode, Time>,
+    /// When the latest loss that the partition has heard of was found, of those on which others had acted.
+    #[since(11)]
+    pub(crate) loss_noted: Time,
+    /// The serial number of its latest inode then. No directory up to that one is ever purged.
+    #[since(11)]
+    pub(crate) spared_through: u64,
+    /// How many unsafe recoveries had raised a doubt when the partition last looked.
+    #[since(11)]
+    pub(crate) doubts_noted: u64,
+    /// The serial number of its latest inode then. While there is a doubt, no directory up to that one is purged.
+    #[since(11)]
+    pub(crate) put_off_through: u64,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.

@@ -2,7 +2,8 @@
 
 use crate::scenario::{Call, Kernel, MAP, Scenario, write};
 use std::time::Duration;
-use tablestack_engine::Header;
+use tablestack_engine::{Database, Header};
+use tablestack_protocol::Format;
 use tablestack_protocol::files::{FileOp, Transact};
 
 /// The home of the root's names.
@@ -28,6 +29,13 @@ impl Scenario {
         }
     }
 
+    /// An unsafe recovery that leaves the partition's clock as it is.
+    fn go_back(&mut self, at: usize, earlier: Database) {
+        let header = Header { unsafe_recoveries: 1, ticks: 0, ..*self.databases[at].header() };
+        self.databases[at] = earlier;
+        self.entry_with(at, header, None::<Call>);
+    }
+
     /// `maker` has made `/old`, and THIRD has moved it to `/other/new`. HOME has lost that, and so may THIRD have.
     fn with_two_names(maker: usize, recovered: &[usize]) -> Scenario {
         let mut scenario = Scenario::with_bulk();
@@ -37,9 +45,7 @@ impl Scenario {
         scenario.transact(THIRD, [rename("/old", "/other/new")], &ALL);
         scenario.pass_a_second();
         for &at in recovered {
-            let header = Header { unsafe_recoveries: 1, ticks: 0, ..*scenario.databases[at].header() };
-            scenario.databases[at] = earlier[at].clone();
-            scenario.entry_with(at, header, None::<Call>);
+            scenario.go_back(at, earlier[at].clone());
         }
         scenario.drain(&ALL);
         scenario.pass_a_second();
@@ -94,13 +100,66 @@ fn what_is_saved_by_a_name_that_has_come_back_outlasts_the_purge_from_the_lost_t
 }
 
 #[test]
-fn a_directory_that_can_have_no_other_name_is_purged_as_ever() {
+fn a_directory_that_is_made_afterwards_is_purged_as_ever() {
     let mut scenario = Scenario::with_two_names(HOME, &[HOME]);
     let left = ["names", "moved directories"].map(|what| scenario.count(what));
     scenario.transact(HOME, [write("/later/file", false)], &ALL);
     scenario.transact(THIRD, [rename("/later", "/other/later")], &ALL);
-    scenario.transact(OTHER, [delete("/other/later"), delete("/old/below")], &ALL);
-    assert_eq!(["names", "moved directories"].map(|what| scenario.count(what)), [left[0] - 2, left[1]]);
+    scenario.transact(OTHER, [delete("/other/later")], &ALL);
+    assert_eq!(["names", "moved directories"].map(|what| scenario.count(what)), left);
+}
+
+#[test]
+fn a_move_from_before_an_upgrade_costs_no_file() {
+    for (deleted, kept) in [("/old", "/other/new"), ("/other/new", "/old")] {
+        let mut scenario = Format(9).during(|| Scenario::with_two_names(OTHER, &[HOME]));
+        scenario.upgrade();
+        scenario.transact(THIRD, [delete(deleted)], &ALL);
+        assert!(scenario.sees(HOME, &format!("{kept}/below/file")), "{deleted}");
+    }
+}
+
+/// OTHER has made the directory, and hears nothing from THIRD, which has moved it, until the old name is deleted.
+#[test]
+fn a_deletion_that_overtakes_the_news_of_the_move_costs_no_file() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/old/file", false)], &ALL);
+    scenario.transact(THIRD, [write("/third/file", false)], &ALL);
+    let earlier = scenario.databases[HOME].clone();
+    let _parked = scenario.call(THIRD, Transact { ops: vec![rename("/old", "/third/new")] });
+    let talk = |scenario: &mut Scenario| {
+        for other in [THIRD, OTHER].repeat(10) {
+            scenario.drain(&[HOME, other]);
+        }
+    };
+    talk(&mut scenario);
+    scenario.pass_a_second();
+    scenario.go_back(HOME, earlier);
+    talk(&mut scenario);
+    scenario.pass_a_second();
+    let _parked = scenario.call(HOME, Transact { ops: vec![delete("/old")] });
+    talk(&mut scenario);
+    assert!(scenario.databases[OTHER].os().files.moved.is_empty());
+    assert!(!scenario.sees(HOME, "/old") && scenario.sees(HOME, "/third/new/file"));
+}
+
+/// A watch takes the place of the mark by which the new name's home would know of the move.
+#[test]
+fn a_move_under_a_watch_that_its_mover_has_lost_costs_no_file() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(HOME, [write("/old/file", false)], &ALL);
+    scenario.transact(OTHER, [write("/other/file", false)], &ALL);
+    let earlier = scenario.databases.clone();
+    let watch = FileOp::Watch { path: "/old".parse().unwrap() };
+    scenario.transact(THIRD, [watch, rename("/old", "/other/new")], &ALL);
+    scenario.pass_a_second();
+    for at in [HOME, THIRD] {
+        scenario.go_back(at, earlier[at].clone());
+    }
+    scenario.drain(&ALL);
+    scenario.pass_a_second();
+    scenario.transact(THIRD, [delete("/old")], &ALL);
+    assert!(scenario.sees(HOME, "/other/new/file"));
 }
 
 #[test]
