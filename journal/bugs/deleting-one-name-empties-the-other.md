@@ -15,5 +15,5 @@ Sparing every old directory would have been simpler, but would have kept the row
 
 **Cost.** Format 10 has a mark, a variable, two tables and two partition messages more. A moved directory has a row at its maker and wherever its name has been, with a message to make each and one to remove it. A spared directory keeps its memory and disk for good, also if it had only one name.
 
-**Limits.** Format 9 kept no record of moves. The two names are still one directory, so deleting it file by file, as `rm -r` on a mount does, empties both. The maker must have heard of the move before the deletion reaches it, which fails only if
-the stream that carries that news stands still from before the recovery until then, or if the directory was moved under a watch and its mover has lost that too.
+**Limits.** Format 9 kept no record of moves, and the news of a move can be late or lost. From format 11 on, [every older directory is spared](unheard-move-empties-the-other-name.md).
+The two names are still one directory, so [deleting it file by file empties both](file-by-file-deletion-empties-both-names.md).

@@ -7,8 +7,9 @@ use std::fs;
 use std::process::Command;
 use tablestack_client::Error;
 use tablestack_client::mail::LostMail;
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::mail::MailRefusal;
-use tablestack_protocol::{Inode, PartitionId, Refusal};
+use tablestack_protocol::{Inode, PartitionId, Path, Refusal};
 
 const OUT_OF_STEP: &str = "the partitions come from different times";
 
@@ -207,30 +208,64 @@ fn a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox() {
     assert!(cluster.run(&["mail", "receive", "box"]).ok().text().contains(&body));
 }
 
+impl Cluster {
+    /// A directory is moved, and the home of its old name loses that. Returns both names, and what the recovery says.
+    fn lose_half_a_move(&self, prepare: impl FnOnce(&str)) -> (String, String, String) {
+        let made_on = |store: &str| {
+            let is_made_there = |path: &String| {
+                self.run(&["fs", "mkdir", path]).ok();
+                let inode =
+                    self.session().query(&format!("select inode from directories where path = '{path}'"));
+                self.leader(Inode(inode.parse().unwrap()).maker().0.into()) == store
+            };
+            (0..200).map(|number| format!("/{store}-{number}")).find(is_made_there).unwrap() + "/it"
+        };
+        let await_returns =
+            || self.session().await_rows("select count(*) from sys.lent_names where exclusive", "0");
+        let (old, new) = (made_on("store-1"), made_on("store-2"));
+        self.put(&format!("{old}/below/file"), b"saved");
+        prepare(&old);
+        await_returns();
+        self.back_up(&["store-1"]);
+        self.run(&["fs", "mv", &old, &new]).ok();
+        await_returns();
+        self.restore(&["store-1"]);
+        self.await_out_of_step();
+        let told = self.run(&["node", "abandon", "--accept-data-loss"]).ok().stderr;
+        self.await_health();
+        (old, new, told)
+    }
+}
+
+#[test]
+fn an_unsafe_recovery_finishes_a_move_that_it_has_half_undone() {
+    for was_moved_before in [false, true] {
+        let cluster = Cluster::with_two_stores();
+        let (old, new, told) = cluster.lose_half_a_move(|old| {
+            for (from, to) in [(old, "/away"), ("/away", old)].into_iter().filter(|_| was_moved_before) {
+                cluster.run(&["fs", "mv", from, to]).ok();
+            }
+        });
+        assert_eq!(cluster.session().query("select path from files"), format!("{new}/below/file"));
+        assert_eq!(cluster.get(&format!("{new}/below/file")), b"saved");
+        assert!(
+            told.contains(&format!("{old} had been moved to {new},")) && !told.contains("below"),
+            "{told}"
+        );
+    }
+}
+
+/// A watch hides which name is the newer, so the recovery leaves both.
 #[test]
 fn a_directory_with_two_names_is_shown_under_both_and_outlasts_the_deletion_of_one() {
     let cluster = Cluster::with_two_stores();
-    let made_on = |store: &str| {
-        let is_made_there = |path: &String| {
-            cluster.run(&["fs", "mkdir", path]).ok();
-            let inode =
-                cluster.session().query(&format!("select inode from directories where path = '{path}'"));
-            cluster.leader(Inode(inode.parse().unwrap()).maker().0.into()) == store
-        };
-        (0..200).map(|number| format!("/{store}-{number}")).find(is_made_there).unwrap() + "/it"
-    };
-    let await_returns =
-        || cluster.session().await_rows("select count(*) from sys.lent_names where exclusive", "0");
-    let (old, new) = (made_on("store-1"), made_on("store-2"));
-    cluster.put(&format!("{old}/below/file"), b"saved");
-    await_returns();
-    cluster.back_up(&["store-1"]);
-    cluster.run(&["fs", "mv", &old, &new]).ok();
-    await_returns();
-    cluster.restore(&["store-1"]);
-    cluster.await_out_of_step();
-    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
-    cluster.await_health();
+    let (old, new, told) = cluster.lose_half_a_move(|old| {
+        let (runtime, path) = (tokio::runtime::Runtime::new().unwrap(), old.parse::<Path>().unwrap());
+        let client =
+            runtime.block_on(tablestack::global::connect(&cluster.access("access.toml"), DEADLINE)).unwrap();
+        runtime.block_on(client.files().transact(&path, vec![FileOp::Watch { path: path.clone() }])).unwrap();
+    });
+    assert!(told.contains("are one directory"), "{told}");
 
     let files = "select path from files order by 1";
     assert_eq!(cluster.get(&format!("{old}/below/file")), b"saved");

@@ -56,6 +56,7 @@ pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         client.call(PartitionId::MAP, abandon.clone()).await?;
     }
     await_leaders(global, &abandon.partitions).await?;
+    super::two_names::finish_moves(&client, global).await;
     if global.json {
         return output::json(&serde_json::json!({ "recovered": abandon.partitions }));
     }

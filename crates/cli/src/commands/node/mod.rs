@@ -1,6 +1,7 @@
 //! `tablestack node`
 
 mod abandon;
+mod two_names;
 
 use crate::bootstrap::store_number;
 use crate::survey::{Survey, explaining};

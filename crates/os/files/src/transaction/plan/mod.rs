@@ -217,9 +217,14 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (target, _) = self.vacate(to, replace && !node.is_directory())?;
         if node.is_directory() && self.system.format().has::<10>() {
             self.changes.directories_moved.push(node.inode);
-            if !matches!(node.mark, Mark::Moved(_) | Mark::Watch(_)) {
-                node.mark = Mark::Moved(self.system.now());
-            }
+            node.mark = match node.mark {
+                // Of two names that an unsafe recovery leaves, the later then has the later time, whatever the clocks say.
+                Mark::Moved(at) if self.system.format().has::<11>() => {
+                    Mark::Moved(self.system.now().max(Time(at.0 + 1)))
+                }
+                kept @ (Mark::Moved(_) | Mark::Watch(_)) => kept,
+                _ => Mark::Moved(self.system.now()),
+            };
         }
         self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
