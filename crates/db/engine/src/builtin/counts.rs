@@ -73,6 +73,22 @@ pub(super) fn on_peer_loss(txn: &mut Txn, peer: PartitionId) {
             false => txn.send(peer, &SystemMessage::CountsChecked(of, doubt.ended)),
         }
     }
+    if txn.format().has::<11>() && is_in_own_doubt(txn) && awaits_answer_of(txn, peer) {
+        txn.send(peer, &SystemMessage::AskIfLossHeard(txn.header().unsafe_recoveries));
+    }
+}
+
+fn awaits_answer_of(txn: &Txn, peer: PartitionId) -> bool {
+    txn.streams.unaware.contains(&peer) && txn.is_kind(peer, PartitionKind::Work)
+}
+
+/// If the peer has not answered by now, it has lost the question, and can no longer tell what it had acted on.
+pub(super) fn give_up_on_answer(txn: &mut Txn, peer: PartitionId, recovery: u32) {
+    if recovery == txn.header().unsafe_recoveries && awaits_answer_of(txn, peer) {
+        distrust(txn);
+        txn.system.streams.unaware.remove(&peer);
+        end_doubt_if_answered(txn);
+    }
 }
 
 fn tell_all(txn: &mut Txn, message: &SystemMessage) {

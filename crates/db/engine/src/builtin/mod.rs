@@ -103,6 +103,10 @@ impl Handle<Builtin> for SystemMessage {
                 txn.system.streams.unaware.remove(&from.partition);
                 counts::end_doubt_if_answered(txn);
             }
+            SystemMessage::AskIfLossHeard(number) => {
+                txn.send(from.partition, &SystemMessage::NothingMoreHeard(number))
+            }
+            SystemMessage::NothingMoreHeard(number) => counts::give_up_on_answer(txn, from.partition, number),
             SystemMessage::LastSent(last) => counts::on_last_sent(txn, from.partition, last),
             SystemMessage::CountsDoubted(of, recovery) => counts::on_doubt(txn, of, recovery),
             SystemMessage::CountsChecked(of, recovery) => txn.system.content.end_doubt(of, recovery),

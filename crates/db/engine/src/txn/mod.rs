@@ -72,6 +72,10 @@ pub enum SystemMessage {
     CountsDoubted(PartitionId, u32),
     /// It has not, unless a `Miscounted` has come before this.
     CountsChecked(PartitionId, u32),
+    /// The sender still awaits the confirmation of its so-manyth unsafe recovery, and the receiver has had one too.
+    AskIfLossHeard(u32),
+    /// Answers that. If no `LossHeard` has come before this, none will.
+    NothingMoreHeard(u32),
 }
 
 impl Message for SystemMessage {

@@ -503,6 +503,25 @@ fn a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost() {
     assert_eq!(scenario.tick_all(), 1);
 }
 
+/// THIRD loses HOME's question before its answer has left.
+#[test]
+fn a_doubt_whose_answer_was_lost_ends_and_keeps_no_later_file() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/other/old", SMALL)], &ALL);
+    let unaware = scenario.databases[THIRD].clone();
+    scenario.recover(HOME, scenario.databases[HOME].clone(), 1);
+    while scenario.deliver_one(HOME, THIRD) {}
+    scenario.recover(THIRD, unaware, 1);
+    scenario.drain(&ALL);
+
+    scenario.transact(OTHER, [write("/other/later", SMALL)], &ALL);
+    scenario.recover(THIRD, scenario.databases[THIRD].clone(), 2);
+    scenario.drain(&ALL);
+    scenario.transact(OTHER, [delete("/other/old"), delete("/other/later")], &ALL);
+    assert_eq!(scenario.tick_all(), 1);
+    assert!(scenario.databases.iter().all(|database| !database.content.is_in_doubt()));
+}
+
 #[test]
 fn a_free_waits_until_all_have_said_whether_they_have_acted_on_the_lost_time() {
     for (has_acted, left) in [(false, 0), (true, 2)] {
