@@ -138,7 +138,8 @@ class Process:
         )
 
     def put_back(self, label):
-        """Its folder becomes that copy, or with none an empty one."""
+        """Its folder becomes that copy, or with none an empty one. The mark of its removal goes too."""
+        sh(f"rm -rf {self.data}.removed")
         sh(f"rm -rf {self.data}" + (f" && cp -a {self.data}.{label} {self.data}" if label else ""))
 
     def copies(self):

@@ -109,9 +109,12 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let outcome = if args.bootstrap { bootstrap(&args.config, &settings) } else { serve(&args, &settings) };
     match outcome.as_ref().map_err(anyhow::Error::downcast_ref) {
-        Err(Some(StoreError::NoSuchNode(_) | StoreError::Removed(_) | StoreError::Credentials(_))) => {
-            outcome.or_exit(Exit::Usage)
-        }
+        Err(Some(
+            StoreError::NoSuchNode(_)
+            | StoreError::Removed(_)
+            | StoreError::RemovedSince { .. }
+            | StoreError::Credentials(_),
+        )) => outcome.or_exit(Exit::Usage),
         _ => outcome,
     }
 }

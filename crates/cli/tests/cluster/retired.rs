@@ -47,6 +47,28 @@ fn the_cluster_tells_them_and_they_exit() {
 }
 
 #[test]
+fn an_older_folder_in_their_place_starts_only_once_the_mark_of_the_removal_is_deleted() {
+    let cluster = Cluster::with_initial_stores_retired();
+    cluster.kill(&CURRENT);
+    for node in 1..=3 {
+        let folder = format!("store-{node}");
+        fs::remove_dir_all(cluster.path(&folder)).unwrap();
+        if node < 3 {
+            cluster.copy_folder(&format!("old-{node}"), &folder);
+        }
+        let log = fs::File::create(cluster.path("logs/refused.log")).unwrap();
+        let mut store = Background::start(cluster.store_on(node, &folder).stderr(log));
+        eventually("it has exited", || store.0.try_wait().unwrap().is_some());
+        assert_eq!(store.0.wait().unwrap().code(), Some(2));
+        assert!(cluster.log("refused").contains(&format!("{folder}.removed")));
+    }
+
+    STORES.iter().for_each(|store| fs::remove_file(cluster.path(&format!("{store}.removed"))).unwrap());
+    let _restored = [1, 2, 3].map(|node| cluster.start_store_on(node, &format!("store-{node}")));
+    eventually("the backup serves", || cluster.read_as_initial_stores_know_it().stdout == b"old");
+}
+
+#[test]
 fn they_serve_no_client_that_knows_of_a_store_which_it_cannot_reach() {
     let cluster = Cluster::with_initial_stores_retired();
     cluster.kill(&CURRENT);

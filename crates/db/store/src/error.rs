@@ -18,6 +18,11 @@ pub enum StoreError {
     #[error("store {0} has been removed from the cluster; to use its machine, join it with an empty folder")]
     Removed(NodeId),
     #[error(
+        "store {node} has been removed from the cluster, and its data folder is from before that; to use its \
+         machine, join it with an empty folder. Only if you are restoring the whole cluster from a backup, delete {mark}"
+    )]
+    RemovedSince { node: NodeId, mark: PathBuf },
+    #[error(
         "the data folder {0} is not of the history that the other stores serve: the cluster was begun anew, \
          or a map was imposed on only some stores. It is untouched; move it away, and start with an empty one"
     )]

@@ -30,6 +30,7 @@ mod node;
 mod pressure;
 mod process;
 mod queries;
+mod removal;
 mod replica_thread;
 mod revocations;
 mod settings;

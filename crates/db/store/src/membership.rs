@@ -5,7 +5,7 @@
 use crate::disk::{Folder, Layout, tolerate};
 use crate::error::{Result, StoreError};
 use crate::node::{Input, Maps, Node, Peers};
-use crate::{Settings, revocations};
+use crate::{Settings, removal, revocations};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -64,6 +64,7 @@ pub fn join(settings: &Settings, map: &ClusterMap) -> Result<()> {
     }
     let folder = patiently(|| Folder::lock(&settings.data))?;
     claim(&folder, settings)?;
+    removal::forget(settings);
     folder.write_map(map, settings.node)
 }
 
@@ -100,7 +101,9 @@ pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
         }
         tolerate(error, &Vec::from_iter(bootstrap.partitions.keys().copied()), bootstrap).map(|()| None)
     })?;
-    admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)
+    let map = admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)?;
+    removal::check(settings)?;
+    Ok(map)
 }
 
 /// Has the gate refuse what the other stores know as revoked, since this store's own map may be old. It comes before any
@@ -157,6 +160,7 @@ fn is_landmark(old: &ClusterMap, new: &ClusterMap, here: NodeId) -> bool {
 
 fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
     if map.is_removed(settings.node) {
+        removal::mark(settings);
         return Err(StoreError::Removed(settings.node));
     }
     // An operator may have edited the stores' addresses, and those must hold without a majority.

@@ -6,14 +6,11 @@
 use crate::Settings;
 use crate::disk::{Folder, atomic_file};
 use std::fs;
-use std::path::{self, PathBuf};
+use std::path::PathBuf;
 use tablestack_wire::cluster::ClusterMap;
 
 fn file(settings: &Settings) -> PathBuf {
-    let data = path::absolute(&settings.data).unwrap_or_else(|_| settings.data.clone());
-    let mut file = PathBuf::from_iter(data.components()).into_os_string();
-    file.push(".revocations");
-    file.into()
+    settings.beside_data(".revocations")
 }
 
 fn read(settings: &Settings) -> ClusterMap {

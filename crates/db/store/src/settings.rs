@@ -1,7 +1,7 @@
 //! What an operator decides about a store.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{self, PathBuf};
 use std::time::Duration;
 use tablestack_engine::Application;
 use tablestack_net::{Access, Credential};
@@ -37,4 +37,14 @@ pub struct Settings {
     /// The pause between two passes of the scrub.
     pub scrub_rest: Duration,
     pub replica: Config,
+}
+
+impl Settings {
+    /// A file beside the data folder, where a restore of that does not take it back.
+    pub(crate) fn beside_data(&self, ending: &str) -> PathBuf {
+        let data = path::absolute(&self.data).unwrap_or_else(|_| self.data.clone());
+        let mut file = PathBuf::from_iter(data.components()).into_os_string();
+        file.push(ending);
+        file.into()
+    }
 }

@@ -51,6 +51,8 @@ impl Harm<'_> {
             self.cluster.stores.iter().for_each(|other| self.cluster.network.cut(store.host, other.host));
             let data = self.cluster.folder.join(&store.name);
             fs::remove_dir_all(&data)?;
+            // As from an image of the whole disk. It may have been killed before it left that mark.
+            let _ = fs::remove_file(data.with_extension("removed"));
             fs::rename(data.with_extension("backup"), data)?;
             store.start()?;
         }

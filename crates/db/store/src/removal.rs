@@ -1,0 +1,36 @@
+//! The mark that a removed store leaves *beside* its data folder.
+//!
+//! An older copy of the folder does not know of the removal. With others of its kind, and out of the cluster's reach, it
+//! would serve. Nothing tells that from the restore of a backup, so the operator does, by deleting the mark.
+
+use crate::Settings;
+use crate::disk::atomic_file;
+use crate::error::{Result, StoreError};
+use std::fs;
+use std::path::PathBuf;
+use tablestack_wire::NodeId;
+
+fn file(settings: &Settings) -> PathBuf {
+    settings.beside_data(".removed")
+}
+
+pub fn mark(settings: &Settings) {
+    if let Err(error) = atomic_file::write(&file(settings), &(&settings.access.cluster, settings.node)) {
+        tracing::warn!("{error}; so an older copy of this store's folder would start in its place");
+    }
+}
+
+/// The folder has joined anew. After a restore, it may have been given a number that was removed before.
+pub fn forget(settings: &Settings) {
+    let _ = fs::remove_file(file(settings));
+}
+
+pub fn check(settings: &Settings) -> Result<()> {
+    let marked = atomic_file::read::<(String, NodeId)>(&file(settings));
+    match marked.inspect_err(|error| tracing::warn!("{error}")) {
+        Ok(Some((cluster, node))) if cluster == settings.access.cluster && node == settings.node => {
+            Err(StoreError::RemovedSince { node, mark: file(settings) })
+        }
+        _ => Ok(()),
+    }
+}
