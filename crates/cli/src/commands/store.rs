@@ -113,6 +113,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             StoreError::NoSuchNode(_)
             | StoreError::Removed(_)
             | StoreError::Revoked
+            | StoreError::RemovedSince { .. }
             | StoreError::Credentials(_),
         )) => outcome.or_exit(Exit::Usage),
         _ => outcome,
