@@ -37,8 +37,9 @@ failed was run again only after a fix, unless the table says otherwise. [Another
 | `e56279a`, a development build | 29001 to 29021 | 3, 116 of scripts and attacks, and 23 by hand | 36 in the trials | The trials passed (one each plain, with `--only old-disk` and with `--churn`), and so did all 116. So did 20 by hand: 19 with blob logs cut short, 12 of them with a kill after the next start, and one of sound restarts. **3 by hand failed, and 2 of them lost a saved file**: a store whose blob log was cut just before 600 KB of deleted files, and which was killed before it had refilled it, overlooked one extent at its next start. [Fixed](bugs.md#a-hole-that-a-later-blob-hid). The simulator was not run |
 | `d80a0e3`, a development build | | 116 of scripts and attacks, and 28 by hand | | All 116 passed, and so did the 23 by hand of the row above, with the 3 that had failed. Of 5 new ones by hand, **2 failed, and in a third one store lost its copy of a file**: a store whose blob log was cut just before 450 KB of later files wrote a checkpoint while it could not refill, was killed, and overlooked one extent at its next start. `status` was content. The other stores were unharmed or refilled theirs, so no file was lost. [A marker](bugs.md#a-hole-that-a-later-blob-hid) now remembers the refill; only its author has run these attacks since. The trials and the simulator were not run |
 | the database and services as first split apart, a development build | 31001 to 31061 | 11, and 121 of scripts and attacks | 150 in the trials | At load averages of 80 to 670, nothing was lost or answered wrongly. 9 trials passed: 4 plain, 2 with `--real-work --executors --meddle`, and one each with `--meddle`, `--deltas` and `--old-stores --churn`. None had `--volumes`. **Both with `--hostile-observer` [missed time limits](#an-observer-on-a-starved-machine)**; one had `--postgres`, whose 148 answers agreed. 117 scripts and attacks passed, and **[4 failed](#four-scripts-on-a-starved-machine)**. The simulator passed 1,600 seeds as drawn from 3100000, 120 with `--giants` from 3111000, and 60 in each of eight other modes from 3121000. By hand, **[a worker read another's messages](#reading-by-guessing-checksums)** |
+| `fe4a60e`, a release build, run by its authors | 35101 to 35125 | 25 | 1,000 | passed. So did 10,000 seeds of the simulator from 8000000, the cluster tests four times of four, and [a thousand nodes](thousand-nodes.md#on-fe4a60e) |
 
-In all trials before the last row the slowest reassignment took 7.3 s. The longest stall of a partition that kept its majority was 5.5 s, in a rolling restart in seeds 14041 and 14071, whose stores were slow for a minute for a reason that was not found.
+In all trials up to `d80a0e3` the slowest reassignment took 7.3 s. The longest stall of a partition that kept its majority was 5.5 s, in a rolling restart in seeds 14041 and 14071, whose stores were slow for a minute for a reason that was not found.
 Before those it was 3.8 s, and a few others were over the target of 3 s too.
 On `9b5724a` a leader's death stalled writes for 0.27 s at the median and 0.96 s at worst, and its pause for 1.1 s and 1.5 s. Few programs and functions are running when a worker is lost:
 75 of that round's 3,720 ran again. [The simulator's page](../docs/simulator.md#the-latest-sweep) has its sweep of 100,000 seeds.
@@ -79,6 +80,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | the same | 35003 | 4 of 23; 1,000; 400 to 490 | | | It was stopped after two minutes, to spare other tests on the machine, and was not judged |
 | the same | 35003 | all 23; 1,000; 21 to 249 | 1,781,140 | 173 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed in rebuild, by a new bug**: `stays-up`. A store that was ending over a full disk logged a panic, since a thread still waited on the runtime that was being shut down. 24 stops by hand did not repeat it. `majority-serves` met `restart-before-excuse` twice |
 | `09196b0`, a release build | 35004 | all 23; 1,000; 24 to 477 | 2,003,574 | 168 | Nothing was lost or answered wrongly. **Failed**: `steady`, [on a starved machine](#the-check-of-09196b0). So the lie for that could not be told; the other 82 were caught. `majority-serves` met `restart-before-excuse` twice |
+| `fe4a60e` | 35005 | only unharmed; a quiet machine; run by its authors | | 0 | No check failed, and so `steady` held. A time limit ended the run while it told its lies, of which it had caught 58 |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.

@@ -69,3 +69,18 @@ The same again, from before the first fix to nearly the last. Every run was veri
 | `01bf436` | 138,769 | 77 | 36 | 564 | 9.4 | 41 |
 
 **Reading.** By the medians the rate is 19% lower, and here the ranges do not overlap. A task takes 28% more memory and 16% more bytes written, and the slowest hundredth wait 20 times as long. Which fixes did that has not been separated.
+
+## The fixes of format 10
+
+A night of 10M tasks again, with three stores, before and after those fixes. Every run was verified.
+
+| commit | tasks/s | store µs a task |
+| --- | --- | --- |
+| `252a270` | 124,000 | 103 |
+| `09196b0` | 135,000 | 80 |
+| `252a270` | 134,000 | 76 |
+| `09196b0` | 150,000 | 74 |
+| `252a270` | 142,000 | 77 |
+| `09196b0` | 127,000 | 81 |
+
+**Reading.** No clear difference. On both, the p99 of the wait for a slot was 11 to 13 s. `7d4ea00` was not run beside them.

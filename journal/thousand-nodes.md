@@ -31,3 +31,9 @@ busiest 1,286 and the map 1,301. The map's leader used 1.08 times the CPU of the
 times. The map hears from each partition five times a second, and whenever that runs out of tasks, so its load follows the
 partitions and not the tasks. It adds up all of a job's reports for each that comes, which will show at some thousands
 of partitions.
+
+## On `fe4a60e`
+
+One run, with a build beside it. The 100 stores and 900 workers were up in 11.6 s. They idled on 4.4 cores, and on 5.3 after the nights, which misses the target of 4.
+Both nights of 200,000 tasks were verified: the calm one with no rerun, and the one in which a store and 90 workers were killed with 821.
+When 2,000 workers had to connect again at once, there was no election, and no lease was lost.
