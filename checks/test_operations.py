@@ -1,5 +1,6 @@
 """The runbook: restarts, outages, backups and drains."""
 
+import contextlib
 import os
 import random
 import re
@@ -244,6 +245,33 @@ def test_what_waits_for_a_partition_that_is_down_holds_no_slot_and_no_name(outag
     outage.run("job", "wait", "stuck")
     outage.run("verify", stuck, "--name=stuck", "--allow-reruns")
     assert outage.run("fs", "get", f"{near}-mine", "-").stdout == "mine"
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_commands_give_up_after_their_timeout(unstarted, how):
+    """The job has tasks on partitions that lose their majority, so they cannot hear of its cancellation."""
+    cluster = unstarted.start(6, partitions=6, workers=0)
+    tasks = [{"id": f"t{n}", "group": f"g{n}", "sim": {}} for n in range(200)]
+    cluster.run("submit", cluster.job_file("doomed", tasks), "--name=doomed")
+
+    def gives_up(*command):
+        began = time.monotonic()
+        assert cluster.run("--timeout=3", *command, check=False, patience=20).returncode == UNAVAILABLE
+        assert time.monotonic() - began >= 3
+
+    with contextlib.ExitStack() as pauses:
+
+        def harm(stores):
+            for store in stores:
+                store.kill() if how == signal.SIGKILL else pauses.enter_context(store.paused())
+
+        harm(cluster.stores[4:])
+        gives_up("job", "cancel", "doomed")
+        assert "cancelled" in cluster.run("job", "list").stdout
+        gives_up("job", "wait", "doomed")
+        harm(cluster.stores[1:4])
+        for command in "fs put - /f", "fs get /f -", "fs ls /", "mail send box x", "job wait doomed":
+            gives_up(*command.split())
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
