@@ -81,6 +81,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | the same | 35003 | all 23; 1,000; 21 to 249 | 1,781,140 | 173 | Nothing was lost or answered wrongly, and all 83 lies were caught. **Failed in rebuild, by a new bug**: `stays-up`. A store that was ending over a full disk logged a panic, since a thread still waited on the runtime that was being shut down. 24 stops by hand did not repeat it. `majority-serves` met `restart-before-excuse` twice |
 | `09196b0`, a release build | 35004 | all 23; 1,000; 24 to 477 | 2,003,574 | 168 | Nothing was lost or answered wrongly. **Failed**: `steady`, [on a starved machine](#the-check-of-09196b0). So the lie for that could not be told; the other 82 were caught. `majority-serves` met `restart-before-excuse` twice |
 | `fe4a60e` | 35005 | only unharmed; a quiet machine; run by its authors | | 0 | No check failed, and so `steady` held. A time limit ended the run while it told its lies, of which it had caught 58 |
+| `fe4a60e`, a release build | 36001 | all 23; 1,000; 23 to 220 | 2,100,027 | 160 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -197,6 +198,32 @@ The other three meet known issues, as before: `idle-transactions-fill-stores`, `
 | --- | --- |
 | `a_handle_never` | As strict as U5. `ENOENT` is true of the handle's own directory, and the mount's test `moved_directory` demands it in the case that was dropped. A copy that also had that case, and demanded `ESTALE` of every write, passed once |
 | `some_folders` | As strict as C23. But the demand that moved became looser: the known issue's script took any store's name, where this one had wanted that of a restored store. Both forms fail while `status` names none |
+
+### The check of `fe4a60e`
+
+This was a release build, with a development build of the Python package. **The histories** are in the table.
+
+**The scripts and attacks**, with `CHECK_SEED=36001` at load averages of 23 to 220: all 146 passed. The upgrade was from the release build of `252a270`, in format 9.
+`commands_give_up` is new, since M7 had only a test. Both its cases failed on `252a270`, where `job cancel` hangs, and passed five times on `fe4a60e`.
+
+**The 135 scripts of old bugs**, at load averages of 32 to 167: 132 passed. Those that need forged calls were not run.
+
+| class | script that did not | why |
+| --- | --- | --- |
+| crash or hang | `foreign-inputs-overrun-memory` | It had 14 elections where it allows 4, at a load average of 65. Its job ended, with no rerun or failed query, in 378 MiB. Three runs that kept their logs had 21, 0 and 0. Of the 21, 17 were hand-overs of a store that was starved of CPU, and the other four went back to such a store |
+| other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql` |
+
+**The known issues.** The scripts of the three that were mended after `09196b0` ran once each, and none showed. Those of the other 19 were not part of this run, and each counts against its promises.
+Copies of seven of them followed the README's advice instead:
+
+| known issue | what was done | outcome |
+| --- | --- | --- |
+| `restart-before-excuse`, `excused-store-cannot-stand-in` | the missing store was started with an empty folder, also where only one other had a write | the file was there |
+| `sql-session-stays-with-a-cut-off-store` | eight new sessions, each by a fresh `sql --url` | all were answered |
+| `replaced-input-waits-behind-a-stranded-one` | the other job was cancelled | the readers were done at once |
+| `buried-file-has-no-path-in-sql` | the directory was moved back | SQL had the path |
+| `new-name-in-root-needs-first-partition` | eight directories were made beforehand | six could be written to. The other two were at home on partition 1, which the advice now says |
+| `first-readers-of-an-outage-hold-slots` | 32 slots instead of 4, but 200 readers | **the other job still waited for 16 s.** Slots to spare help only if they outnumber the readers |
 
 ### A function fails over an input that is only out of reach
 
