@@ -9,3 +9,5 @@
 **Test.** Two queries in `needed.sql`, which fail without it, and two that keep their meaning.
 
 **Cost.** None.
+
+A first version of the fix copied the tokens of every statement, so a very long one ran out of memory sooner. `sql_writes_nothing_and_survives_what_it_is_sent` showed that. They are now copied only if a list needs it.

@@ -42,13 +42,34 @@ pub fn without_bare_from(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 /// The parser takes `x IN ((SELECT …), y)` for `IN` with a query, and fails at the comma. So such a first value
 /// is put into a `coalesce`, which changes nothing.
 pub fn with_plain_lists(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let (starts, ends) = first_values(&tokens);
+    // The tokens of a long statement take much of the session's memory, so they are not copied in vain.
+    if starts.is_empty() {
+        return tokens;
+    }
+    let mut plain = Vec::with_capacity(tokens.len() + 3 * starts.len());
+    for (at, token) in tokens.into_iter().enumerate() {
+        if starts.contains(&at) {
+            plain.extend([Token::make_word("coalesce", None), Token::LParen].map(TokenWithSpan::wrap));
+        }
+        plain.push(token);
+        plain.extend(ends.contains(&at).then(|| TokenWithSpan::wrap(Token::RParen)));
+    }
+    plain
+}
+
+/// Where those values start, and where they end.
+fn first_values(tokens: &[TokenWithSpan]) -> (HashSet<usize>, HashSet<usize>) {
+    let (mut starts, mut ends) = (HashSet::new(), HashSet::new());
+    if !tokens.iter().any(|it| word(&it.token) == "in") {
+        return (starts, ends);
+    }
     let (places, words): (Vec<_>, Vec<_>) = tokens
         .iter()
         .map(|it| &it.token)
         .enumerate()
         .filter(|(_, it)| !matches!(it, Token::Whitespace(_)))
         .unzip();
-    let (mut starts, mut ends) = (HashSet::new(), HashSet::new());
     for at in 2..words.len() {
         if word(words[at - 2]) == "in"
             && *words[at - 1] == Token::LParen
@@ -58,15 +79,7 @@ pub fn with_plain_lists(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             ends.insert(places[at + last]);
         }
     }
-    let mut plain = Vec::new();
-    for (at, token) in tokens.into_iter().enumerate() {
-        if starts.contains(&at) {
-            plain.extend([Token::make_word("coalesce", None), Token::LParen].map(TokenWithSpan::wrap));
-        }
-        plain.push(token);
-        plain.extend(ends.contains(&at).then(|| TokenWithSpan::wrap(Token::RParen)));
-    }
-    plain
+    (starts, ends)
 }
 
 /// If a list begins with parentheses and a query, and is no query itself: where the first of them is closed.
