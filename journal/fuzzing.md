@@ -40,4 +40,4 @@ Every target was still finding new edges, so a run of hours is worth making. [Wh
 ## Seen, and not mended
 
 - A path of 2,000 parts that lies on another partition is borrowed one part at a time, in 2,000 round trips.
-- By reading: an upload is announced as linked by one partition, and may be freed by another. If the second overtakes the first, and a late copy of a block falls between them, that block is never freed.
+- By reading: an upload is announced as linked by one partition, and may be freed by another. If the second overtakes the first, and a late copy of a block falls between them, that block is never freed. That has been mended since: see `a_block_that_comes_between_an_uploads_deletion_and_its_link_is_freed` among the kernel's scenarios.
