@@ -12,8 +12,17 @@ The same transaction then looks the directory up by the newer name, and fails un
 
 **Cost.** `node abandon` walks all directories before it ends. In format 11 each move changes the mark.
 
-**Still open**, as the known issue `two-names-are-one-directory`. Both names show until the command has ended. They stay if it is interrupted, if its query fails or takes longer than `--sql-timeout`, if an earlier release made the recovery,
-or if the marks do not tell which is the newer: after a move in format 9, a second move in format 10, or one under a watch. The command then says so, unless it was interrupted. The fix above is the attempt, and this is where it fails.
+**Still open**, as the known issue `two-names-are-one-directory`. The partitions serve before the walk, so both names show until the command has succeeded. It [fails, and can be run again](unfinished-recovery-reports-success.md), if its query fails,
+or if the marks do not tell which name is the newer: after a move in format 9, a second move in format 10, or one under a watch. A client that deletes under the old name meanwhile still loses the file. So does one on a cluster that an earlier release recovered, until the command is run there.
+The fix above is the attempt, and this is where it fails.
 
-Two other ways were ruled out by reasoning, and not built. A partition cannot drop the old name by itself: the new one, or any of its parents, may have been lost too, and only a walk from the root over one snapshot shows that.
+Three other ways were ruled out by reasoning, and not built. A partition cannot drop the old name by itself: the new one, or any of its parents, may have been lost too, and only a walk from the root over one snapshot shows that.
 Nor can the command guess: a program that was told that its move was done goes on under the new name, and deleting that one would hide its files and invite it to delete the rest.
+
+The third is that the stores refuse to delete in directories older than a loss, until the walk is recorded as done. That would close the gap, and is not shown to be impossible, but it can stop a cluster for good:
+
+- The walk is a query, which needs memory and time. A cluster that is short of memory gets it back by deleting, which would be refused until the walk has succeeded. An override would bring the bug back.
+- Deleting is not the only way to lose the file. Replacing it and moving it out do the same, so those would be refused too, and the root is older than any loss.
+- A partition may hear of the loss only after the walk, since that can be in doubt for any time. The refusals would begin after the command has succeeded, unless each partition's record named the recoveries that the walk has covered.
+- Only a directory's maker knows whether it is older than the loss. The names of a spread directory are on other partitions, which would need new messages to learn that.
+- A cluster that an earlier release recovered would begin to refuse at its upgrade.

@@ -173,6 +173,7 @@ fn partitions_are_recovered_from_a_replica_that_lagged() {
     eventually("it says what it risks", || cluster.run(&abandon[..4]).stderr.contains("This can lose data"));
     cluster.run(&["status"]).fails(3, "have no leader");
     cluster.run(&abandon).ok();
+    assert!(cluster.run(&abandon).ok().stderr.contains("none is recovered"));
 
     check_files(&cluster);
     cluster.run(&["fs", "stat", "/lost"]).fails(1, "/lost");

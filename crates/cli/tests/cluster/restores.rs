@@ -1,8 +1,10 @@
 //! Folders from different times are not served as one cluster.
 
 use crate::damage::{SCRUB_NEVER, Spot};
+use crate::driving::Background;
 use crate::harness::{Cluster, DEADLINE, eventually};
 use crate::sql::Session;
+use serde_json::json;
 use std::fs;
 use std::process::Command;
 use tablestack_client::Error;
@@ -11,6 +13,7 @@ use tablestack_protocol::files::FileOp;
 use tablestack_protocol::mail::MailRefusal;
 use tablestack_protocol::{Inode, PartitionId, Path, Refusal};
 
+const ABANDON: [&str; 3] = ["node", "abandon", "--accept-data-loss"];
 const OUT_OF_STEP: &str = "the partitions come from different times";
 
 impl Cluster {
@@ -41,6 +44,10 @@ impl Cluster {
 
     pub fn await_out_of_step(&self) {
         self.up_with(&[]);
+        self.await_notice();
+    }
+
+    fn await_notice(&self) {
         eventually("every partition has noticed", || {
             // `up` waits only for most stores, and `status` trusts no map that lacks a listed store which is silent.
             let status = self.run(&["status", "--json"]);
@@ -209,8 +216,8 @@ fn a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox() {
 }
 
 impl Cluster {
-    /// A directory is moved, and the home of its old name loses that. Returns both names, and what the recovery says.
-    fn lose_half_a_move(&self, prepare: impl FnOnce(&str)) -> (String, String, String) {
+    /// A directory is moved, and the home of its old name loses that. Returns both names.
+    fn lose_half_a_move(&self, prepare: impl FnOnce(&str)) -> (String, String) {
         let made_on = |store: &str| {
             let is_made_there = |path: &String| {
                 self.run(&["fs", "mkdir", path]).ok();
@@ -231,9 +238,7 @@ impl Cluster {
         await_returns();
         self.restore(&["store-1"]);
         self.await_out_of_step();
-        let told = self.run(&["node", "abandon", "--accept-data-loss"]).ok().stderr;
-        self.await_health();
-        (old, new, told)
+        (old, new)
     }
 }
 
@@ -241,11 +246,13 @@ impl Cluster {
 fn an_unsafe_recovery_finishes_a_move_that_it_has_half_undone() {
     for was_moved_before in [false, true] {
         let cluster = Cluster::with_two_stores();
-        let (old, new, told) = cluster.lose_half_a_move(|old| {
+        let (old, new) = cluster.lose_half_a_move(|old| {
             for (from, to) in [(old, "/away"), ("/away", old)].into_iter().filter(|_| was_moved_before) {
                 cluster.run(&["fs", "mv", from, to]).ok();
             }
         });
+        let told = cluster.run(&ABANDON).ok().stderr;
+        cluster.await_health();
         assert_eq!(cluster.session().query("select path from files"), format!("{new}/below/file"));
         assert_eq!(cluster.get(&format!("{new}/below/file")), b"saved");
         assert!(
@@ -255,17 +262,46 @@ fn an_unsafe_recovery_finishes_a_move_that_it_has_half_undone() {
     }
 }
 
+#[test]
+fn an_unsafe_recovery_that_cannot_check_the_directories_fails_and_is_finished_by_running_it_again() {
+    let cluster = Cluster::with_two_stores();
+    let (old, new) = cluster.lose_half_a_move(|_| {});
+    cluster.down().ok();
+    let hurried = ["1", "2"].map(|node| {
+        let (config, data) = (cluster.path("store.toml"), cluster.path(&format!("store-{node}")));
+        let mut store = cluster.command(&["store", "--config", &config, "--node", node, "--data", &data]);
+        let log = fs::File::create(cluster.path(&format!("logs/hurried-{node}.log"))).unwrap();
+        Background::start(store.args(["--sql-timeout=0.000001", "--disk-reserve=16M"]).stderr(log))
+    });
+    eventually("it finds them stuck", || cluster.run(&ABANDON[..2]).stderr.contains("This can lose data"));
+    cluster.await_notice();
+    cluster.run(&ABANDON).fails(1, "Run this command again");
+    cluster.await_health();
+    drop(hurried);
+    cluster.heal();
+
+    let files = || cluster.session().query("select path from files order by 1");
+    cluster.run(&ABANDON[..2]).fails(2, "nothing was changed");
+    assert_eq!(files(), format!("{old}/below/file\n{new}/below/file"));
+    for _ in 0..2 {
+        assert_eq!(cluster.run(&[&ABANDON[..], &["--json"]].concat()).ok().json()["recovered"], json!([]));
+        assert_eq!(files(), format!("{new}/below/file"));
+    }
+    assert_eq!(cluster.get(&format!("{new}/below/file")), b"saved");
+}
+
 /// A watch hides which name is the newer, so the recovery leaves both.
 #[test]
 fn a_directory_with_two_names_is_shown_under_both_and_outlasts_the_deletion_of_one() {
     let cluster = Cluster::with_two_stores();
-    let (old, new, told) = cluster.lose_half_a_move(|old| {
+    let (old, new) = cluster.lose_half_a_move(|old| {
         let (runtime, path) = (tokio::runtime::Runtime::new().unwrap(), old.parse::<Path>().unwrap());
         let client =
             runtime.block_on(tablestack::global::connect(&cluster.access("access.toml"), DEADLINE)).unwrap();
         runtime.block_on(client.files().transact(&path, vec![FileOp::Watch { path: path.clone() }])).unwrap();
     });
-    assert!(told.contains("are one directory"), "{told}");
+    cluster.run(&ABANDON).fails(1, "are one directory");
+    cluster.await_health();
 
     let files = "select path from files order by 1";
     assert_eq!(cluster.get(&format!("{old}/below/file")), b"saved");
@@ -275,5 +311,6 @@ fn a_directory_with_two_names_is_shown_under_both_and_outlasts_the_deletion_of_o
     cluster.run(&["fs", "mv", &old, &circle]).ok();
     assert!(cluster.session().query(files).contains(&format!("{new}/below/file")));
     cluster.run(&["fs", "rm", "--recursive", &circle]).ok();
+    cluster.run(&ABANDON).ok();
     assert_eq!(cluster.session().query(files), format!("{new}/below/file"));
 }

@@ -3,11 +3,12 @@
 //! It works from what the living stores say, since the map partition may be among those without a
 //! majority. If it is, the new map is imposed on the stores directly.
 
+use super::two_names::{AGAIN, finish_moves};
 use crate::survey::{PartitionView, ReplicaView, Stuck, Survey};
 use crate::{Exit, Global, output};
 use std::time::Instant;
 use tablestack_protocol::admin::Abandon;
-use tablestack_protocol::cluster::Store;
+use tablestack_protocol::cluster::{Store, StoreState};
 use tablestack_protocol::{NodeId, PartitionId};
 
 const RISKS: &str = "\
@@ -19,6 +20,8 @@ This can lose data that was acknowledged as saved, and nobody can tell how much.
     finished may lack results or files; verify it.
   - Files that were changed in that time may be missing, be back as they were, or fail to read.
     One that was moved may have both names, or neither. Uploads that are under way fail.
+  - A directory with both names is one directory. Delete no file until this command has succeeded,
+    and run it again if it fails or is interrupted.
   - Mail to named mailboxes from that time may be missing, lack its body, or be delivered a
     second time.
   - What was saved before now may never give its disk back, even when it is deleted.
@@ -27,6 +30,10 @@ This can lose data that was acknowledged as saved, and nobody can tell how much.
 If they can be started again, try that first. It loses nothing if most of each partition's
 folders are intact, and the others may then be empty. But if an old copy has to make up that
 majority, it can lose as much as this does, and perhaps without a word.";
+
+const REPEATED: &str = "\
+No partition is stuck, so none is recovered. What may be left of an earlier unsafe recovery is
+its last step: a moved directory that has both its names loses the older, and keeps its files.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,11 +47,20 @@ pub struct Args {
 
 pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let survey = await_starts(global).await?;
+    let unconfirmed = || Exit::Usage.because("nothing was changed; to go ahead, add --accept-data-loss");
+    if is_repeated(&survey, &args.stores) {
+        eprintln!("{REPEATED}");
+        if !args.accept_data_loss {
+            return Err(unconfirmed());
+        }
+        finish_moves(&global.client().await?, global).await?;
+        return report(global, &[], "No directory has two names.");
+    }
     let abandon = plan(&survey, args.stores)?;
     let mut map = survey.map.abandon(&abandon.stores, &abandon.partitions)?;
     describe(&survey, &abandon);
     if !args.accept_data_loss {
-        return Err(Exit::Usage.because("nothing was changed; to go ahead, add --accept-data-loss"));
+        return Err(unconfirmed());
     }
     let client = global.client().await?;
     if abandon.partitions.contains(&PartitionId::MAP) {
@@ -56,13 +72,24 @@ pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         client.call(PartitionId::MAP, abandon.clone()).await?;
     }
     await_leaders(global, &abandon.partitions).await?;
-    super::two_names::finish_moves(&client, global).await;
+    finish_moves(&client, global).await?;
+    let done = "The partitions serve again. They regain their replicas as soon as there are stores for them.";
+    report(global, &abandon.partitions, done)
+}
+
+fn report(global: &Global, recovered: &[PartitionId], words: &str) -> anyhow::Result<()> {
     if global.json {
-        return output::json(&serde_json::json!({ "recovered": abandon.partitions }));
+        return output::json(&serde_json::json!({ "recovered": recovered }));
     }
-    output::line(
-        "The partitions serve again. They regain their replicas as soon as there are stores for them.",
-    )
+    output::line(words)
+}
+
+/// Whether the recovery that is asked for has been made, so that at most its last step is left.
+fn is_repeated(survey: &Survey, stores: &[NodeId]) -> bool {
+    let is_removed = |node| survey.map.stores.get(node).is_some_and(|it| it.state == StoreState::Removed);
+    survey.map.partitions.values().any(|partition| partition.unsafe_recoveries > 0)
+        && survey.partitions.iter().all(|partition| partition.stuck.is_none())
+        && stores.iter().all(is_removed)
 }
 
 /// A store answers before it has opened all its replicas. A plan made then would leave out partitions that are stuck.
@@ -158,7 +185,9 @@ async fn await_leaders(global: &Global, recovered: &[PartitionId]) -> anyhow::Re
             return Ok(());
         }
         if started.elapsed() > global.timeout {
-            return Err(Exit::Unavailable.because(format!("the map has changed, but {}", survey.summary())));
+            return Err(
+                Exit::Unavailable.because(format!("the map has changed, but {}\n{AGAIN}", survey.summary()))
+            );
         }
         tokio::time::sleep(super::POLL).await;
     }
