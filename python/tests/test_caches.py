@@ -147,6 +147,32 @@ def test_an_append_undoes_no_other(files, cache, name, url, options):
     assert files.cat(name) == cache.cat_file(name) == b"0-1-35"
 
 
+@pytest.mark.parametrize("mode", ["r+b", "a+b", "r+", "a+"])
+def test_an_update_is_refused_under_an_fsspec_that_would_lose_it(
+    files, cache, name, url, options, mode, monkeypatch
+):
+    monkeypatch.setattr(fsspec, "__version__", "2026.1.0")
+    files.pipe(name, b"old")
+    with pytest.raises(NotImplementedError, match="needs fsspec"):
+        cache.open(name, mode)
+    with pytest.raises(NotImplementedError, match="needs fsspec"), fsspec.open_files([url], mode, **options):
+        pass
+    assert files.cat(name) == cache.cat_file(name) == b"old"
+
+
+def test_an_update_is_saved_whole_or_refused(files, cache, name, url, options):
+    files.pipe(name, b"old")
+    with fsspec.open_files([url], "r+b", **options) as (file,):
+        file.write(b"n")
+    assert files.cat(name) == b"nld"
+    with pytest.raises(KeyError), fsspec.open_files([url], "r+b", **options) as (file,):
+        file.write(b"half")
+        raise KeyError
+    with pytest.raises(ValueError, match="cannot put off"), cache.transaction:
+        cache.open(name, "r+b")
+    assert files.cat(name) == cache.cat_file(name) == b"nld"
+
+
 def test_to_create_replaces_nothing(files, cache, name):
     files.pipe(name, b"first")
     with pytest.raises(FileExistsError), cache.open(name, "xb") as file:

@@ -9,10 +9,12 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
+import re
 import sys
 from collections.abc import Callable
 from typing import Any
 
+import fsspec
 from fsspec.core import get_compression
 from fsspec.implementations.cached import (
     CachingFileSystem,
@@ -30,6 +32,18 @@ from .open_files import discard_if_a_block_has_failed
 def _drop(copy: str) -> None:
     with contextlib.suppress(FileNotFoundError):
         os.remove(copy)
+
+
+def _only_reads(mode: str) -> bool:
+    return "r" in mode and "+" not in mode
+
+
+def _check_mode(cache: Any, mode: str) -> None:
+    """An older fsspec never sends what `r+` has written, and has `a+` begin with an empty file."""
+    if "+" not in mode or not ("r" in mode or "a" in mode) or not _is_ours(cache):
+        return
+    if tuple(map(int, re.findall(r"\d+", fsspec.__version__)[:2])) < (2026, 2):
+        raise NotImplementedError(f"mode {mode!r} under a cache needs fsspec 2026.2 or later")
 
 
 class _Rewrite(LocalTempFile):  # type: ignore[misc]
@@ -108,7 +122,8 @@ def _init(plain: Callable[..., None], file: Any, *args: Any, **options: Any) -> 
 
 def _open_many(plain: Callable[..., Any], cache: Any, files: Any, **options: Any) -> Any:
     """For writing, fsspec's own forgets the compression, the encoding and the transaction."""
-    if "r" in files.mode or not _is_ours(cache):
+    _check_mode(cache, files.mode)
+    if _only_reads(files.mode) or not _is_ours(cache):
         return plain(cache, files, **options)
     return [file.__enter__() for file in files]
 
@@ -136,9 +151,13 @@ def _open(
     compression: str | None = None,
     **options: Any,
 ) -> Any:
-    if "r" in mode or not _is_ours(cache):
+    _check_mode(cache, mode)
+    if _only_reads(mode) or not _is_ours(cache):
         return plain(cache, path, mode, block_size, cache_options, compression, **options)
     is_deferred = cache._intrans or not options.get("autocommit", True)
+    if is_deferred and "r" in mode:
+        # fsspec leaves such a file out of its transaction.
+        raise ValueError(f"a cache cannot put off the save of a file in mode {mode!r}")
     is_compressed = get_compression(str(path), compression) is not None
     if is_compressed or (mode == "ab" and isinstance(cache, WholeFileCacheFileSystem)):
         if is_deferred:
