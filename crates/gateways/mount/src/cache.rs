@@ -11,10 +11,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use tablestack_client::files::File;
 use tablestack_client::{Client, Result};
-use tablestack_protocol::content::{Content, Extent};
-use tablestack_protocol::files::Node;
+use tablestack_protocol::Path;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{Node, VersionId};
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_protocol::{Inode, Path, Time};
 use tokio::sync::OnceCell;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -24,31 +24,6 @@ const BLOCKS_AHEAD: u64 = 8;
 pub struct Version {
     pub id: VersionId,
     file: File,
-}
-
-/// A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct VersionId {
-    pub inode: Inode,
-    bytes: Origin,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Origin {
-    None,
-    Extent(Extent),
-    LinkedAt(Time),
-}
-
-impl VersionId {
-    pub fn of(node: &Node) -> VersionId {
-        let bytes = match &node.content {
-            None | Some(Content::Empty) => Origin::None,
-            Some(Content::Small { extent, .. }) => Origin::Extent(*extent),
-            Some(Content::Large(striped)) => Origin::LinkedAt(striped.linked_at),
-        };
-        VersionId { inode: node.inode, bytes }
-    }
 }
 
 impl Version {

@@ -1,6 +1,6 @@
 //! The file service: transactions on names, and listings.
 
-use crate::content::{Content, NewContent};
+use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
 use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, TaskRef, Time, limits};
@@ -145,6 +145,37 @@ pub enum FileOp<C = NewContent> {
         first: Inode,
         until: Time,
     },
+    /// Like `Expect`, but it also fails if a restore has given the inode to other bytes.
+    ExpectVersion {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        version: VersionId,
+    },
+}
+
+/// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionId {
+    pub inode: Inode,
+    bytes: Origin,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Origin {
+    None,
+    Extent(Extent),
+    LinkedAt(Time),
+}
+
+impl VersionId {
+    pub fn of(node: &Node) -> VersionId {
+        let bytes = match &node.content {
+            None | Some(Content::Empty) => Origin::None,
+            Some(Content::Small { extent, .. }) => Origin::Extent(*extent),
+            Some(Content::Large(striped)) => Origin::LinkedAt(striped.linked_at),
+        };
+        VersionId { inode: node.inode, bytes }
+    }
 }
 
 impl<C> FileOp<C> {
@@ -182,6 +213,7 @@ impl<C> FileOp<C> {
             | FileOp::SetTime { path, .. }
             | FileOp::Sign { path, .. }
             | FileOp::ExpectFile { path, .. }
+            | FileOp::ExpectVersion { path, .. }
             | FileOp::Watch { path }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
@@ -203,6 +235,7 @@ impl<C> FileOp<C> {
             FileOp::Expect { path, inode } => FileOp::Expect { path, inode },
             FileOp::SetTime { path, at } => FileOp::SetTime { path, at },
             FileOp::ExpectFile { path, first, until } => FileOp::ExpectFile { path, first, until },
+            FileOp::ExpectVersion { path, version } => FileOp::ExpectVersion { path, version },
             FileOp::Sign { path, signature } => FileOp::Sign { path, signature },
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },

@@ -48,8 +48,6 @@ struct State {
     lost_page: Option<Errno>,
     /// The saves that got no answer, since the last that did.
     in_doubt: Vec<Attempt>,
-    /// When the file was found or last saved.
-    known_at: Instant,
 }
 
 #[derive(Default)]
@@ -100,8 +98,7 @@ impl File {
 impl State {
     fn new(version: Arc<Version>) -> State {
         let (readers, writers, time, unfinished, lost_page, in_doubt) = Default::default();
-        let (draft, known_at) = (Draft::new(version), Instant::now());
-        State { draft, readers, writers, time, unfinished, lost_page, in_doubt, known_at }
+        State { draft: Draft::new(version), readers, writers, time, unfinished, lost_page, in_doubt }
     }
 
     fn is_open(&self) -> bool {

@@ -8,7 +8,7 @@
 
 use super::status::{Change, Status};
 use super::{Changes, Locked};
-use crate::cache::{BLOCK, Version, VersionId};
+use crate::cache::{BLOCK, Version};
 use crate::draft::Draft;
 use crate::errors::{Failure, Result};
 use fuser::Errno;
@@ -16,14 +16,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_client::Error;
 use tablestack_client::files::Staged;
-use tablestack_protocol::files::FileOp;
+use tablestack_protocol::files::{FileOp, VersionId};
 
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
 const BACK_OFF: Duration = Duration::from_millis(4);
 const MOST_BACK_OFFS: u32 = 64;
-/// After this long the cluster may have been restored, and have given a version's inode to other bytes. Its stores
-/// take longer than that to start and to elect leaders.
-const INODE_IS_TRUSTED_FOR: Duration = Duration::from_millis(300);
 
 /// One try at a save.
 #[derive(Clone, Copy)]
@@ -80,12 +77,8 @@ impl Locked<'_> {
 
     async fn try_to_save(&mut self, change: Change, end: u64, has_lost_race: bool) -> Result<()> {
         let (volume, base) = (self.volume, self.state.draft.base.clone());
-        let may_be_undone =
-            change != Change::Rewritten && self.state.known_at.elapsed() > INODE_IS_TRUSTED_FOR;
-        let may_be_behind = may_be_undone
-            || has_lost_race
-            || self.state.draft.saved != base.size()
-            || !self.state.in_doubt.is_empty();
+        let may_be_behind =
+            has_lost_race || self.state.draft.saved != base.size() || !self.state.in_doubt.is_empty();
         let newest = if may_be_behind { self.newest().await? } else { base };
         let (draft, in_doubt) = (&self.state.draft, &self.state.in_doubt);
         let rebased = match change {
@@ -118,7 +111,7 @@ impl Locked<'_> {
                 first,
                 until: client.stamp().time.after(client.timeout()),
             },
-            false => FileOp::Expect { path: path.clone(), inode: attempt.replaces.inode },
+            false => FileOp::ExpectVersion { path: path.clone(), version: attempt.replaces },
         };
         let ops = |content| {
             let mut ops = vec![
@@ -160,7 +153,7 @@ impl Locked<'_> {
     /// A version with another machine's bytes in it does not become the draft's, or a reader would get parts of both.
     fn took_effect(&mut self, attempt: Attempt, version: Arc<Version>) {
         self.state.in_doubt.clear();
-        (self.state.draft.saved, self.state.known_at) = (attempt.end, Instant::now());
+        self.state.draft.saved = attempt.end;
         if !attempt.is_rebased {
             let mut status = self.status.lock();
             (status.version, status.saved_at) = (version.id, Some(Instant::now()));

@@ -1,10 +1,9 @@
 //! What is known of a file without its lock, which a save may hold for long.
 
-use crate::cache::VersionId;
 use crate::entries::{Entry, Kind};
 use std::sync::Arc;
 use std::time::Instant;
-use tablestack_protocol::files::Node;
+use tablestack_protocol::files::{Node, VersionId};
 use tablestack_protocol::{Inode, Time};
 
 #[derive(Clone, Copy)]

@@ -7,7 +7,7 @@ use super::parked::{MISSES_AT_ONCE, Missing};
 use crate::tables::{Files, Input, Intent, Key, Need, PathCache, TxnTimestamp};
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, FileOp, Mark, Node, Revision};
+use tablestack_protocol::files::{FileError, FileOp, Mark, Node, Revision, VersionId};
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
 
 /// Why a transaction cannot take effect now.
@@ -149,6 +149,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
             FileOp::Expect { path, inode } => plan.expect(path, *inode),
             FileOp::ExpectFile { path, first, until } => plan.expect_file(path, *first, *until),
+            FileOp::ExpectVersion { path, version } => plan.expect_version(path, *version),
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
             FileOp::Sign { path, signature } => plan.sign(path, *signature),
             FileOp::Watch { path } => plan.watch(path),
@@ -244,6 +245,15 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn expect(&mut self, path: &'p Path, inode: Inode) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
+    }
+
+    fn expect_version(&mut self, path: &'p Path, version: VersionId) -> Result<(), Halt> {
+        let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        if VersionId::of(&node) == version {
+            Ok(())
+        } else {
+            Err(FileError::Changed(path.to_string()).into())
+        }
     }
 
     fn expect_file(&mut self, path: &'p Path, first: Inode, until: Time) -> Result<(), Halt> {
