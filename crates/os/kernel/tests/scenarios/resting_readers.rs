@@ -268,7 +268,8 @@ fn those_of_a_replaced_file_do_not_wait_behind_those_of_one_that_is_still_strand
             true => readers.grow(&path[1..], EACH, path).0,
             false => readers.submit(&path[1..], EACH as u32, path),
         });
-        readers.work(50, |_| false);
+        // The next scout then reads `/x`.
+        readers.work(110, |_| false);
         assert_eq!([stranded, replaced].map(|job| readers.waiting_for(job, &WHY[1])), [EACH; 2]);
         readers.put(KEEPER, "/y");
         assert_eq!(readers.work(70, |job| job == replaced), (EACH, 1), "only a scout may try in vain");
@@ -289,4 +290,20 @@ fn those_of_a_replaced_file_do_not_wait_for_the_partition_that_had_it() {
     assert_eq!(readers.work(130, |job| job == replaced), (300, 0));
     assert_eq!([other, kept].map(|job| readers.waiting_for(job, &WHY[0])), [1, 300]);
     assert_eq!(readers.mend(), 301);
+}
+
+#[test]
+fn those_of_a_file_that_is_back_do_not_wait_for_a_turn_of_each_reader_of_another() {
+    for grows in [false, true] {
+        let readers = &mut Readers::new();
+        let [stranded, mended] = ["/x", "/y"].map(|path| match grows {
+            true => readers.grow(&path[1..], 40, path).0,
+            false => readers.submit(&path[1..], 40, path),
+        });
+        readers.work(1000, |_| false);
+        assert_eq!([stranded, mended].map(|job| readers.waiting_for(job, &WHY[1])), [40; 2]);
+        // That is four turns.
+        assert_eq!(readers.work(245, |job| job == mended).0, 40);
+        assert_eq!(readers.mend(), 40);
+    }
 }

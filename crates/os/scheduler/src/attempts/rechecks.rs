@@ -28,7 +28,7 @@ impl Spell {
         tried.is_some_and(|tried| tried == self.digest(inputs))
     }
 
-    fn digest(self, inputs: &Inputs) -> u32 {
+    pub(super) fn digest(self, inputs: &Inputs) -> u32 {
         let mut text = format!("{} {}", self.partition.0, self.began);
         text.extend(files_on(inputs, self.partition).iter().map(|file| format!(" {}", file.0)));
         stable_hash(&text) as u32

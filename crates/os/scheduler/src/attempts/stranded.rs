@@ -4,6 +4,9 @@
 //! turn, is let out as a *scout*. Unless the scout is given back too, all is forgotten and all go on. So the worst that a
 //! wrong guess can cost is another attempt, or a rest. A scout that is given back says nothing about a file that has been
 //! replaced meanwhile, so a [recheck](super::rechecks) follows.
+//!
+//! One file may be back while another is not, and has many readers. So every other scout is a *sample*: one task for each
+//! job and set of inputs that has been tried in vain.
 
 use super::rechecks::{Spell, files_on};
 use crate::tables::{Lease, PartMut, Scheduler, Stranded, Task, Until};
@@ -18,6 +21,7 @@ const MAX_DOUBLINGS: u8 = 2;
 const SCOUT_TICKS: u64 = 300;
 /// How many sets of files are kept for a partition, and the most files in one.
 const MAX_SUSPECTS: usize = 64;
+const MAX_SAMPLES: usize = 64;
 
 impl Scheduler {
     /// Lets the task of a lease that has ended rest. It is ready, and in no queue.
@@ -45,6 +49,13 @@ impl Scheduler {
             row.suspects.push(files);
         }
         let spell = Spell { partition: keeper, began: row.began };
+        let kind = (lease.job, spell.digest(&lease.inputs));
+        if system.format().has::<11>()
+            && row.samples.len() < MAX_SAMPLES
+            && row.samples.iter().all(|&(job, digest, _)| (job, digest) != kind)
+        {
+            row.samples.push((kind.0, kind.1, lease.task));
+        }
         self.note_vain_attempt(system, spell, lease);
         if is_scout {
             self.begin_recheck(system, Until::Mended(keeper));
@@ -70,16 +81,27 @@ impl Scheduler {
 
     /// `None` means that nobody rests, or that the next one's job has gone.
     fn let_out_scout(&mut self, system: &System, keeper: PartitionId) -> Option<()> {
+        let sample = self.take_sample(keeper);
         let (until, row) = (Until::Mended(keeper), self.stranded.get_mut(&keeper)?);
+        let last = row.earlier_scout.take().unwrap_or(row.scout);
+        row.earlier_scout = sample.map(|_| last);
         let first_from = |job, number| {
             self.deferred.iter_from(&(until, job, number)).next().map(|it| it.0).filter(|key| key.0 == until)
         };
-        let next = first_from(row.scout.0, row.scout.1.saturating_add(1));
+        let next = sample.or_else(|| first_from(last.0, last.1.saturating_add(1)));
         let key @ (_, job, number) = next.or_else(|| first_from(JobId(0), 0))?;
         (row.scout, row.is_out, row.due) = ((job, number), true, system.ticks() + SCOUT_TICKS);
         self.deferred.remove(&key);
         self.part_if_open(job)?.requeue(number);
         Some(())
+    }
+
+    /// The next sample's key among the deferred, if it is a sample's turn. It is listed again if it is given back.
+    fn take_sample(&mut self, keeper: PartitionId) -> Option<(Until, JobId, TaskNumber)> {
+        let row = self.stranded.get_mut(&keeper)?;
+        let key = |&(job, _, number): &(JobId, u32, TaskNumber)| (Until::Mended(keeper), job, number);
+        row.samples.retain(|sample| self.deferred.contains(&key(sample)));
+        (row.earlier_scout.is_none() && row.samples.len() > 1).then(|| key(&row.samples.remove(0)))
     }
 }
 

@@ -19,4 +19,10 @@ pub(crate) struct Stranded {
     /// The tick at which the first task was given back.
     #[serde(with = "Since::<11>")]
     pub began: u64,
+    /// For each job and digest of inputs, the number of one task that was given back. The first has waited longest for a turn.
+    #[serde(with = "Since::<11>")]
+    pub samples: Vec<(JobId, u32, TaskNumber)>,
+    /// If the last scout was one of those, the scout before it, after which the turns go on.
+    #[serde(with = "Since::<11>")]
+    pub earlier_scout: Option<(JobId, TaskNumber)>,
 }

@@ -1,0 +1,12 @@
+# Readers of a file that was back waited behind those of one that was not
+
+**How it showed.** By reading [the fix for replaced files](replaced-input-waits-behind-a-stranded-one.md), and then in a scenario of the kernel. Two files of one partition were stranded, and each had 40 readers.
+The bytes of the second came back, as when one of two dead stores returns. Four minutes later none of its readers had been tried.
+
+**Cause.** Such tasks [are let out one at a time](readers-of-a-stranded-file-hold-slots.md), by job and number, and each turn in vain takes 75 s. The file is still the same, so looking it up again tells nothing.
+
+**Fix.** The partition [keeps one task](../../crates/os/scheduler/src/attempts/stranded.rs) for each job and set of inputs that has been tried in vain, up to 64. These get every other turn.
+
+**Test.** The kernel's `resting_readers::those_of_a_file_that_is_back_do_not_wait_for_a_turn_of_each_reader_of_another`.
+
+**Cost.** Two more fields in format 11. A worker does not say which input it lacked, so the wait is up to two turns for each such set. A task that none of those stands for has its own turn half as often as before.
