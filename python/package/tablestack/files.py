@@ -26,19 +26,11 @@ from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
+from .caches import patch_caches
 from .client import find_access_file
 from .copying import ends_of_copy, path_or_list
 from .errors import Error
-from .open_files import (
-    Compressed,
-    File,
-    Text,
-    Transaction,
-    details_of,
-    is_a_cache_leaving_a_failed_block,
-    lineage,
-    pieces_of,
-)
+from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
 
 # How many names one transaction moves or removes.
 _NAMES_AT_ONCE = 1000
@@ -302,11 +294,6 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         local, lpath, rpath = LocalFileSystem(), path_or_list(lpath), path_or_list(rpath)
         paths = _listed(local, lpath)
-        if is_a_cache_leaving_a_failed_block():
-            # The cache would otherwise serve the half that was not saved.
-            for half in filter(os.path.exists, paths):
-                os.remove(half)
-            return
         if isinstance(lpath, str) or isinstance(rpath, str):
             _require_sources(local, paths, recursive)
             paths = _outermost(local.expand_path(paths, maxdepth=maxdepth)) if recursive else []
@@ -315,12 +302,12 @@ class FileSystem(AbstractFileSystem):  # type: ignore[misc]
         lpath, rpath = ends_of_copy(local, lpath, self, rpath, recursive, maxdepth)
         super().put(lpath, rpath, recursive, callback, maxdepth, **options)
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
+    def cp_file(self, path1: str, path2: str, mode: str = "overwrite", **options: Any) -> None:
         try:
             source = self._connection.open(self._strip_protocol(path1))
         except IsADirectoryError:
             return self.makedirs(path2, exist_ok=True)
-        with self.open(path2, "wb") as target:
+        with self.open(path2, _WRITE_MODES[mode]) as target:
             for piece in pieces_of(source):
                 target.write(piece)
 
@@ -500,3 +487,4 @@ def _make_plain_mappings_ours() -> None:
 
 
 _make_plain_mappings_ours()
+patch_caches()

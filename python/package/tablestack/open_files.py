@@ -7,6 +7,7 @@ temporary file instead, since it may have to be put after somebody else's bytes.
 from __future__ import annotations
 
 import collections
+import contextlib
 import dis
 import errno
 import functools
@@ -24,6 +25,7 @@ from types import FrameType
 from typing import IO, TYPE_CHECKING, Any
 
 import fsspec.transaction
+from fsspec.core import PickleableTextIOWrapper
 from fsspec.spec import AbstractBufferedFile
 
 from . import _native
@@ -36,6 +38,8 @@ if TYPE_CHECKING:
 _PIECE_BYTES = 16 << 20
 # What an append meets if the file is saved, deleted or made by somebody else meanwhile.
 _LOST_RACE = (errno.ESTALE, errno.ENOENT, errno.EEXIST)
+# They close a file after a failed block only to be rid of it. An error would take the place of that block's.
+_WRAPPERS = {"dask", "fsspec", "numpy", "pandas", "polars", "pyarrow", "tablestack", "xarray", "zarr"}
 
 
 def details_of(path: str, stat: _Stat) -> dict[str, Any]:
@@ -59,17 +63,35 @@ def _frames_since_a_failed_block() -> list[FrameType] | None:
     return None
 
 
-def _is_a_librarys(frame: FrameType) -> bool:
+def _is_a_wrappers(frame: FrameType) -> bool:
     package = frame.f_globals.get("__name__", "").partition(".")[0]
-    is_installed = f"-packages{os.sep}" in frame.f_code.co_filename
-    return is_installed or package in sys.stdlib_module_names or package in ("fsspec", "tablestack")
+    return package in _WRAPPERS or package in sys.stdlib_module_names
 
 
-def is_a_cache_leaving_a_failed_block() -> bool:
-    """fsspec's caches write to a local file, and `put` that when it is closed, also if its block has raised."""
-    modules = [frame.f_globals.get("__name__", "") for frame in _frames_since_a_failed_block() or []]
-    packages = {module.partition(".")[0] for module in modules}
-    return "fsspec.implementations.cached" in modules and packages <= {"contextlib", "fsspec", "tablestack"}
+def discard_if_a_block_has_failed(file: Any, handled_at_open: BaseException | None) -> None:
+    """For a `close`. A library's wrapper only closes the file, also when its block has raised. That saves nothing.
+
+    An `__exit__` that we do not know may be such a wrapper, or may mean to save a report of the failure. It gets an error.
+    """
+    if sys.exc_info()[1] in (None, handled_at_open) or (frames := _frames_since_a_failed_block()) is None:
+        return
+    file.discard()
+    if not all(map(_is_a_wrappers, frames)):
+        why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
+        raise OSError(errno.ECANCELED, why, file.path)
+
+
+def _makes_a_text_wrapper(frame: FrameType | None) -> bool:
+    """Whether it is the constructor of a `TextIOWrapper` that asks if a file is seekable, and not the frame itself.
+
+    It puts a byte-order mark in its place only if so. Others that are told so go back to change what they wrote.
+    """
+    if frame is None:
+        return False
+    code = frame.f_code
+    if code in (Text.__init__.__code__, PickleableTextIOWrapper.__init__.__code__):
+        return True
+    return "TextIOWrapper" in code.co_names and "seekable" not in code.co_names
 
 
 class File(AbstractBufferedFile):  # type: ignore[misc]
@@ -100,16 +122,26 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
 
+    def seekable(self) -> bool:
+        return self.readable() or _makes_a_text_wrapper(sys._getframe().f_back)
+
     def tell(self) -> int:
-        return self.loc + (self._size_before if self.mode == "ab" else 0)  # type: ignore[no-any-return]
+        return self.size_before + self.loc  # type: ignore[no-any-return]
 
     @functools.cached_property
-    def _size_before(self) -> int:
-        """As it is when this is first asked. Others may yet append before this file is saved."""
-        try:
-            return self.fs.size(self.path)  # type: ignore[no-any-return]
-        except FileNotFoundError:
+    def size_before(self) -> int:
+        """What is appended to, when this is first asked. Others may yet append before this file is saved."""
+        if self.mode != "ab":
             return 0
+        size = 0
+        for part in reversed(self._transaction.written if self._transaction else []):
+            if part.path == self.path:
+                size += part.loc
+                if part.mode != "ab":
+                    return size  # type: ignore[no-any-return]
+        with contextlib.suppress(FileNotFoundError):
+            size += self.fs.size(self.path)
+        return size
 
     def read(self, length: int | None = -1) -> bytes:
         with self._lock:
@@ -194,21 +226,10 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
             yield piece
 
     def close(self) -> None:
-        """A library's wrapper only closes the file, also when its block has raised. That saves nothing.
-
-        The program's own `__exit__` may be such a wrapper, or may mean to save a report of the failure. It gets an error.
-        """
-        is_in_doubt = self._block_has_raised is None and sys.exc_info()[1] not in (
-            None,
-            self._handled_at_open,
-        )
         if self.writable() and self._block_has_raised:
             self.discard()
-        elif self.writable() and is_in_doubt and (frames := _frames_since_a_failed_block()) is not None:
-            self.discard()
-            if not all(map(_is_a_librarys, frames)):
-                why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
-                raise OSError(errno.ECANCELED, why, self.path)
+        elif self.writable() and self._block_has_raised is None:
+            discard_if_a_block_has_failed(self, self._handled_at_open)
         try:
             super().close()
         finally:
@@ -245,7 +266,7 @@ class Compressed(io.BufferedIOBase):
 
     def __init__(self, compressor: IO[bytes], file: File) -> None:
         self._compressor, self._file, self.end_block = compressor, file, file.end_block
-        file.compressor = compressor
+        file.compressor, self._written = compressor, 0
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self.end_block(self, has_raised=kind is not None)
@@ -253,12 +274,17 @@ class Compressed(io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    def seekable(self) -> bool:
+        return _makes_a_text_wrapper(sys._getframe().f_back)
+
     def tell(self) -> int:
-        return self._compressor.tell()
+        """What is appended to counts as it is stored. So this is 0 only at the start of the file."""
+        return self._file.size_before + self._written
 
     def write(self, data: Any) -> int:
         self._compressor.write(data)
-        return memoryview(data).nbytes
+        self._written += (size := memoryview(data).nbytes)
+        return size
 
     def close(self) -> None:
         if self.closed:

@@ -59,19 +59,30 @@ impl Programs {
     }
 
     pub fn keepers(&self, global: &Global) -> anyhow::Result<Keepers> {
-        let (mut access_file, mut hidden) = (path::absolute(global.access_file()?)?, self.hide.clone());
-        if let Some(link) = issuer::link_to(&access_file) {
-            hidden.push(mem::replace(&mut access_file, link));
+        let given = path::absolute(global.access_file()?)?;
+        // A pipe has no real path.
+        let real = given.canonicalize().ok();
+        // In a keeper, the name of a descriptor would lead to one of that keeper's own.
+        let is_descriptor = ["/dev/stdin", "/dev/fd", "/proc/self/fd"].iter().any(|it| given.starts_with(it));
+        let given = (!is_descriptor).then_some(given);
+        let (mut access_paths, mut hidden) =
+            (Vec::from_iter(given.into_iter().chain(real)), self.hide.clone());
+        for path in &mut access_paths {
+            if let Some(link) = issuer::link_to(path) {
+                hidden.push(mem::replace(path, link));
+            }
         }
+        access_paths.dedup();
         let confinement = match &self.run_as {
             Some(user) => Confinement::User(user.clone()),
             None if self.trust_programs => Confinement::None,
             None => Confinement::Hiding,
         };
         if matches!(confinement, Confinement::Hiding) {
-            hidden.extend(issuer::folder_to_hide(&access_file));
+            hidden.extend(access_paths.iter().filter_map(|path| issuer::folder_to_hide(path)));
         }
         let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
-        Keepers::new(&["keeper"], Settings { scratch, access_file, hidden, confinement }).or_exit(Exit::Usage)
+        Keepers::new(&["keeper"], Settings { scratch, access_paths, hidden, confinement })
+            .or_exit(Exit::Usage)
     }
 }

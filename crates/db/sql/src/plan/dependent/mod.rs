@@ -5,11 +5,13 @@
 //! get that column from a join. Any other is run for [each row](each_row), which is what SQL says that it means.
 
 mod each_row;
+mod listed;
 mod references;
 mod steps;
 mod tied;
 
 pub use each_row::Planner;
+pub use references::check_aggregates;
 
 use super::once;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -56,6 +58,10 @@ impl Names {
         let uses_subquery = operator.expressions().iter().any(has_dependent);
         let wider = match operator {
             LogicalPlan::SubqueryAlias(_) => return once::share_if_marked(operator),
+            LogicalPlan::Values(list) if list.values.iter().flatten().any(listed::has_subquery) => {
+                let lifted = listed::lift_subqueries(list, self.next())?;
+                return self.unnest(lifted);
+            }
             LogicalPlan::Join(join)
                 if is_lateral(&join.right) && depends(&join.right, join.left.schema())? =>
             {
@@ -108,7 +114,7 @@ impl Names {
 
     /// In an outer join, a subquery becomes a column of the one side that it depends on.
     fn join_on_subquery(&mut self, join: Join) -> Result<LogicalPlan> {
-        let (mut left, mut right) = ((*join.left).clone(), (*join.right).clone());
+        let (mut left, mut right) = (unmarked((*join.left).clone())?, unmarked((*join.right).clone())?);
         let condition = join.filter.unwrap_or(lit(true));
         if join.join_type == JoinType::Inner {
             return self.filter(LogicalPlanBuilder::from(left).cross_join(right)?.build()?, condition);
