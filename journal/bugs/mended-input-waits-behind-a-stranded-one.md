@@ -10,3 +10,6 @@ The bytes of the second came back, as when one of two dead stores returns. Four 
 **Test.** The kernel's `resting_readers::those_of_a_file_that_is_back_do_not_wait_for_a_turn_of_each_reader_of_another`.
 
 **Cost.** Two more fields in format 11. A worker does not say which input it lacked, so the wait is up to two turns for each such set. A task that none of those stands for has its own turn half as often as before.
+
+**Open.** `mended-input-waits-its-turn`. Where the readers of the files that are still stranded all have different inputs, each is a set of its own, and this fix does not help. With four of those, the fifth reader still waited 100 s after its file could be read.
+Letting all try would give them the slots again, which was the first bug. Somebody would have to ask the stores for the bytes without running a task, and that was not built.
