@@ -82,6 +82,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `09196b0`, a release build | 35004 | all 23; 1,000; 24 to 477 | 2,003,574 | 168 | Nothing was lost or answered wrongly. **Failed**: `steady`, [on a starved machine](#the-check-of-09196b0). So the lie for that could not be told; the other 82 were caught. `majority-serves` met `restart-before-excuse` twice |
 | `fe4a60e` | 35005 | only unharmed; a quiet machine; run by its authors | | 0 | No check failed, and so `steady` held. A time limit ended the run while it told its lies, of which it had caught 58 |
 | `fe4a60e`, a release build | 36001 | all 23; 1,000; 23 to 220 | 2,100,027 | 160 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
+| `80973ed`, in format 11 | 36002 | 10: forced, retired, restored, mixed, aimed, outage, unharmed and full, without lies; 1,000; 27 to 396 | 785,528 | 114 | passed. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -224,6 +225,11 @@ Copies of seven of them followed the README's advice instead:
 | `buried-file-has-no-path-in-sql` | the directory was moved back | SQL had the path |
 | `new-name-in-root-needs-first-partition` | eight directories were made beforehand | six could be written to. The other two were at home on partition 1, which the advice now says |
 | `first-readers-of-an-outage-hold-slots` | 32 slots instead of 4, but 200 readers | **the other job still waited for 16 s.** Slots to spare help only if they outnumber the readers |
+
+### The first fixes of format 11
+
+On a development build of `80973ed`, with `CHECK_SEED=36002` at load averages of 27 to 396, all 148 scripts and attacks passed. The upgrade was from the release build of `fe4a60e`, in format 10.
+Of the 80 scripts of old bugs that lost data, gave wrong answers or were security holes, 79 passed. A time limit on the whole run ended it before `strangers-leak-store-memory` had a verdict.
 
 ### A function fails over an input that is only out of reach
 
