@@ -83,6 +83,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `fe4a60e` | 35005 | only unharmed; a quiet machine; run by its authors | | 0 | No check failed, and so `steady` held. A time limit ended the run while it told its lies, of which it had caught 58 |
 | `fe4a60e`, a release build | 36001 | all 23; 1,000; 23 to 220 | 2,100,027 | 160 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 | `80973ed`, in format 11 | 36002 | 10: forced, retired, restored, mixed, aimed, outage, unharmed and full, without lies; 1,000; 27 to 396 | 785,528 | 114 | passed. `majority-serves` met `restart-before-excuse` twice |
+| `0302caf`, a release build | 36101 | all 23; 1,000; 3 to 209 | 2,122,678 | 167 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -230,6 +231,23 @@ Copies of seven of them followed the README's advice instead:
 
 On a development build of `80973ed`, with `CHECK_SEED=36002` at load averages of 27 to 396, all 148 scripts and attacks passed. The upgrade was from the release build of `fe4a60e`, in format 10.
 Of the 80 scripts of old bugs that lost data, gave wrong answers or were security holes, 79 passed. A time limit on the whole run ended it before `strangers-leak-store-memory` had a verdict.
+
+### The check of `0302caf`
+
+This was a release build in format 11, with a development build of the Python package. Each part ran once, all at the same time. **The histories** are in the table.
+
+**The scripts and attacks**, with `CHECK_SEED=36101` at load averages of 7 to 209: all 148 passed. The upgrade was from the release build of `fe4a60e`, in format 10.
+
+**The 135 scripts of old bugs**, at load averages of 7 to 209: 132 passed, among them all 80 that lost data, gave wrong answers or were security holes. Those that need forged calls were not run.
+
+| class | script that did not | why |
+| --- | --- | --- |
+| crash or hang | `foreign-inputs-overrun-memory` | It had 30 elections where it allows 4, at a load average of 104. Its job ended, with no rerun or failed query, in 395 MiB. It keeps no logs, so this run does not show whether they were [hand-overs, as before](bugs/foreign-inputs-overrun-memory.md#its-elections) |
+| other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql`, as before |
+
+**The known issues'** scripts were not part of this run. Each of the 22 counts against its promises, and they account for all 26 that are broken.
+Since `fe4a60e`, Q7 holds again. C13, C15 and S2 no longer count as held, because of issues that have been listed since: `two-names-are-one-directory`, `wrong-clock-mistimes-tasks` and `revoked-admin-keeps-a-store`.
+C20 counts as held by its own check, `steady`. But `foreign-inputs-overrun-memory` deals no fault either, and had its elections under load alone.
 
 ### A function fails over an input that is only out of reach
 
