@@ -245,9 +245,15 @@ This was a release build in format 11, with a development build of the Python pa
 | crash or hang | `foreign-inputs-overrun-memory` | It had 30 elections where it allows 4, at a load average of 104. Its job ended, with no rerun or failed query, in 395 MiB. It keeps no logs, so this run does not show whether they were [hand-overs, as before](bugs/foreign-inputs-overrun-memory.md#its-elections) |
 | other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql`, as before |
 
-**The known issues'** scripts were not part of this run. Each of the 22 counts against its promises, and they account for all 26 that are broken.
+**The known issues'** scripts were not part of this run. Each of the 22 counts against its promises, and they account for all 27 that are broken.
 Since `fe4a60e`, Q7 holds again. C13, C15 and S2 no longer count as held, because of issues that have been listed since: `two-names-are-one-directory`, `wrong-clock-mistimes-tasks` and `revoked-admin-keeps-a-store`.
-C20 counts as held by its own check, `steady`. But `foreign-inputs-overrun-memory` deals no fault either, and had its elections under load alone.
+C20 passed its own check, `steady`. It counts as broken all the same, since `foreign-inputs-overrun-memory` deals no fault either, and had its elections under load alone.
+One more run of that script, at a load average of 13, had none.
+
+**Two of the cluster tests failed once each** on earlier commits of format 11. At a load average of about 360, the tutorial's first `status` found a replica that did not hear its leader, said so, and exited with 1.
+And `saves_stay_in_order_and_queries_are_answered…` failed while its eight stores started. Its output was not kept, 39 more starts of such a cluster succeeded, and the cause is unknown.
+
+**SQL** was compared with PostgreSQL at `ae17d99`, with seeds 360000 to 360065: of 56,665 answers none differed, and 3,346 more queries were refused. Two later changes touch sessions and the parser's tokens.
 
 ### A function fails over an input that is only out of reach
 

@@ -37,3 +37,8 @@ of partitions.
 One run, with a build beside it. The 100 stores and 900 workers were up in 11.6 s. They idled on 4.4 cores, and on 5.3 after the nights, which misses the target of 4.
 Both nights of 200,000 tasks were verified: the calm one with no rerun, and the one in which a store and 90 workers were killed with 821.
 When 2,000 workers had to connect again at once, there was no election, and no lease was lost.
+
+## On `0302caf`
+
+One run, on a quiet machine. The nodes were up in 7.7 s. They idled on 4.8 cores, and on 5.5 after the nights, so it was not the build that missed the target.
+Both nights were verified: the calm one with no rerun, and the other with 652. The 2,000 reconnections cost no election and no lease.
