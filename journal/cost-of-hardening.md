@@ -84,3 +84,20 @@ A night of 10M tasks again, with three stores, before and after those fixes. Eve
 | `09196b0` | 127,000 | 81 |
 
 **Reading.** No clear difference. On both, the p99 of the wait for a slot was 11 to 13 s. `7d4ea00` was not run beside them.
+
+## The last code
+
+A night of 10M tasks, with seed 270107, from before the first fix to the last. The five runs that ended were verified, with one digest and no rerun.
+
+| commit | tasks/s | store µs a task | worker µs a task | bytes a task, a replica | GB written | p99 of the wait for a slot, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `7d4ea00` | 163,581 | 76 | 37 | 468 | 54 | 0.6 | 37 |
+| `0302caf` | 163,292 | 77 | 35 | 576 | 64 | 9.4 | 33 |
+| `7d4ea00` | 147,784 | 60 | 37 | 458 | 54 | 0.7 | 66 |
+| `0302caf` | 130,222 | 89 | 38 | 546 | 62 | 11.5 | 16 |
+| `7d4ea00` | failed | | | | | | 19 |
+| `0302caf` | 109,053 | 137 | 48 | 554 | 61 | 10.5 | 350 |
+
+The third run of `7d4ea00` ended when a query of the benchmark found partition 0 unavailable. It was not repeated. In the last run the host withheld far more time than in the others.
+
+**Reading.** By the medians the rate is 16% lower, but the ranges overlap. A task takes 20% more memory and 14% more bytes written, and the slowest hundredth wait 17 times as long. That agrees with [the earlier comparison](#all-the-fixes-on-a-night-of-10m-tasks).
