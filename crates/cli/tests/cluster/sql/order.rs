@@ -13,7 +13,8 @@ use tablestack_client::{Client, Options};
 use tablestack_faults::cluster::node::Programs;
 use tablestack_faults::cluster::{self as cuttable, Size};
 use tablestack_net::{Access, Connector};
-use tablestack_protocol::cluster::GetEpoch;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch};
 use tablestack_protocol::frames::{Ask, Request};
 use tablestack_protocol::procedure::Invocation;
 use tablestack_sql::client as sql;
@@ -159,6 +160,25 @@ fn saves_stay_in_order_and_queries_are_answered_though_a_process_cannot_ask_for_
         assert!(answers.iter().all(|answer| answer == "t"), "{answers:?}");
     }
     session.await_rows("select sum(unsure_saves) > 0 from sys.system", "t");
+}
+
+/// Otherwise the holds of several partitions take turns to run out, and a slow query never finds them all in force.
+#[test]
+fn a_query_that_begins_again_renews_the_holds_on_other_partitions_unsure_saves() {
+    let cluster = Cluster::start(&["--stores=1", "--replicas=1", "--partitions=2", "--workers=0"]);
+    let (access, mut session) = (cluster.access("access.toml"), cluster.session());
+    let announce = async |partition| {
+        let client = connect_apart(&access).await?;
+        while !client.call(PartitionId(partition), AnnounceUnsureSave).await? {}
+        Ok(())
+    };
+    let mut first_is_held_until_after = |unsure| {
+        tablestack::block_on(announce(unsure)).unwrap();
+        session.query("select max(case partition_id when 1 then unsure_saves_held_until end) from sys.system")
+    };
+    eventually("a save on the second partition renews the first's hold", || {
+        first_is_held_until_after(1) != first_is_held_until_after(2)
+    });
 }
 
 #[test]

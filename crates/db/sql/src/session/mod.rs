@@ -228,6 +228,7 @@ impl Session {
             if !snapshot.is_lost() {
                 return;
             }
+            self.cluster.renew_holds().await;
         }
     }
 
@@ -245,6 +246,7 @@ impl Session {
             if !matches!(outcome, Err(Error::SnapshotLost { .. })) {
                 break;
             }
+            cluster.renew_holds().await;
             // The query may have been so slow that a partition's snapshot expired before it was needed.
             let snapshot = GlobalSnapshot::new(cluster.clone(), isolation);
             snapshot.hold_everything();

@@ -7,6 +7,7 @@ use crate::error::{Error, Result};
 use crate::limits::Limits;
 use crate::sync::lock;
 use bytes::Bytes;
+use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -24,6 +25,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(super) const HOLD_WITHIN: Duration = Duration::from_secs(1);
 /// The pause after a round in which no replica of a partition was its leader.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
+/// For this long after an unsure save has cost a query its snapshot, more are expected on that partition.
+const LATELY: Duration = Duration::from_secs(5);
+/// Half of the time for which a partition holds unsure saves back, so that a silent one does not use up the others' holds.
+const RENEW_WITHIN: Duration = Duration::from_millis(500);
 
 /// A partition's count of unsafe recoveries, and of unsure saves. A recovery can set the second back.
 type UnsureSaves = (u32, u64);
@@ -40,6 +45,8 @@ pub struct Cluster {
     leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
     /// How many unsure saves each partition is known to have had.
     unsure_saves: Mutex<BTreeMap<PartitionId, UnsureSaves>>,
+    /// When each partition's snapshot was last refused for one, and the count of recoveries that it had.
+    lately_unsure: Mutex<BTreeMap<PartitionId, (Instant, u32)>>,
 }
 
 /// An epoch, and the lines that keep it open and hold its snapshots until this is dropped.
@@ -71,6 +78,7 @@ impl Cluster {
             driver: OnceCell::new(),
             leaders: Mutex::default(),
             unsure_saves: Mutex::default(),
+            lately_unsure: Mutex::default(),
         })
     }
 
@@ -106,6 +114,25 @@ impl Cluster {
     pub(super) async fn is_full(&self, store: NodeId) -> bool {
         let answer = self.peers.exchange(store, &Request::IsFull).await;
         answer.is_ok_and(|answer| codec::decode(&answer).unwrap_or(false))
+    }
+
+    /// For a query that is about to begin again. Its snapshot needs unsure saves held back on all partitions at the same
+    /// time, and holds that were asked for one by one may take turns to run out.
+    pub(crate) async fn renew_holds(&self) {
+        let mut partitions = lock(&self.lately_unsure).clone();
+        partitions.retain(|_, (refused, _)| refused.elapsed() < LATELY);
+        let renew = |(partition, (_, recoveries))| async move {
+            if let Some(latest) = self.hold_unsure_saves(partition, RENEW_WITHIN).await {
+                lock(&self.unsure_saves).insert(partition, (recoveries, latest));
+            }
+        };
+        join_all(partitions.into_iter().map(renew)).await;
+    }
+
+    /// Returns how many the partition has had, if it answers in time.
+    async fn hold_unsure_saves(&self, partition: PartitionId, within: Duration) -> Option<u64> {
+        let hold = async { self.driver().await.ok()?.call(partition, HoldUnsureSaves).await.ok() };
+        timeout(within, hold).await.ok().flatten()
     }
 
     /// An epoch that is opened after this is called.
@@ -166,8 +193,8 @@ impl Cut {
         if seen == 0 || self.unsure_saves.get(&partition) == Some(&(recoveries, seen)) {
             return Ok(());
         }
-        let hold = async { self.cluster.driver().await.ok()?.call(partition, HoldUnsureSaves).await.ok() };
-        let latest = timeout(HOLD_WITHIN, hold).await.ok().flatten().unwrap_or(seen);
+        lock(&self.cluster.lately_unsure).insert(partition, (Instant::now(), recoveries));
+        let latest = self.cluster.hold_unsure_saves(partition, HOLD_WITHIN).await.unwrap_or(seen);
         lock(&self.cluster.unsure_saves).insert(partition, (recoveries, latest));
         Err(Error::SnapshotLost {
             partition,
