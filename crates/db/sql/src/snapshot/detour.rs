@@ -9,7 +9,7 @@ use crate::sync::lock;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_ok};
 use rand::seq::IteratorRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -32,6 +32,9 @@ pub struct Dialer {
     connector: Connector,
     home: NodeId,
     addresses: Arc<Mutex<BTreeMap<NodeId, Name>>>,
+    /// The stores that were last reached by a detour. The direct way to them gets no head start, since one query
+    /// may dial a store dozens of times in a row.
+    detoured: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 pub struct Dialed {
@@ -41,7 +44,7 @@ pub struct Dialed {
 
 impl Dialer {
     pub fn new(connector: Connector, home: NodeId) -> Dialer {
-        Dialer { connector, home, addresses: Arc::default() }
+        Dialer { connector, home, addresses: Arc::default(), detoured: Arc::default() }
     }
 
     pub fn learn(&self, map: &ClusterMap) {
@@ -52,13 +55,26 @@ impl Dialer {
 
     /// The error is that of the direct way.
     pub async fn dial(&self, to: NodeId, service: Service) -> Result<Dialed, ConnectError> {
+        let dialed = self.race(to, service, self.head_start(to)).await?;
+        match dialed.is_detour {
+            true => lock(&self.detoured).insert(to),
+            false => lock(&self.detoured).remove(&to),
+        };
+        Ok(dialed)
+    }
+
+    fn head_start(&self, to: NodeId) -> Duration {
+        if lock(&self.detoured).contains(&to) { Duration::ZERO } else { HEAD_START }
+    }
+
+    async fn race(&self, to: NodeId, service: Service, head_start: Duration) -> Result<Dialed, ConnectError> {
         let error = tokio::select! {
             direct = self.directly(to, service) => match direct {
                 Ok(connection) => return Ok(Dialed { connection, is_detour: false }),
                 Err(error) if error.is_permanent() => return Err(error),
                 Err(error) => error,
             },
-            Some(dialed) = self.try_detours(to, service, HEAD_START) => return Ok(dialed),
+            Some(dialed) = self.try_detours(to, service, head_start) => return Ok(dialed),
         };
         self.try_detours(to, service, Duration::ZERO).await.ok_or(error)
     }
