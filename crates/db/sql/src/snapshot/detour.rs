@@ -137,3 +137,42 @@ impl Network for Dialer {
         self.connector.epoch()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tablestack_net::{Acceptor, Authority, Gate, Role};
+    use tokio::net::TcpListener;
+    use tokio::time::Instant;
+
+    #[tokio::test]
+    async fn only_the_first_dial_across_a_dead_link_waits_for_the_direct_way() {
+        let access = Authority::generate().unwrap().issue(Role::Store, Vec::new()).unwrap();
+        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (silent, third) = (bind().await, bind().await);
+        let dialer = Dialer::new(Connector::new(&access).unwrap(), NodeId(1));
+        let address = |listener: &TcpListener| Name::from(listener.local_addr().unwrap().to_string());
+        lock(&dialer.addresses).extend([(NodeId(2), address(&silent)), (NodeId(3), address(&third))]);
+        let acceptor = Acceptor::new(&access, Gate::new(&access)).unwrap();
+        let open_detour = async || {
+            let (mut connection, _) = acceptor.accept(third.accept().await.unwrap().0).await.unwrap();
+            connection.reader.receive::<Request>().await.unwrap();
+            connection.writer.send(&()).await.unwrap();
+            connection
+        };
+        let waits = async || {
+            let began = Instant::now();
+            let (dialed, _far_end) = tokio::join!(dialer.dial(NodeId(2), Service::Queries), open_detour());
+            assert!(dialed.unwrap().is_detour);
+            began.elapsed() >= HEAD_START
+        };
+        assert!(waits().await);
+        // A busy machine can make any one dial that slow.
+        for _ in 0..100 {
+            if !waits().await {
+                return;
+            }
+        }
+        panic!("every dial waited");
+    }
+}
