@@ -12,4 +12,4 @@ its epoch, so no clock is trusted. Otherwise it has the partition hold such save
 **Test.** `sql::order::saves_stay_in_order_and_queries_are_answered_though_a_process_cannot_ask_for_the_epoch`, and `sql::order::a_programs_result_is_announced_while_partition_0_is_away`.
 
 **Cost.** Each `exec` and Python task keeps its slots for one more read at partition 0, which those of one worker share. While partition 0 is away, each such task takes one more commit, and the first waits half a second.
-Afterwards each SQL process takes its first snapshot again. A client that stays cut off from partition 0 waits up to a second for each query. There are two new calls and two new variables.
+Afterwards each SQL process takes its first snapshot again. A client that stays cut off from partition 0 waits up to a second for each query, or [longer if queries begin again](holds-on-unsure-saves-take-turns.md). There are two new calls and two new variables.
