@@ -39,6 +39,7 @@ failed was run again only after a fix, unless the table says otherwise. [Another
 | the database and services as first split apart, a development build | 31001 to 31061 | 11, and 121 of scripts and attacks | 150 in the trials | At load averages of 80 to 670, nothing was lost or answered wrongly. 9 trials passed: 4 plain, 2 with `--real-work --executors --meddle`, and one each with `--meddle`, `--deltas` and `--old-stores --churn`. None had `--volumes`. **Both with `--hostile-observer` [missed time limits](#an-observer-on-a-starved-machine)**; one had `--postgres`, whose 148 answers agreed. 117 scripts and attacks passed, and **[4 failed](#four-scripts-on-a-starved-machine)**. The simulator passed 1,600 seeds as drawn from 3100000, 120 with `--giants` from 3111000, and 60 in each of eight other modes from 3121000. By hand, **[a worker read another's messages](#reading-by-guessing-checksums)** |
 | `fe4a60e`, a release build, run by its authors | 35101 to 35125 | 25 | 1,000 | passed. So did 10,000 seeds of the simulator from 8000000, the cluster tests four times of four, and [a thousand nodes](thousand-nodes.md#on-fe4a60e) |
 | `0302caf`, a release build, run by its authors | 36201 to 36225 | 25 | 1,000 | 24 passed. **36223 failed**: one query was unavailable across a dead link between two stores, for [one](bugs/holds-on-unsure-saves-take-turns.md) or [another](bugs/dead-link-delays-every-dial.md) bug, both since mended. Nothing was lost or wrong. 10,000 seeds of the simulator from 9000000 passed, and so did [a thousand nodes](thousand-nodes.md#on-0302caf), and the README's demo and five minutes in a fresh clone |
+| `0edd484`, a release build, run by its authors | the same | 25 | 1,000 | passed, with those two fixes. They change only SQL, which the simulator does not run, so its sweep was not repeated |
 
 In all trials up to `d80a0e3` the slowest reassignment took 7.3 s. The longest stall of a partition that kept its majority was 5.5 s, in a rolling restart in seeds 14041 and 14071, whose stores were slow for a minute for a reason that was not found.
 Before those it was 3.8 s, and a few others were over the target of 3 s too.
