@@ -85,6 +85,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `fe4a60e`, a release build | 36001 | all 23; 1,000; 23 to 220 | 2,100,027 | 160 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 | `80973ed`, in format 11 | 36002 | 10: forced, retired, restored, mixed, aimed, outage, unharmed and full, without lies; 1,000; 27 to 396 | 785,528 | 114 | passed. `majority-serves` met `restart-before-excuse` twice |
 | `0302caf`, a release build | 36101 | all 23; 1,000; 3 to 209 | 2,122,678 | 167 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
+| `f42e708`, a release build | 36301 | all 23; 1,000; 1 to 521 | 2,296,088 | 163 | **failed: [`steady`](#the-check-of-f42e708)**, whose lie could then not be told. No other check failed, and the other 82 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -255,6 +256,27 @@ One more run of that script, at a load average of 13, had none.
 And `saves_stay_in_order_and_queries_are_answered…` failed while its eight stores started. Its output was not kept, 39 more starts of such a cluster succeeded, and the cause is unknown.
 
 **SQL** was compared with PostgreSQL at `ae17d99`, with seeds 360000 to 360065: of 56,665 answers none differed, and 3,346 more queries were refused. Two later changes touch sessions and the parser's tokens.
+
+### The check of `f42e708`
+
+The check was repeated after [two](bugs/holds-on-unsure-saves-take-turns.md) [fixes](bugs/dead-link-delays-every-dial.md) for queries across a dead link.
+This was a release build in format 11, with a development build of the Python package. Each part ran once, all at the same time. **The histories** are in the table.
+
+**`steady` failed**, and was not run again. With no fault, at a load average of about 60, five of twelve partitions got a new leader.
+Each time a store had just logged `this store is starved of CPU; transferring a leadership`, and the new leader led within 20 ms. These are the [hand-overs](bugs/foreign-inputs-overrun-memory.md#its-elections) of `starved-store-reruns-tasks`.
+The lie for `steady` changes a sight that was right. There was none, so the run reports that lie as missed.
+
+**The scripts and attacks**, with `CHECK_SEED=36301` at load averages of 79 to 521: all 148 passed. The upgrade was from the release build of `fe4a60e`, in format 10.
+The highest load was at the start, left over from a run of CI that had just ended.
+
+**The 135 scripts of old bugs**, at the same loads: 132 passed, among them all 80 that lost data, gave wrong answers or were security holes. Those that need forged calls were not run.
+
+| class | script that did not | why |
+| --- | --- | --- |
+| crash or hang | `foreign-inputs-overrun-memory` | It had 13 elections where it allows 4, at a load average of 95. Its job ended, with no rerun or failed query. A store took 444 MiB with a limit of 400, where the script allows 600. It keeps no logs, so this run does not show whether the elections were hand-overs |
+| other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql`, as before |
+
+**The known issues'** scripts were not part of this run. Each of the 22 counts against its promises, and they account for all 27 that are broken. Those are the same as at `0302caf`, and C20 is among them.
 
 ### A function fails over an input that is only out of reach
 
