@@ -28,7 +28,7 @@ use std::cell::Cell;
 use std::fmt;
 
 /// The version of all that this build stores or sends. Processes of another version refuse to talk to it.
-pub const FORMAT_VERSION: u8 = 11;
+pub const FORMAT_VERSION: u8 = 12;
 /// The oldest version whose data this build opens.
 pub const OLDEST_FORMAT: u8 = 8;
 
