@@ -1,4 +1,4 @@
-"""Runs the script of each of the README's known issues, and says whether its bug shows.
+"""Runs the script of each known issue, and says whether its bug shows.
 
 No verdict is a failure. It fails only if an issue has no script in known/, or a script no issue.
 """
@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SCRIPTS = Path(__file__).resolve().parent / "known"
-README = SCRIPTS.parent.parent / "README.md"
+ROOT = SCRIPTS.parent.parent
 SHOWS, DID_NOT_SHOW, COULD_NOT_RUN = "shows", "did not show", "could not run"
 GIB = 1 << 30
 # A script is stopped when it takes more than this, or when the machine has less than RESERVE of either left.
@@ -33,23 +33,34 @@ interrupted = threading.Event()
 
 
 def listed():
-    section = re.search(r"(?ms)^## Known issues$(.*?)(^## |\Z)", README.read_text())
+    """The names in the README's list, and then those in the tables of docs/known-issues.md."""
+    section = re.search(r"(?ms)^## Known issues$(.*?)(^## |\Z)", (ROOT / "README.md").read_text())
     if not section:
-        sys.exit("README.md has no known issues")
-    rows = [line for line in section[1].splitlines() if line.startswith("|")][2:]
-    names = [re.fullmatch(r"\| `([\w-]+)` \|( \S.* \|){3}", row) or row for row in rows]
-    if malformed := [row for row in names if isinstance(row, str)]:
-        sys.exit(f"a known issue needs a name, a harm, what is seen and how to keep clear: {malformed[0]}")
-    return [name[1] for name in names]
+        sys.exit("README.md has no section on known issues")
+    items = re.findall(r"(?m)^[-|] .*", section[1])
+    rows = re.findall(r"(?m)^\|(?! name \|| --- \|).*", (ROOT / "docs/known-issues.md").read_text())
+    worst = [name_in(item, r"- `([\w-]+)`: \S.*", "- `name`: what happens") for item in items]
+    row_form = "| `name` | what happens | what to do |"
+    return worst + [name_in(row, r"\| `([\w-]+)` \|( \S.* \|){2}", row_form) for row in rows]
+
+
+def name_in(line, pattern, form):
+    if not (found := re.fullmatch(pattern, line)):
+        sys.exit(f"this known issue is not of the form '{form}': {line}")
+    return found[1]
 
 
 def paired():
-    """Each known issue's script, in the README's order."""
+    """Each known issue's script, in the order of the lists."""
     names, scripts = listed(), {path.stem: path for path in SCRIPTS.iterdir() if path.is_file()}
     flaws = [
         f"{name} is a known issue, and has no script in checks/known" for name in names if name not in scripts
     ]
-    flaws += [f"{name} has a script, and no line in the README" for name in scripts if name not in names]
+    flaws += [
+        f"{name} has a script, and no line in README.md or docs/known-issues.md"
+        for name in scripts
+        if name not in names
+    ]
     flaws += [f"{name} is listed {count} times" for name, count in Counter(names).items() if count > 1]
     flaws += [
         f"{path} is not executable"
@@ -168,7 +179,7 @@ def parse():
     add(
         "--logs",
         type=Path,
-        default=README.parent / "target/known-issues",
+        default=ROOT / "target/known-issues",
         help="where each script's output goes",
     )
     add("--inside", help=argparse.SUPPRESS)
