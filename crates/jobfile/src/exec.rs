@@ -9,26 +9,26 @@ use std::marker::PhantomData;
 use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::path::Paths;
-use tablestack_protocol::programs::{Command, Program, is_local_name};
+use tablestack_protocol::programs::{Command, Leftovers, Program, is_local_name};
 use tablestack_protocol::tasks::Work;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Exec {
     argv: Vec<String>,
-    #[serde(default)]
-    env: Named<String>,
+    env: Option<Named<String>>,
     timeout_s: Option<f64>,
-    #[serde(default)]
-    inputs: Named<Path>,
-    #[serde(default)]
-    outputs: Named<Path>,
+    leftovers: Option<String>,
+    inputs: Option<Named<Path>>,
+    outputs: Option<Named<Path>>,
 }
 
 impl Exec {
     /// The program, and the path of each of its inputs.
     pub fn into_program(self) -> Result<(Program, Paths), String> {
-        let Exec { argv, env: Named(env), timeout_s, inputs: Named(inputs), outputs: Named(outputs) } = self;
+        let Exec { argv, env, timeout_s, leftovers, inputs, outputs } = self;
+        let Named(env) = env.unwrap_or_default();
+        let [Named(inputs), Named(outputs)] = [inputs, outputs].map(Option::unwrap_or_default);
         if argv.first().is_none_or(String::is_empty) {
             return Err("`argv` must begin with a program".into());
         }
@@ -48,7 +48,12 @@ impl Exec {
             let timeout = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds > 0.0);
             timeout.ok_or("`timeout_s` must be a positive number of seconds")
         });
-        let command = Command { argv, env: env.into_iter().collect(), timeout: timeout.transpose()? };
+        let leftovers = match leftovers.as_deref() {
+            None | Some("wait") => Leftovers::Wait,
+            Some("kill") => Leftovers::Kill,
+            Some(other) => return Err(format!(r#"`leftovers` must be "wait" or "kill", not {:?}"#, shorten(other))),
+        };
+        let command = Command { argv, env: env.into_iter().collect(), timeout: timeout.transpose()?, leftovers };
         let reads = inputs.values().map(Path::as_str).collect();
         let (inputs, outputs) = (inputs.into_keys().collect(), outputs.into_iter().collect());
         Ok((Program { command, inputs, outputs }, reads))

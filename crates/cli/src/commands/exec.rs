@@ -50,6 +50,9 @@ pub struct Args {
     /// Kill a command that has run for this long
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     time_limit: Option<Duration>,
+    /// Wait for the processes that a command leaves running, or kill them, which suits daemons [default: wait]
+    #[arg(long, value_name = "WHAT", value_parser = ["wait", "kill"])]
+    leftovers: Option<String>,
     /// The job's name. The same command under the same name resumes [default: a new one]
     #[arg(long, value_parser = submit::job_name)]
     name: Option<String>,
@@ -148,6 +151,9 @@ impl Args {
         }
         if let Some(limit) = self.time_limit {
             exec["timeout_s"] = limit.as_secs_f64().into();
+        }
+        if let Some(leftovers) = &self.leftovers {
+            exec["leftovers"] = leftovers.as_str().into();
         }
         json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec})
     }

@@ -50,7 +50,7 @@ mod tests {
 
     fn program(argv: &[&str]) -> Encoded<Work> {
         let argv = argv.iter().map(|&argument| argument.into()).collect();
-        let command = Command { argv, env: vec![("NAME".into(), "value".into())], timeout: None };
+        let command = Command { argv, env: vec![("NAME".into(), "value".into())], ..Command::default() };
         Encoded::new(&Work::Exec(Box::new(Program { command, ..Program::default() })))
     }
 

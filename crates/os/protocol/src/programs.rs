@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tablestack_schema::Row;
+use tablestack_wire::Since;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
@@ -23,6 +24,19 @@ pub struct Command {
     /// Added to the worker's own.
     pub env: Vec<(String, String)>,
     pub timeout: Option<Duration>,
+    #[serde(with = "Since::<12>")]
+    pub leftovers: Leftovers,
+}
+
+/// What becomes of the processes that still run when a program has exited with 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Leftovers {
+    /// The task is done when the last process has ended.
+    #[default]
+    Wait,
+    /// The processes are daemons, and are killed.
+    Kill,
 }
 
 /// Whether `name` is a relative path that stays inside a task's folder.

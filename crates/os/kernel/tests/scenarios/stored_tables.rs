@@ -119,7 +119,7 @@ fn submit_secrets(scenario: &mut Scenario) {
 /// A program with so many secret variables.
 fn program(variables: usize) -> Encoded<Work> {
     let env = vec![("PASSWORD".into(), SECRET.into()); variables];
-    let command = Command { argv: vec!["visible-command".into()], env, timeout: None };
+    let command = Command { argv: vec!["visible-command".into()], env, ..Command::default() };
     Encoded::new(&Work::Exec(Box::new(Program { command, ..Program::default() })))
 }
 
