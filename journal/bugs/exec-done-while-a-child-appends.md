@@ -1,5 +1,7 @@
 # A task was done while a child still appended to its output
 
+**Overturned.** This fix guessed which processes matter. Now [a task waits for all of them](../ends-of-tasks.md).
+
 **How it showed.** `exec-done-while-a-child-appends`: `for n in 1 2 3; do echo $n >> out; sleep 4; done &` was done with one line of three.
 
 **Cause.** The keeper waited only for a process that had an output open, and this one has it open for microseconds.

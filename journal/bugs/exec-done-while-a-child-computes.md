@@ -1,5 +1,7 @@
 # A task was done while a child still computed the rest of its output
 
+**Overturned.** This fix guessed which processes matter. Now [a task waits for all of them](../ends-of-tasks.md).
+
 **How it showed.** Found by reading. `echo header > out; for f in *.bam; do (n=$(count $f); echo $n >> out) & done`, without a `wait`, was done with the header alone if counting took over 10 s.
 So was a task whose child had mapped an output into its memory, and closed the file.
 

@@ -1,5 +1,7 @@
 # A task was done while a subshell slept before it wrote
 
+**Overturned.** This fix guessed which processes matter. Now [a task waits for all of them](../ends-of-tasks.md).
+
 **How it showed.** `exec-done-though-a-child-sleeps`: `echo 1 > out; (sleep 15; echo 2 >> out) &` was done with one line of two. So was any script that forgot its `wait`, if its subshells waited 10 s for the network.
 
 **Cause.** Whatever [neither wrote](exec-done-while-a-child-appends.md) [nor computed](exec-done-while-a-child-computes.md) for 10 s was taken for an idle daemon.

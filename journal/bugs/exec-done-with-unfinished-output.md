@@ -1,5 +1,7 @@
 # A task was done with an output that was still being written
 
+**Overturned.** This fix guessed which processes matter. Now [a task waits for all of them](../ends-of-tasks.md).
+
 **How it showed.** `clients/exec-done-with-unfinished-output`: `… | tee >(sort -n > sorted)` was done with 0 of 2,000,000 lines.
 
 **Cause.** When the program exits, the keeper kills what it has left, and then read the outputs as they were.

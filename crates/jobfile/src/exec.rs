@@ -51,9 +51,12 @@ impl Exec {
         let leftovers = match leftovers.as_deref() {
             None | Some("wait") => Leftovers::Wait,
             Some("kill") => Leftovers::Kill,
-            Some(other) => return Err(format!(r#"`leftovers` must be "wait" or "kill", not {:?}"#, shorten(other))),
+            Some(other) => {
+                return Err(format!(r#"`leftovers` must be "wait" or "kill", not {:?}"#, shorten(other)));
+            }
         };
-        let command = Command { argv, env: env.into_iter().collect(), timeout: timeout.transpose()?, leftovers };
+        let command =
+            Command { argv, env: env.into_iter().collect(), timeout: timeout.transpose()?, leftovers };
         let reads = inputs.values().map(Path::as_str).collect();
         let (inputs, outputs) = (inputs.into_keys().collect(), outputs.into_iter().collect());
         Ok((Program { command, inputs, outputs }, reads))

@@ -34,6 +34,7 @@ fn bad_lines_are_explained() {
         ("'exec':{'argv':['a'],'cwd':'/'}", "unknown field `cwd`"),
         ("'exec':{'argv':['a\\u0000']}", "NUL"),
         ("'exec':{'argv':['a'],'env':{'A=':''}}", "variable's name"),
+        ("'exec':{'argv':['a'],'leftovers':'keep'}", "`leftovers`"),
         ("'exec':{'argv':['a'],'timeout_s':0}", "`timeout_s`"),
         ("'exec':{'argv':['a'],'timeout_s':1e99}", "`timeout_s`"),
         ("'exec':{'argv':['a'],'inputs':{'../a':'/a'}}", "relative path"),

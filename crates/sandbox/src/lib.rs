@@ -1,8 +1,8 @@
 //! Where a worker's real programs run.
 //!
 //! A worker that is killed cannot clean up, so it never starts a program itself. It asks a *keeper*: a
-//! small process that runs one program at a time, adopts all that the program starts, and ends all of it
-//! when the program exits, the worker hangs up, or the lease may have ended.
+//! small process that runs one program at a time, adopts all that the program starts, and waits for all of it.
+//! The keeper kills all of it when the program fails, the worker hangs up, or the lease may have ended.
 //!
 //! A keeper has the program's rights and no more, and only it touches the program's folder. So an output
 //! that is a link to the worker's credentials leads nowhere, and the worker never waits for a disk.
@@ -28,6 +28,7 @@ mod timer;
 mod warden;
 
 pub use keeper::keep;
+pub use litter::empty_folder;
 pub use pool::{Keepers, SettingsError};
 pub use warden::ward;
 

@@ -21,7 +21,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path;
 use std::process::{self, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
@@ -30,7 +29,9 @@ use tablestack_client::task::Owned;
 use tablestack_protocol::codec;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::{Ended, Exit, Resident, Sandbox, SandboxError, Sandboxes, Watchdog};
+use tablestack_worker::sandbox::{
+    Ended, Exit, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
@@ -48,8 +49,6 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const STARTS: u32 = 4;
 /// The longest answer that is accepted. A program may have taken its keeper over, so lengths are not trusted.
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
-/// When a whole process session is told to stop, the worker may hear of it this much later than its programs.
-const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
 const EXPOSED: &str = "programs can read this worker's credentials, since the system refuses the \
                        namespaces that would hide them; run them as another user, with --run-as";
 
@@ -72,7 +71,7 @@ struct Pool {
     settings: Settings,
     /// Longest idle first.
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
-    expects_signals: AtomicBool,
+    told_to_stop_at: OnceLock<Instant>,
     sweeper: Once,
     warden: Warden,
     /// Whom programs run as, if that is not the worker's user.
@@ -108,7 +107,7 @@ impl Keepers {
             environment,
             settings,
             idle: Mutex::default(),
-            expects_signals: AtomicBool::new(false),
+            told_to_stop_at: OnceLock::new(),
             sweeper: Once::new(),
             warden: Warden::new()?,
             user: user_id,
@@ -119,7 +118,7 @@ impl Keepers {
     /// The worker has been told to stop. Whoever told it may be signalling its programs too, as Slurm
     /// does, so from now on a program that a signal ends has not failed.
     pub fn expect_signals(&self) {
-        self.0.expects_signals.store(true, Ordering::Relaxed);
+        self.0.told_to_stop_at.get_or_init(Instant::now);
     }
 }
 
@@ -235,7 +234,7 @@ impl Pool {
 
     async fn was_told_to_stop(&self) -> bool {
         sleep(SIGNAL_SPREAD).await;
-        self.expects_signals.load(Ordering::Relaxed)
+        self.told_to_stop_at.get().is_some()
     }
 }
 
@@ -280,7 +279,10 @@ impl Hired {
         let ended: Ended = self.ask(request).await?;
         // A shell passes on the signal that ended its command as a code.
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
-        if by_signal && self.pool.was_told_to_stop().await {
+        // The keeper, which has waited since the exit, survives a signal that is sent only to the worker and the program.
+        let is_recent = |told_at: &Instant| told_at.elapsed() < 2 * SIGNAL_SPREAD;
+        let may_have_obeyed = ended.handled_sigterm && self.pool.told_to_stop_at.get().is_some_and(is_recent);
+        if may_have_obeyed || by_signal && self.pool.was_told_to_stop().await {
             Err(SandboxError::Interrupted)
         } else {
             Ok(ended)
@@ -315,9 +317,9 @@ impl Sandbox for Hired {
         self.ask(Request::Append { name: name.into(), bytes }).await
     }
 
-    async fn run(&mut self, command: Command, outputs: Vec<String>) -> Result<Ended, SandboxError> {
+    async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {
         let limit = command.timeout.map_or(Duration::MAX, |limit| limit.saturating_add(OVERDUE));
-        if let Ok(ended) = timeout(limit, self.run_program(Request::Run { command, outputs })).await {
+        if let Ok(ended) = timeout(limit, self.run_program(Request::Run(command))).await {
             return ended;
         }
         self.dismiss().await;

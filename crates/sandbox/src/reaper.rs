@@ -1,6 +1,7 @@
 //! The end of a keeper that has been hung up on. It should end its program and remove its folder, but that program may
 //! have killed it or stopped it. Then a thread of the worker does so.
 
+use crate::keeper::shortcut_for;
 use crate::litter::remove_folder_of;
 use crate::remains::kill_all;
 use crate::timer::{Life, Timer};
@@ -64,7 +65,9 @@ fn reap((mut keeper, life, ward): (Child, Life, Option<Ward>), folder: PathBuf, 
     }
     drop(ward);
     // Even a keeper that ended well has left the folders on which its programs had mounted something.
-    remove_folder_of(user, &folder);
+    for folder in shortcut_for(&folder).iter().chain([&folder]) {
+        remove_folder_of(user, folder);
+    }
     let _ = keeper.wait();
 }
 

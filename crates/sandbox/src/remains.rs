@@ -5,17 +5,11 @@ use nix::unistd::Pid;
 use std::collections::BTreeSet;
 use std::fs;
 
-const PF_FORKNOEXEC: u32 = 0x40;
-
 pub struct Process {
     pub id: Pid,
     pub parent: Pid,
     pub group: Pid,
     pub session: Pid,
-    /// The processor time that it and the children that it has reaped have used, in hundredths of a second.
-    pub ticks: u64,
-    /// Whether it still runs the program of the process that forked it.
-    pub has_only_forked: bool,
     is_stopped: bool,
 }
 
@@ -58,8 +52,6 @@ fn describe(id: i32) -> Option<Process> {
         parent: pid(parent)?,
         group: pid(group)?,
         session: pid(session)?,
-        ticks: fields[11..15].iter().filter_map(|field| field.parse::<u64>().ok()).sum(),
-        has_only_forked: fields[6].parse::<u32>().is_ok_and(|flags| flags & PF_FORKNOEXEC != 0),
         is_stopped: matches!(state, "T" | "t"),
     })
 }

@@ -19,7 +19,7 @@ pub enum Request {
     /// Answer: `()`.
     Append { name: String, bytes: Bytes },
     /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
-    Run { command: Command, outputs: Vec<String> },
+    Run(Command),
     /// Like `Run`, but the program's standard input is the keeper's standard output.
     RunResident(Command),
     /// Answer: `u64`.

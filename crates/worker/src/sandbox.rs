@@ -12,6 +12,24 @@ use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+/// Tells a program its slots. A sandbox derives the program's thread counts from this variable of its command.
+pub const SLOTS_VARIABLE: &str = "TABLESTACK_SLOTS";
+/// How long the processes that a program leaves may run on, if it has no time limit.
+pub const LEFTOVER_WAIT: Duration = Duration::from_secs(60);
+/// When all of a worker's processes are told to stop, the last may hear of it this much later than the first.
+pub const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
+
+/// How long to wait before the end of a program or function is believed.
+///
+/// Slurm, or a machine that shuts down, sends SIGTERM to one process after another. A program that hears first may stop
+/// early and exit with 0, and Linux tells nobody why. Only the signal's arrival at the keeper shows it. The wait holds a
+/// slot, so it is in proportion to the time that the work `ran`. Work that has no handler dies of the signal, and needs
+/// only a short wait, for a shell that has outlived the first command of its pipe.
+pub fn signal_wait(ran: Duration, handles_sigterm: bool) -> Duration {
+    let wait = if handles_sigterm { ran / 2 } else { ran / 50 };
+    Duration::from_millis(wait.min(SIGNAL_SPREAD).as_millis() as u64)
+}
+
 #[async_trait]
 pub trait Sandboxes: Send + Sync {
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError>;
@@ -62,9 +80,8 @@ pub trait Sandbox: Send {
     fn watchdog(&self) -> Arc<dyn Watchdog>;
     /// Adds at most a block to a file, which is made with its parents if it is not there.
     async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), SandboxError>;
-    /// Returns once the program and all that it started have gone. Whatever is writing one of the `outputs` gets a
-    /// while to finish.
-    async fn run(&mut self, command: Command, outputs: Vec<String>) -> Result<Ended, SandboxError>;
+    /// Returns once the program and all that it started have gone.
+    async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
     /// The size of a file that the program has left.
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError>;
     /// Exactly `len` bytes of such a file, and at most a block.
@@ -84,10 +101,14 @@ pub enum SandboxError {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ended {
     pub exit: Exit,
+    /// Names the processes that outlasted the wait after an exit with 0, and were killed. The work is then not done.
+    pub leftovers: Option<String>,
     pub stdout: Captured,
     pub stderr: Captured,
     /// Whether it failed, and its folder had gone or its disk was full then.
     pub lacked_room: bool,
+    /// Whether one of its processes was seen to handle SIGTERM, and so could have turned that signal into an exit code.
+    pub handled_sigterm: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,28 +1,63 @@
-//! The folder in which a keeper's programs run, one after another.
+//! The working folder and the `TMPDIR` of a keeper's programs, which run one after another.
 //!
 //! To remove a folder frees a block, and on a disk that is mounted with `discard` that can take as long as
-//! a sync. So the folder is emptied and renamed for the next program, unless the last has changed the folder itself.
+//! a sync. So each folder is emptied and renamed for the next program, unless the last has changed the folder itself.
 
 use crate::litter::{empty_folder, remove_folder};
 use rustix::io::Errno;
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 /// A disk with less room than this is full.
 const LEAST_ROOM_BYTES: u64 = 64 << 10;
+/// A Unix socket's path has at most 107 bytes. Under a home of this length, a program has about 45 for its own names.
+const LONGEST_HOME_BYTES: usize = 56;
+/// What comes before the number in the names of the working folder and of `TMPDIR`.
+const PREFIXES: [&str; 2] = ["", "t"];
 
-pub struct Folder {
-    /// The keeper's own folder, which holds the programs' folder.
-    pub home: PathBuf,
+pub struct Folders {
+    /// The keeper's own folder, which holds the programs' folders.
+    pub home: Private,
+    /// Holds a link to `home`, if the path of `home` is too long for sockets.
+    shortcut: Option<Private>,
     /// Its device and inode, by which to notice that a program has put something else in its place.
     home_identity: (u64, u64),
     /// Whether a program has left something that could not be removed, such as a mount.
     is_littered: bool,
     number: u64,
-    /// How the programs' folder looked when it was made, if it exists.
-    made: Option<Look>,
+    /// How each of the programs' folders looked when it was made, if it exists.
+    made: [Option<Look>; 2],
+}
+
+/// A folder that only its owner may enter, and that is removed when this is dropped.
+pub struct Private {
+    pub path: PathBuf,
+    /// `systemd-tmpfiles` deletes old files in `/tmp`, but spares all that lies under a locked folder.
+    _lock: File,
+}
+
+impl Private {
+    fn make(path: PathBuf) -> io::Result<Private> {
+        DirBuilder::new().mode(0o700).create(&path)?;
+        let lock = File::open(&path)?;
+        // Some network file systems have no locks.
+        let _ = lock.try_lock_shared();
+        Ok(Private { path, _lock: lock })
+    }
+}
+
+impl Drop for Private {
+    fn drop(&mut self) {
+        remove_folder(&self.path);
+    }
+}
+
+/// Where a keeper with this home puts its shortcut, if it needs one.
+pub fn shortcut_for(home: &Path) -> Option<PathBuf> {
+    let name = home.file_name().filter(|_| home.as_os_str().len() > LONGEST_HOME_BYTES)?;
+    Some(Path::new("/tmp").join(name))
 }
 
 /// What would set an empty folder apart from a new one.
@@ -49,58 +84,74 @@ impl Look {
     }
 }
 
-impl Folder {
-    pub fn within(home: PathBuf) -> io::Result<Folder> {
-        DirBuilder::new().mode(0o700).create(&home)?;
-        let home_identity = Look::of(&home)?.identity;
-        Ok(Folder { home, home_identity, is_littered: false, number: 1, made: None })
+impl Folders {
+    pub fn within(home: PathBuf) -> io::Result<Folders> {
+        let home = Private::make(home)?;
+        let home_identity = Look::of(&home.path)?.identity;
+        // Where `/tmp` cannot be written, the long path must do.
+        let shortcut = shortcut_for(&home.path).and_then(|path| Private::make(path).ok());
+        let shortcut = shortcut.filter(|shortcut| symlink(&home.path, shortcut.path.join("to")).is_ok());
+        Ok(Folders { home, shortcut, home_identity, is_littered: false, number: 1, made: [None, None] })
     }
 
     /// Whether the next program would find nothing of the last one's.
     pub fn is_usable(&self) -> bool {
-        !self.is_littered && Look::of(&self.home).is_ok_and(|look| look.identity == self.home_identity)
+        !self.is_littered
+            && Look::of(&self.home.path).is_ok_and(|look| look.identity == self.home_identity)
+            && (self.shortcut.is_none()
+                || fs::read_link(self.short_home()).is_ok_and(|to| to == self.home.path))
     }
 
-    pub fn path(&self) -> PathBuf {
-        self.home.join(self.number.to_string())
+    pub fn working(&self) -> PathBuf {
+        numbered(&self.home.path, PREFIXES[0], self.number)
+    }
+
+    pub fn temporary(&self) -> PathBuf {
+        numbered(&self.short_home(), PREFIXES[1], self.number)
+    }
+
+    fn short_home(&self) -> PathBuf {
+        self.shortcut.as_ref().map_or_else(|| self.home.path.clone(), |shortcut| shortcut.path.join("to"))
     }
 
     pub fn scratch(&self) -> &Path {
-        self.home.parent().unwrap_or(&self.home)
+        self.home.path.parent().unwrap_or(&self.home.path)
     }
 
     pub fn open(&mut self) -> io::Result<()> {
-        if is_full(&self.home) {
+        if is_full(&self.home.path) {
             return Err(Errno::NOSPC.into());
         }
-        let path = self.path();
-        if self.made.is_none() || !path.exists() {
-            fs::create_dir(&path)?;
-            self.made = Some(Look::of(&path)?);
+        for (prefix, made) in PREFIXES.into_iter().zip(&mut self.made) {
+            let path = numbered(&self.home.path, prefix, self.number);
+            if made.is_none() || !path.exists() {
+                fs::create_dir(&path)?;
+                *made = Some(Look::of(&path)?);
+            }
         }
         Ok(())
     }
 
-    /// Empties and renames the folder for the next program, or removes it if the last one has changed it.
+    /// Empties and renames each folder for the next program, or removes it if the last one has changed it.
     pub fn close(&mut self) {
         if !self.is_usable() {
             return;
         }
-        let used = self.path();
         self.number += 1;
-        // A link that has taken its place must not be followed, so the look comes first.
-        let is_unchanged = Look::of(&used).is_ok_and(|look| Some(look) == self.made);
-        if !is_unchanged || !empty_folder(&used) || fs::rename(&used, self.path()).is_err() {
-            self.made = None;
-            self.is_littered = !remove_folder(&used);
+        for (prefix, made) in PREFIXES.into_iter().zip(&mut self.made) {
+            let [used, next] = [self.number - 1, self.number].map(|it| numbered(&self.home.path, prefix, it));
+            // A link that has taken its place must not be followed, so the look comes first.
+            let is_unchanged = Look::of(&used).is_ok_and(|look| Some(look) == *made);
+            if !is_unchanged || !empty_folder(&used) || fs::rename(&used, next).is_err() {
+                *made = None;
+                self.is_littered |= !remove_folder(&used);
+            }
         }
     }
 }
 
-impl Drop for Folder {
-    fn drop(&mut self) {
-        remove_folder(&self.home);
-    }
+fn numbered(home: &Path, prefix: &str, number: u64) -> PathBuf {
+    home.join(format!("{prefix}{number}"))
 }
 
 /// Whether the folder's disk is full. Some file systems count no blocks, or no inodes.

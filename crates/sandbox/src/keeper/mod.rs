@@ -3,19 +3,20 @@
 mod alarms;
 mod capture;
 mod confine;
+mod environment;
 mod folder;
 mod measures;
 mod program;
-mod sleepers;
-mod writers;
+mod tree;
 
 pub(crate) use capture::Capture;
+pub(crate) use folder::shortcut_for;
 
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings};
 use bytes::Bytes;
 use confine::Covers;
-use folder::Folder;
+use folder::Folders;
 use measures::Measures;
 use nix::fcntl::OFlag;
 use nix::sys::prctl;
@@ -116,7 +117,7 @@ impl Line {
 }
 
 struct Keeper {
-    folder: Folder,
+    folders: Folders,
     covers: Option<Covers>,
     watch: Watch,
     measures: Measures,
@@ -130,8 +131,8 @@ impl Keeper {
         timer: OwnedFd,
     ) -> Result<Keeper, SandboxError> {
         let watch = Watch::new(timer).map_err(cannot("watch for signals"))?;
-        let folder = Folder::within(home).map_err(no_folder(&settings.scratch))?;
-        Ok(Keeper { folder, covers, watch, measures: Measures::default() })
+        let folders = Folders::within(home).map_err(no_folder(&settings.scratch))?;
+        Ok(Keeper { folders, covers, watch, measures: Measures::default() })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
@@ -139,19 +140,19 @@ impl Keeper {
             match line.hear()? {
                 Request::Open => line.answer(self.open())?,
                 Request::Append { name, bytes } => line.answer(self.append(&name, &bytes))?,
-                Request::Run { command, outputs } => {
-                    let ended = self.watch.run(command, Stdio::null(), &outputs, &self.folder.path(), line);
+                Request::Run(command) => {
+                    let ended = self.watch.run(command, Stdio::null(), &self.folders, line);
                     line.answer(ended)?
                 }
                 Request::RunResident(command) => {
-                    let ended = self.watch.run(command, take_output()?, &[], &self.folder.path(), line);
+                    let ended = self.watch.run(command, take_output()?, &self.folders, line);
                     line.answer(ended)?
                 }
                 Request::Size { name } => line.answer(self.size(&name))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
                 Request::Close => {
                     self.measures = Measures::default();
-                    self.folder.close()
+                    self.folders.close()
                 }
                 Request::Begin { .. } => {}
             }
@@ -159,20 +160,21 @@ impl Keeper {
     }
 
     fn open(&mut self) -> Result<bool, SandboxError> {
-        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folder.is_usable() {
+        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folders.is_usable() {
             return Ok(false);
         }
-        self.folder.open().map(|()| true).map_err(no_folder(self.folder.scratch()))
+        self.folders.open().map(|()| true).map_err(no_folder(self.folders.scratch()))
     }
 
     fn append(&self, name: &str, bytes: &[u8]) -> Result<(), SandboxError> {
-        let path = self.folder.path().join(name);
+        let path = self.folders.working().join(name);
         let append = || {
             path.parent().filter(|_| name.contains('/')).map_or(Ok(()), fs::create_dir_all)?;
             // An input may be the program itself.
             File::options().create(true).append(true).mode(0o755).open(&path)?.write_all(bytes)
         };
-        append().map_err(cannot(format_args!("write the input {name:?} in {}", self.folder.home.display())))
+        append()
+            .map_err(cannot(format_args!("write the input {name:?} in {}", self.folders.home.path.display())))
     }
 
     fn output(&self, name: &str) -> Result<File, SandboxError> {
@@ -180,16 +182,11 @@ impl Keeper {
         let file = File::options()
             .read(true)
             .custom_flags(OFlag::O_NONBLOCK.bits())
-            .open(self.folder.path().join(name));
+            .open(self.folders.working().join(name));
         match file.and_then(|file| Ok((file.metadata()?, file))) {
-            Ok((found, file)) if found.is_file() => match self.watch.unfinished.doubt_about(name, &found) {
-                None => Ok(file),
-                Some(doubt) => Err(SandboxError::Failed(format!(
-                    "the program exited with code 0, but a process that it left {doubt} the output {name:?}; have it wait for that, or kill it"
-                ))),
-            },
+            Ok((found, file)) if found.is_file() => Ok(file),
             Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound && self.folder.path().exists() => Err(
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.folders.working().exists() => Err(
                 SandboxError::Failed(format!("the program exited with code 0, but left no output {name:?}")),
             ),
             Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
@@ -197,7 +194,7 @@ impl Keeper {
     }
 
     fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
-        let folder = self.folder.path();
+        let folder = self.folders.working();
         let real_paths = folder.join(name).canonicalize().ok().zip(folder.canonicalize().ok());
         let is_outside = real_paths.is_none_or(|(output, folder)| !output.starts_with(folder));
         let size = self.measures.take(name, &self.output(name)?, is_outside);

@@ -1,41 +1,30 @@
 //! One program, from its start until none of its processes is left.
-//!
-//! The keeper is a *subreaper*: a process whose parent has died becomes its child, whatever group or
-//! session it has moved to. So to kill its children until it has none is to end the whole tree.
 
 use super::alarms::{Alarms, SNOOZE};
 use super::capture::Capture;
-use super::folder::is_full;
-use super::writers::{Effort, Outputs, Unfinished};
-use super::{Line, cannot};
-use crate::remains::kill_all;
+use super::folder::{Folders, is_full};
+use super::{Line, cannot, environment, tree};
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
-use rustix::process::{WaitOptions, wait};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::{self, Stdio};
+use std::thread;
 use std::time::{Duration, Instant};
-use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::{Ended, Exit, SandboxError};
+use tablestack_protocol::programs::{Command, Leftovers};
+use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, signal_wait};
 
 /// What a pipe holds, unless the program enlarges it.
 const PIPE_BYTES: usize = 64 << 10;
 /// How many reads of [`PIPE_BYTES`] empty a pipe of the largest size.
 const LAST_READS: usize = 16;
-/// How long the outputs may still be written after their program has exited.
-const LAST_WRITES: Duration = Duration::from_secs(10);
-/// How long what it has left may still compute.
-const LAST_WORK: Duration = Duration::from_secs(20);
-/// How long that must then neither write nor compute, before it counts as idle.
-const QUIET: Duration = Duration::from_secs(10);
+/// A program is first inspected for a handler of SIGTERM at this age, and again whenever it is a quarter older.
+const FIRST_INSPECTION: Duration = Duration::from_millis(20);
 
 pub struct Watch {
     /// Becomes readable when a child has ended.
@@ -44,8 +33,16 @@ pub struct Watch {
     timer: OwnedFd,
     alarms: Alarms,
     buffer: Vec<u8>,
-    /// What was still being written when the last program exited.
-    pub unfinished: Unfinished,
+}
+
+/// A program that has been started.
+struct Running {
+    program: Pid,
+    streams: [Stream; 2],
+    began: Instant,
+    /// Whether one of its processes has been seen to handle SIGTERM.
+    handles_sigterm: bool,
+    next_inspection: Option<Instant>,
 }
 
 struct Stream {
@@ -58,109 +55,90 @@ impl Watch {
     pub fn new(timer: OwnedFd) -> io::Result<Watch> {
         let (deaths, handler) = UnixStream::pair()?;
         signal_hook::low_level::pipe::register(signal_hook::consts::SIGCHLD, handler)?;
-        Ok(Watch {
-            deaths,
-            timer,
-            alarms: Alarms::new()?,
-            buffer: vec![0; PIPE_BYTES],
-            unfinished: Unfinished::default(),
-        })
+        Ok(Watch { deaths, timer, alarms: Alarms::new()?, buffer: vec![0; PIPE_BYTES] })
     }
 
     pub fn run(
         &mut self,
         command: Command,
         input: Stdio,
-        outputs: &[String],
-        folder: &Path,
+        folders: &Folders,
         line: &Line,
     ) -> Result<Ended, SandboxError> {
         if self.has_expired() {
             return Err(SandboxError::Interrupted);
         }
         self.alarms.snooze();
-        let mut child = start(&command, input, folder)?;
-        let program = Pid::from_raw(child.id() as i32);
-        let mut streams = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)]
-            .map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() });
-        let deadline = command.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-        let mut exit = self.follow(program, deadline, &mut streams, line);
-        self.unfinished = Unfinished::default();
-        if matches!(exit, Ok(Exit::Code(0))) && !outputs.is_empty() && has_children() {
-            let mut outputs = Outputs::new(outputs.iter().map(|name| folder.join(name)));
-            match self.await_writers(program, &mut outputs, deadline, &mut streams, line) {
-                Ok(effort) => self.unfinished = outputs.unfinished(program, QUIET, effort),
-                Err(sandbox_error) => exit = Err(sandbox_error),
-            }
-        }
-        end_tree(program);
-        self.alarms.switch_off();
+        let mut running = Running::from(start(&command, input, folders)?);
+        let end = self.await_end(&command, &mut running, line);
+        tree::kill(running.program);
         // The warden may have killed a part of the tree, and what is left tells nothing.
-        let exit = if self.has_expired() { Err(SandboxError::Interrupted) } else { exit }?;
-        let [stdout, stderr] = streams.map(|stream| stream.finish(&mut self.buffer).finish());
-        Ok(Ended {
-            exit,
-            stdout,
-            stderr,
-            lacked_room: exit != Exit::Code(0) && (is_full(folder) || !folder.exists()),
-        })
+        let end = if self.has_expired() { Err(SandboxError::Interrupted) } else { end };
+        self.alarms.switch_off();
+        let (exit, leftovers) = end?;
+        // A signal that is on its way to all the worker's processes kills the keeper here, before it reports the exit.
+        let wait = signal_wait(running.began.elapsed(), running.handles_sigterm);
+        if !wait.is_zero() {
+            thread::sleep(wait);
+        }
+        let [stdout, stderr] = running.streams.map(|stream| stream.finish(&mut self.buffer).finish());
+        let folder = folders.working();
+        let lacked_room = exit != Exit::Code(0) && (is_full(&folder) || !folder.exists());
+        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, handled_sigterm: running.handles_sigterm })
     }
 
     fn has_expired(&self) -> bool {
         poll(&mut [PollFd::new(self.timer.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
     }
 
-    /// A shell does not wait for the `tee` or `gzip` in a `>(…)`, which mostly needs only a moment more.
-    /// It returns when nothing is left, or that has come to rest, or it writes or works for too long.
-    fn await_writers(
+    /// Returns the program's exit, and the names of the processes that outlasted the wait for them.
+    fn await_end(
         &mut self,
-        program: Pid,
-        outputs: &mut Outputs,
-        deadline: Option<Instant>,
-        streams: &mut [Stream; 2],
+        command: &Command,
+        running: &mut Running,
         line: &Line,
-    ) -> Result<Effort, SandboxError> {
-        let (began, mut effort) = (Instant::now(), Effort::new());
-        while has_children() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
-            let changed_at = outputs.last_change().unwrap_or(began);
-            let worked_at = effort.last_work().unwrap_or(began);
-            let goes_on_too_long = changed_at > began + LAST_WRITES || worked_at > began + LAST_WORK;
-            if goes_on_too_long || changed_at.max(worked_at).elapsed() >= QUIET {
-                break;
-            }
-            let pause = began.elapsed().min(LAST_WRITES / 20);
-            self.follow(program, Some(Instant::now() + pause), streams, line)?;
+    ) -> Result<(Exit, Option<String>), SandboxError> {
+        let (program, limit) =
+            (running.program, command.timeout.and_then(|it| running.began.checked_add(it)));
+        let exit = self.follow(running, limit, line, || tree::reap(program))?.unwrap_or(Exit::TimedOut);
+        if exit != Exit::Code(0) || command.leftovers == Leftovers::Kill || tree::has_ended() {
+            return Ok((exit, None));
         }
-        Ok(effort)
+        let limit = if command.timeout.is_some() { limit } else { Some(Instant::now() + LEFTOVER_WAIT) };
+        let ended = self.follow(running, limit, line, || tree::has_ended().then_some(()))?;
+        Ok((exit, ended.is_none().then(tree::names)))
     }
 
-    /// Reads what it prints until it exits, or must be killed.
-    fn follow(
+    /// Reads what the processes print, and calls `on_death` whenever a child has ended, until that returns something.
+    /// Returns `None` at the deadline.
+    fn follow<T>(
         &mut self,
-        program: Pid,
+        running: &mut Running,
         deadline: Option<Instant>,
-        streams: &mut [Stream; 2],
         line: &Line,
-    ) -> Result<Exit, SandboxError> {
+        on_death: impl Fn() -> Option<T>,
+    ) -> Result<Option<T>, SandboxError> {
         loop {
+            let until = deadline.into_iter().chain(running.next_inspection).min();
             let [hung_up, expired, died, printed @ ..] =
-                self.wait(line, streams, deadline).map_err(cannot("wait"))?;
+                self.wait(line, &running.streams, until).map_err(cannot("wait"))?;
             self.alarms.snooze();
-            for (stream, _) in streams.iter_mut().zip(printed).filter(|(_, printed)| *printed) {
+            for (stream, _) in running.streams.iter_mut().zip(printed).filter(|(_, printed)| *printed) {
                 stream.read(&mut self.buffer);
             }
             if died {
                 let _ = self.deaths.read(&mut self.buffer);
-                if let Some(exit) = reap(program) {
-                    return Ok(exit);
+                if let Some(end) = on_death() {
+                    return Ok(Some(end));
                 }
             }
             if hung_up || expired {
                 return Err(SandboxError::Interrupted);
             }
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-                return Ok(Exit::TimedOut);
+                return Ok(None);
             }
+            running.inspect_if_due();
         }
     }
 
@@ -184,6 +162,30 @@ impl Watch {
     }
 }
 
+impl From<process::Child> for Running {
+    fn from(mut child: process::Child) -> Running {
+        let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
+        let began = Instant::now();
+        Running {
+            program: Pid::from_raw(child.id() as i32),
+            streams: pipes.map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() }),
+            began,
+            handles_sigterm: false,
+            next_inspection: Some(began + FIRST_INSPECTION),
+        }
+    }
+}
+
+impl Running {
+    fn inspect_if_due(&mut self) {
+        let now = Instant::now();
+        if self.next_inspection.is_some_and(|due| due <= now) {
+            self.handles_sigterm = tree::handles_sigterm();
+            self.next_inspection = (!self.handles_sigterm).then(|| now + (now - self.began) / 4);
+        }
+    }
+}
+
 impl Stream {
     fn read(&mut self, buffer: &mut [u8]) {
         match self.pipe.as_mut().map(|pipe| pipe.read(buffer)) {
@@ -200,17 +202,14 @@ impl Stream {
     }
 }
 
-fn start(
-    Command { argv, env, .. }: &Command,
-    input: Stdio,
-    folder: &Path,
-) -> Result<process::Child, SandboxError> {
+fn start(task: &Command, input: Stdio, folders: &Folders) -> Result<process::Child, SandboxError> {
     let (name, arguments) =
-        argv.split_first().ok_or_else(|| SandboxError::Failed("it names no program".into()))?;
-    let mut command = process::Command::new(name);
-    command.args(arguments).current_dir(folder).env("PWD", folder).env_remove(crate::pool::SMALL_PAGES);
+        task.argv.split_first().ok_or_else(|| SandboxError::Failed("it names no program".into()))?;
+    let (mut command, folder) = (process::Command::new(name), folders.working());
+    command.args(arguments).current_dir(&folder).env("PWD", &folder).env_remove(crate::pool::SMALL_PAGES);
+    command.envs(environment::defaults(task, &folders.temporary())).envs(task.env.iter().cloned());
     // The program gets its own process group, so that its `kill 0` spares the keeper.
-    command.envs(env.iter().cloned()).process_group(0);
+    command.process_group(0);
     command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped());
     command.spawn().map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => {
@@ -218,28 +217,4 @@ fn start(
         }
         _ => cannot(format_args!("run {name}"))(error),
     })
-}
-
-/// Reaps the children that have ended, and tells how `program` has, if it is among them.
-fn reap(program: Pid) -> Option<Exit> {
-    let ended = std::iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?);
-    let (_, status) = ended.filter(|(child, _)| child.as_raw_pid() == program.as_raw()).last()?;
-    let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
-    signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
-}
-
-fn has_children() -> bool {
-    wait(WaitOptions::NOHANG).is_ok()
-}
-
-fn end_tree(program: Pid) {
-    let (keeper, mut group) = (Pid::this(), Some(program));
-    while let Ok(ended) = wait(WaitOptions::NOHANG) {
-        if ended.is_none() {
-            // Most of a tree is in the program's group, which dies at once however fast it forks.
-            group.take().map(|group| killpg(group, Signal::SIGKILL));
-            kill_all(|process| process.parent == keeper);
-            let _ = wait(WaitOptions::empty());
-        }
-    }
 }

@@ -4,10 +4,11 @@
 use super::derived::hasher_of;
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
-use crate::sandbox::{Exit, Sandbox};
+use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox};
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
+use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::limits::BLOCK_BYTES;
@@ -27,7 +28,7 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Att
     let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;
     copy_in(attempt, &mut *sandbox, &inputs).await?;
-    execute(attempt, &mut *sandbox, command, outputs.iter().map(|(name, _)| name.clone()).collect()).await?;
+    execute(attempt, &mut *sandbox, command).await?;
     Ok(Outcome::Done { result: copy_out(attempt, &mut *sandbox, outputs).await? })
 }
 
@@ -50,31 +51,43 @@ async fn execute(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     mut command: Command,
-    outputs: Vec<String>,
 ) -> Result<(), AttemptError> {
     let task = &attempt.assignment;
     command.env.extend([
         ("TABLESTACK_TASK".into(), task.id.to_string()),
         ("TABLESTACK_ATTEMPT".into(), task.attempt.to_string()),
-        ("TABLESTACK_SLOTS".into(), task.slots.to_string()),
+        (SLOTS_VARIABLE.into(), task.slots.to_string()),
     ]);
-    let (name, limit) =
-        (command.argv.first().cloned().unwrap_or_default(), command.timeout.unwrap_or_default());
+    let (name, limit) = (command.argv.first().cloned().unwrap_or_default(), command.timeout);
     attempt.watch_program(sandbox.watchdog())?;
     attempt.begin_work();
-    let ended = sandbox.run(command, outputs).await;
+    let ended = sandbox.run(command).await;
     attempt.release_program();
     let ended = ended?;
     let (exit_code, when) = match ended.exit {
         Exit::Code(code) => (code, String::new()),
         Exit::Signal(signal) => (signal.saturating_add(128), String::new()),
-        Exit::TimedOut => (128 + SIGKILL, format!(" after {} s", limit.as_secs_f64())),
+        Exit::TimedOut => (128 + SIGKILL, format!(" after {} s", limit.unwrap_or_default().as_secs_f64())),
     };
-    let failure =
-        (exit_code != 0).then(|| format!("{name} {}{when}{}", ended.exit, last_words(&ended.stderr.kept)));
+    let failure = match &ended.leftovers {
+        Some(processes) => Some(outlasted(&name, processes, limit)),
+        None if exit_code == 0 => None,
+        None => Some(format!("{name} {}{when}{}", ended.exit, last_words(&ended.stderr.kept))),
+    };
     let blame = symptoms::of_program(&ended);
     attempt.keep_log(exit_code, ended.stdout, ended.stderr);
     failure.map_or(Ok(()), |why| Err(AttemptError::Blamed(blame, why)))
+}
+
+fn outlasted(program: &str, processes: &str, limit: Option<Duration>) -> String {
+    let when = match limit {
+        Some(limit) => format!("at its time limit of {} s", limit.as_secs_f64()),
+        None => format!("{} s later", LEFTOVER_WAIT.as_secs()),
+    };
+    format!(
+        "{program} exited with code 0, but left {processes} still running {when}; give the task more time with \
+         `timeout_s`, or set `leftovers` to \"kill\" if it leaves a daemon"
+    )
 }
 
 fn last_words(stderr: &[u8]) -> String {

@@ -80,14 +80,14 @@ fn the_reference_of_limits_is_up_to_date() {
 /// The parser lists the fields that it knows when it meets one that it does not.
 #[test]
 fn the_reference_of_job_files_has_every_field() {
-    let page = page("docs/jobs.md");
     let places = [
-        (r#""?":0"#, "# The job file"),
-        (r#""sim":{"?":0}"#, "## `sim`"),
-        (r#""collect":{"?":0}"#, "## `collect`"),
-        (r#""exec":{"?":0}"#, "## `exec`"),
+        (r#""?":0"#, "docs/jobs.md", "# The job file"),
+        (r#""sim":{"?":0}"#, "docs/jobs.md", "## `sim`"),
+        (r#""collect":{"?":0}"#, "docs/jobs.md", "## `collect`"),
+        (r#""exec":{"?":0}"#, "docs/programs.md", "# Programs"),
     ];
-    for (fields, heading) in places {
+    for (fields, path, heading) in places {
+        let page = page(path);
         let line = format!(r#"{{"id":"task",{fields}}}"#);
         let error =
             Outcome::of(&mut tablestack(&["check", "-"]), line.as_bytes()).fails(2, "expected").stderr;
@@ -95,7 +95,7 @@ fn the_reference_of_job_files_has_every_field() {
         let section = page.split_once(heading).unwrap().1.split("\n## ").next().unwrap();
         assert!(known.len() > 1, "{error}");
         for field in known {
-            assert!(section.contains(&format!("`{field}`")), "docs/jobs.md lacks {field} under {heading}");
+            assert!(section.contains(&format!("`{field}`")), "{path} lacks {field} under {heading}");
         }
     }
 }

@@ -21,7 +21,7 @@ fn what_a_program_has_mounted_in_its_folder_is_not_deleted() {
     }
     for place in ["ref", "deep/ref", "$PWD", "$(dirname $PWD)"] {
         run(&format!("mkdir -p ref deep/ref && touch deep/litter && mount --bind {shared} {place}")).ok();
-        run(r#"[ -z "$(ls -A)" ] && [ "$(ls .. | wc -l)" = 1 ]"#).ok();
+        run(r#"[ -z "$(ls -A)" ] && [ "$(ls .. | wc -l)" = 2 ]"#).ok();
     }
     assert!(worker.terminate());
     assert_eq!(files_under(Path::new(&shared)).len(), 1);

@@ -1,13 +1,15 @@
 //! `exec` tasks: their files, their logs and their failures.
 
 mod broken;
+mod clean_start;
 mod credentials;
 mod leases;
+mod leftovers;
 mod litter;
 mod panics;
 pub mod pipeline;
+mod stopping;
 mod trees;
-mod writers;
 
 use crate::driving::Background;
 use crate::harness::{Cluster, eventually, noise};

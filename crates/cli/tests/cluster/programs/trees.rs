@@ -77,8 +77,8 @@ impl Tree {
 }
 
 #[test]
-fn what_a_program_leaves_running_ends_before_its_result_is_recorded() {
-    let tree = Tree::plant("exit 0", json!({}));
+fn leftovers_that_are_to_be_killed_end_before_the_result_is_recorded() {
+    let tree = Tree::plant("exit 0", json!({"leftovers": "kill"}));
     tree.cluster.run(&["job", "wait", "tree"]).ok();
     assert!(tree.has_ended());
     tree.await_removal();

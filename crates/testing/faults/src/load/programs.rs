@@ -100,7 +100,7 @@ impl Programs<'_> {
             });
             let (id, path) = (format!("make/{number}"), |name| self.path(number, name));
             let make = json!({"id": id, "retries": retries(number), "exec": {
-                "argv": ["sh", "-c", format!("{TAKE_LOCK}{MAKE}")], "env": env,
+                "argv": ["sh", "-c", format!("{TAKE_LOCK}{MAKE}")], "env": env, "leftovers": "kill",
                 "outputs": {"a": path("a"), "b": path("b")}}});
             let copy = json!({"id": format!("copy/{number}"), "after": [id], "exec": {
                 "argv": ["sh", "-c", format!("{TAKE_LOCK}; sort -u a b > copy")], "env": env,

@@ -1,0 +1,82 @@
+//! The processes under a keeper.
+//!
+//! The keeper is a *subreaper*: a process whose parent has died becomes its child, whatever group or session it has
+//! moved to. So the whole tree has ended exactly when the keeper has no child.
+
+use crate::remains::{descendants, kill_all, living};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
+use rustix::process::{WaitOptions, wait};
+use std::fs;
+use tablestack_worker::sandbox::Exit;
+
+/// How many leftover processes an error names.
+const NAMED: usize = 4;
+/// A larger tree is assumed to handle SIGTERM.
+const MOST_INSPECTED: usize = 64;
+
+/// Reaps the children that have ended. Returns the exit of `program`, if it is among them.
+pub fn reap(program: Pid) -> Option<Exit> {
+    let ended = std::iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?);
+    let (_, status) = ended.filter(|(child, _)| child.as_raw_pid() == program.as_raw()).last()?;
+    let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
+    signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
+}
+
+/// Reaps the children that have ended, and returns whether none is left.
+pub fn has_ended() -> bool {
+    loop {
+        match wait(WaitOptions::NOHANG) {
+            Ok(Some(_)) => {}
+            left => return left.is_err(),
+        }
+    }
+}
+
+pub fn kill(program: Pid) {
+    let (keeper, mut group) = (Pid::this(), Some(program));
+    while !has_ended() {
+        // Most of a tree is in the program's group, which dies at once however fast it forks.
+        group.take().map(|group| killpg(group, Signal::SIGKILL));
+        kill_all(|process| process.parent == keeper);
+        let _ = wait(WaitOptions::empty());
+    }
+}
+
+/// Names the processes for an error. Their arguments are left out, since those may hold secrets.
+pub fn names() -> String {
+    let tree = descendants(Pid::this(), &living().collect::<Vec<_>>());
+    let name = |id| {
+        let name = fs::read(format!("/proc/{id}/comm")).ok()?;
+        Some(format!("{} (pid {id})", name.trim_ascii_end().escape_ascii()))
+    };
+    let names: Vec<_> = tree.iter().filter_map(name).take(NAMED).collect();
+    match tree.len().saturating_sub(NAMED) {
+        _ if names.is_empty() => "short-lived processes".into(),
+        0 => names.join(", "),
+        more => format!("{} and {more} more", names.join(", ")),
+    }
+}
+
+/// Whether any process has a handler for SIGTERM.
+pub fn handles_sigterm() -> bool {
+    let children = |id: &str| {
+        let list = fs::read_to_string(format!("/proc/{id}/task/{id}/children")).unwrap_or_default();
+        list.split_whitespace().map(String::from).collect::<Vec<_>>()
+    };
+    let has_sigterm = |line: &str| {
+        let mask = line.strip_prefix("SigCgt:");
+        let mask = mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
+        mask.is_some_and(|mask| mask >> (Signal::SIGTERM as u32 - 1) & 1 == 1)
+    };
+    let mut unseen = children(&Pid::this().to_string());
+    for _ in 0..MOST_INSPECTED {
+        let Some(id) = unseen.pop() else { return false };
+        let status = fs::read(format!("/proc/{id}/status")).unwrap_or_default();
+        if String::from_utf8_lossy(&status).lines().any(has_sigterm) {
+            break;
+        }
+        unseen.extend(children(&id));
+    }
+    true
+}
