@@ -1,5 +1,9 @@
 # Half a job file passed for whole when its producer died
 
+**Later.** `--from COMMAND` ends this as a known issue: the submitter starts the producer, and seals the job only if that exits with 0.
+It uses `pipefail`, since `producer | filter` would hide the death again. A failed producer leaves the job open and not invalid, because a night that is
+30M tasks in can be resumed but not run anew. The test is `submitting::a_job_from_a_command_is_whole_only_if_the_command_succeeds`. The proof below still holds for a bare pipe.
+
 **How it showed.** `dead-producer-passes-for-whole`: in `producer | tablestack run -`, a producer that is killed at the end of a line leaves a job that is `done`, with only the tasks so far.
 `tablestack generate` and `exec --print` always died there, since standard output is buffered by lines.
 

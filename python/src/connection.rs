@@ -11,7 +11,6 @@ use pyo3::prelude::*;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use std::fs::File;
-use std::io::BufReader;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -57,10 +56,16 @@ impl Connection {
     }
 
     fn submit_file(&self, python: Python<'_>, name: &str, file: PathBuf) -> PyResult<Job> {
-        let file = BufReader::new(File::open(file)?);
-        let submitting =
-            async { Submission::open(&self.client, name, Pace::default()).await?.send(file).await };
-        Ok(Job::new(self.home, &self.client, self.home.wait(python, submitting)?))
+        let file = File::open(file)?;
+        let submission = self.home.wait(python, Submission::open(&self.client, name, Pace::default()))?;
+        let had_ended = submission.job().finished_at.is_some();
+        let job = self.home.wait(python, submission.send(file))?;
+        if had_ended {
+            let advice = "remove it or choose another name to run it anew";
+            let warning = format!("nothing ran: job {name} had already ended; {advice}");
+            python.import("warnings")?.call_method1("warn", (warning, python.None(), 2))?;
+        }
+        Ok(Job::new(self.home, &self.client, job))
     }
 
     fn mailbox(&self, name: &str) -> Mailbox {

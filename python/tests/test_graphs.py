@@ -175,6 +175,9 @@ def test_a_job_file_can_be_submitted_and_watched(cluster, name, tmp_path):
     assert job.wait().done == 2 and job.log("b").stdout == b"hi\n"
     with pytest.raises(RuntimeError):
         job.submit(abs, 1)
+    (tmp_path / "job").write_text((tmp_path / "job").read_text(), encoding="utf-16")
+    with pytest.warns(UserWarning, match="nothing ran"):
+        assert cluster.submit_file(tmp_path / "job", name).wait().done == 2
 
 
 WAITS = {

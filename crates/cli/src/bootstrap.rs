@@ -56,9 +56,9 @@ struct Location {
 
 impl StoreFile {
     pub fn load(path: &Path) -> anyhow::Result<StoreFile> {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = tablestack_text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         // The parser's full report quotes the file, and so might quote the key.
-        let mut file: StoreFile = toml::from_slice(&bytes).map_err(|error| {
+        let mut file: StoreFile = toml::from_str(&text).map_err(|error| {
             let (path, why) = (path.display(), error.message());
             anyhow!("{path} is not a store's file ({why}); use the {STORE_FILE} that `tablestack init` wrote")
         })?;

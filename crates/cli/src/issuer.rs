@@ -7,7 +7,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::{fs, io, mem};
+use std::{io, mem};
 use tablestack_net::{Access, Authority, Credential, Role, private};
 
 pub const AUTHORITY_FILE: &str = "authority.toml";
@@ -42,9 +42,9 @@ impl Issuer {
             let advice = "name the folder that `up` or `init` made with --dir";
             Exit::Usage.because(format!("cannot read {} ({why}); {advice}", path.display()))
         };
-        let bytes = fs::read(&path).map_err(|error| unusable(&error.to_string()))?;
+        let text = tablestack_text::read(&path).map_err(|error| unusable(&error.to_string()))?;
         // The parser's full report quotes the file, and so might quote the key.
-        let mut issuer: Issuer = toml::from_slice(&bytes).map_err(|error| unusable(error.message()))?;
+        let mut issuer: Issuer = toml::from_str(&text).map_err(|error| unusable(error.message()))?;
         issuer.issued.extend(read_issued(folder).with_context(|| format!("cannot read {ISSUED_FILE}"))?);
         Ok(Issuer { folder: folder.into(), ..issuer })
     }
@@ -107,8 +107,8 @@ pub fn link_to(access_file: &Path) -> Option<PathBuf> {
 }
 
 fn read_issued(folder: &Path) -> anyhow::Result<BTreeMap<String, String>> {
-    match fs::read(folder.join(ISSUED_FILE)) {
+    match tablestack_text::read(&folder.join(ISSUED_FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
-        bytes => Ok(toml::from_slice(&bytes?)?),
+        text => Ok(toml::from_str(&text?)?),
     }
 }

@@ -1,34 +1,15 @@
-//! A job file as the command line names it, and its way into a cluster.
+//! A job file's way into a cluster.
 
+use crate::input::Input;
 use crate::report::{self, JobBar, JobReport};
-use crate::{Exit, OrExit, ctrl_c};
+use crate::{Exit, escape};
 use anyhow::Context;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader};
-use std::os::fd::AsFd;
 use std::path::Path;
 use tablestack_client::Client;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_jobfile::generate::Recipe;
 use tablestack_protocol::jobs::{Job, JobRefusal};
-
-const READ_BYTES: usize = 1 << 20;
-
-pub type Input = BufReader<File>;
-
-/// Opens a job file, or standard input for `-`.
-pub fn open(path: &Path) -> anyhow::Result<Input> {
-    if path == Path::new("-") {
-        return Ok(BufReader::with_capacity(READ_BYTES, io::stdin().as_fd().try_clone_to_owned()?.into()));
-    }
-    // The first read tells whether this is a folder, before a job is made for it.
-    let open = || {
-        let mut input = BufReader::with_capacity(READ_BYTES, File::open(path)?);
-        input.fill_buf()?;
-        io::Result::Ok(input)
-    };
-    open().with_context(|| format!("cannot read {}", path.display())).or_exit(Exit::Usage)
-}
 
 /// Gives an error that was found without a cluster its exit code.
 pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
@@ -40,14 +21,17 @@ pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
 
 /// Returns the job once it is saved, or has ended `invalid` or `cancelled`.
 pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Job> {
-    let name = submission.job().name.clone();
-    match submission.send_checked(input, ctrl_c::check).await {
+    let name = escape::arguments(&[&submission.job().name]);
+    match submission.send(input).await {
         Err(error) if matches!(error.named(), Some(JobRefusal::DifferentFile(_))) => {
             Err(Exit::Usage.because(error))
         }
-        sent => {
-            sent.with_context(|| format!("job {name} is not fully saved; submit it again with --name {name}"))
-        }
+        sent => sent.with_context(|| {
+            format!(
+                "job {name} is not fully saved; submit it again with --name {name}, or stop it with \
+                 `tablestack job cancel {name}`"
+            )
+        }),
     }
 }
 
@@ -65,7 +49,7 @@ pub async fn run(client: &Client, name: &str, input: Input, pace: Pace) -> anyho
         never = show_progress => never,
     };
     drop(bar);
-    report::wait(client, &job).await
+    Ok(report::wait(client, &job).await?.since(&opened))
 }
 
 /// Writes a generated job to disk. It is synced, so that its writing does not slow the run that follows.

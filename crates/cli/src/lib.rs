@@ -10,6 +10,7 @@ mod ctrl_c;
 mod escape;
 pub mod exit;
 pub mod global;
+pub mod input;
 mod issuer;
 pub mod job_file;
 mod joining;

@@ -50,6 +50,10 @@ pub struct JobReport {
     pub error: Option<String>,
     /// The first few.
     pub failures: Vec<Failure>,
+    /// Whether the job had ended before this command submitted it again. Other commands leave the field out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub already_ended: Option<bool>,
+    pub finished_at: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -91,6 +95,28 @@ impl JobReport {
             digest: progress.digest.to_string(),
             error: job.flaw.clone(),
             failures: Vec::new(),
+            already_ended: None,
+            finished_at: job.finished_at.map(output::timestamp),
+        }
+    }
+
+    /// Makes this the report of a submission, which found the job as `opened`.
+    pub fn since(self, opened: &Job) -> JobReport {
+        JobReport { already_ended: Some(opened.state != JobState::Running), ..self }
+    }
+
+    /// Says so if a submission ran no task, since its report would otherwise pass for that of a fresh run.
+    pub fn remark_if_nothing_ran(&self) {
+        let (job, argument) = (escape::one_line(&self.job), escape::arguments(&[&self.job]));
+        match (self.already_ended, &self.finished_at) {
+            (Some(true), Some(at)) => output::remark(format!(
+                "nothing ran: job {job} already ended at {at}. To run it anew, choose another --name, or first \
+                 remove it with `tablestack job rm {argument}`"
+            )),
+            (Some(false), _) if self.sealed && self.tasks == 0 => {
+                output::remark(format!("nothing ran: job {job} has no tasks, because its input is empty"))
+            }
+            _ => {}
         }
     }
 

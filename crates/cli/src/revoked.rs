@@ -22,10 +22,24 @@ const BETWEEN_TRIES: Duration = Duration::from_secs(1);
 /// Each line has a cluster's name and a credential's id.
 const REVOKED_FILE: &str = "revoked";
 
+/// A line that cannot be read is an error, since skipping it would let a revoked credential in.
 pub fn read(folder: &Path, cluster: &str) -> anyhow::Result<BTreeSet<Credential>> {
-    let text = text(folder)?;
-    let lines = text.lines().filter_map(|line| line.split_once(' '));
-    Ok(lines.filter(|&(of, _)| of == cluster).filter_map(|(_, id)| id.parse().ok()).collect())
+    let mut revoked = BTreeSet::new();
+    for (number, line) in (1..).zip(text(folder)?.lines()) {
+        let line = tablestack_text::trim(line.split_once('#').map_or(line, |(entry, _comment)| entry));
+        if line.is_empty() {
+            continue;
+        }
+        let entry = line.rsplit_once(char::is_whitespace).and_then(|(of, id)| Some((of, id.parse().ok()?)));
+        let (of, credential) = entry.with_context(|| {
+            let path = folder.join(REVOKED_FILE);
+            format!("line {number} of {} must be a cluster's name and a credential's id", path.display())
+        })?;
+        if of.trim_end() == cluster {
+            revoked.insert(credential);
+        }
+    }
+    Ok(revoked)
 }
 
 pub fn add(folder: &Path, cluster: &str, credential: Credential) -> anyhow::Result<()> {
@@ -60,7 +74,7 @@ async fn repeat(access: &Access, undone: &ClusterMap) -> anyhow::Result<()> {
 
 fn text(folder: &Path) -> anyhow::Result<String> {
     let path = folder.join(REVOKED_FILE);
-    match fs::read_to_string(&path) {
+    match tablestack_text::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
         text => text.with_context(|| format!("cannot read {}", path.display())),
     }

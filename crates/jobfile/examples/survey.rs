@@ -5,7 +5,6 @@
 use cpu_time::{ProcessTime, ThreadTime};
 use foldhash::HashMap;
 use std::fs::File;
-use std::io::BufReader;
 use std::time::Instant;
 use tablestack_jobfile::BLOCK_LINES;
 use tablestack_jobfile::plan::{Chunk, Placed, Planner, parse_in_parallel};
@@ -78,7 +77,7 @@ impl Quality {
 /// Returns the number of tasks.
 fn plan(file: &str, partitions: u16, mut take: impl FnMut(Placed)) -> Result<u64> {
     let mut planner = Planner::new(JobId(1), &(0..partitions).map(PartitionId).collect::<Vec<_>>());
-    for block in parse_in_parallel(BufReader::with_capacity(1 << 20, File::open(file)?), BLOCK_LINES) {
+    for block in parse_in_parallel(File::open(file)?, BLOCK_LINES) {
         planner.add(block?, &Advice { spared: Vec::new(), may_wait: true })?.into_iter().for_each(&mut take);
     }
     Ok(planner.finish()?)

@@ -90,7 +90,11 @@ impl<T> Block<T> {
         let mut locals = HashMap::with_capacity(names);
         for (bytes, number) in text.lines().zip(text.first_line..=u32::MAX) {
             match Line::parse(bytes) {
-                Ok(line) => {
+                _ if number == u32::MAX => {
+                    block.flaw = Some(Flaw { line: number, task: None, problem: Problem::TooManyTasks })
+                }
+                Ok(None) => {}
+                Ok(Some(line)) => {
                     block.tie(&line, number, &mut locals);
                     block.payloads.push(payload(line.definition));
                 }

@@ -16,6 +16,7 @@ pub mod expected;
 mod flaw;
 pub mod generate;
 mod graph;
+mod json;
 mod line;
 mod lookahead;
 mod names;
@@ -30,10 +31,10 @@ pub use source::BLOCK_LINES;
 
 use block::Block;
 use graph::Graph;
-use std::io::BufRead;
+use std::io::Read;
 
 /// Finds whatever would make a job invalid, or else counts its tasks.
-pub fn check(input: impl BufRead + Send + 'static) -> Result<u64, Error> {
+pub fn check(input: impl Read + Send + 'static) -> Result<u64, Error> {
     let mut graph = Graph::default();
     for block in source::in_parallel(input, BLOCK_LINES, |text| Block::parse(text, |_| ())) {
         graph.add(&block?)?;

@@ -1,13 +1,12 @@
 //! One line of a job file. Parsing is strict: what is not understood is refused, never ignored.
 
 use crate::exec::Exec;
+use crate::json::{Object, Whole, or_default};
 use crate::source::check_length;
-use serde::de::value::MapAccessDeserializer;
+use serde::Deserialize;
 use serde::de::{self, Deserializer, IgnoredAny, MapAccess, Visitor};
-use serde::{Deserialize, de::DeserializeSeed};
 use std::borrow::Cow;
 use std::fmt;
-use std::marker::PhantomData;
 use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::tasks::{Outputs, Work};
@@ -45,15 +44,12 @@ struct Str<'a>(#[serde(borrow)] Cow<'a, str>);
 struct Fields<'a> {
     id: Id<'a>,
     group: Option<Str<'a>>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     after: Vec<Id<'a>>,
-    #[serde(default)]
-    messages: u32,
-    slots: Option<u32>,
-    #[serde(default)]
-    priority: i64,
-    #[serde(default)]
-    retries: u32,
+    messages: Option<Whole<u32>>,
+    slots: Option<Whole<u32>>,
+    priority: Option<Whole<i64>>,
+    retries: Option<Whole<u32>>,
     sim: Option<Object<Sim<'a>>>,
     collect: Option<Object<Collect<'a>>>,
     exec: Option<Box<Object<Exec>>>,
@@ -62,18 +58,25 @@ struct Fields<'a> {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct Sim<'a> {
-    sleep_ms: u64,
+    sleep_ms: Option<Whole<u64>>,
+    #[serde(deserialize_with = "or_default")]
     reads: Vec<Str<'a>>,
+    #[serde(deserialize_with = "or_default")]
     writes: Vec<Object<Write>>,
+    #[serde(deserialize_with = "or_default")]
     sends: Vec<Object<Send<'a>>>,
+    #[serde(deserialize_with = "or_default")]
     renames: Vec<Object<Rename>>,
+    #[serde(deserialize_with = "or_default")]
     deletes: Vec<Path>,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct Collect<'a> {
+    #[serde(deserialize_with = "or_default")]
     writes: Vec<Object<Write>>,
+    #[serde(deserialize_with = "or_default")]
     sends: Vec<Object<Send<'a>>>,
 }
 
@@ -81,14 +84,14 @@ struct Collect<'a> {
 #[serde(deny_unknown_fields)]
 struct Write {
     path: Path,
-    bytes: u64,
+    bytes: Whole<u64>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct Send<'a> {
     to: Id<'a>,
-    bytes: u32,
+    bytes: Whole<u32>,
 }
 
 #[derive(Deserialize)]
@@ -99,15 +102,18 @@ struct Rename {
 }
 
 impl<'a> Line<'a> {
-    /// The error says what is wrong, but not where.
-    pub fn parse(bytes: &'a [u8]) -> Result<Line<'a>, String> {
+    /// A blank line gives `None`. The error says what is wrong, but not on which line.
+    pub fn parse(bytes: &'a [u8]) -> Result<Option<Line<'a>>, String> {
         check_length(bytes)?;
-        if bytes.trim_ascii().is_empty() {
-            return Err("the line is empty; each line must be one JSON object".into());
+        let text =
+            str::from_utf8(bytes).map_err(|error| format!("not UTF-8: {error}; save the file as UTF-8"))?;
+        let text = if let [b'{', .., b'}'] = bytes { text } else { tablestack_text::trim(text) };
+        if text.is_empty() {
+            return Ok(None);
         }
-        let text = str::from_utf8(bytes).map_err(|error| format!("not UTF-8: {error}"))?;
-        let Object(fields) = serde_json::from_str::<Object<Fields>>(text).map_err(explain)?;
-        fields.into_line()
+        let Object(fields) =
+            serde_json::from_str::<Object<Fields>>(text).map_err(|error| explain(text, error))?;
+        fields.into_line().map(Some)
     }
 }
 
@@ -121,21 +127,24 @@ impl<'a> Fields<'a> {
             (None, None, Some(exec)) => (Sim::default(), false, Some(exec)),
             _ => return Err("a task must have exactly one of `sim`, `collect` and `exec`".into()),
         };
-        if self.slots == Some(0) {
+        let (Whole(slots), Whole(priority)) =
+            (self.slots.unwrap_or(Whole(1)), self.priority.unwrap_or_default());
+        if slots == 0 {
             return Err("`slots` must be 1 or more".into());
         }
-        if !(-100..=100).contains(&self.priority) {
-            return Err(format!("`priority` must be from -100 to 100, not {}", self.priority));
+        if !(-100..=100).contains(&priority) {
+            return Err(format!("`priority` must be from -100 to 100, not {priority}"));
         }
-        if let Some(Object(send)) = sim.sends.iter().find(|send| send.0.bytes as usize > MAX_MESSAGE_BYTES) {
-            return Err(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes, not {}", send.bytes));
+        let sizes = sim.sends.iter().map(|Object(send)| send.bytes.0);
+        if let Some(bytes) = sizes.clone().find(|&bytes| bytes as usize > MAX_MESSAGE_BYTES) {
+            return Err(format!("a message may have at most {MAX_MESSAGE_BYTES} bytes, not {bytes}"));
         }
         for Str(path) in &sim.reads {
             Path::check(path).map_err(|error| format!("`reads` has {:?}: {error}", shorten(path)))?;
         }
         let outputs = Outputs {
-            writes: sim.writes.into_iter().map(|Object(write)| (write.path, write.bytes)).collect(),
-            sends: sim.sends.iter().map(|Object(send)| send.bytes).collect(),
+            writes: sim.writes.into_iter().map(|Object(write)| (write.path, write.bytes.0)).collect(),
+            sends: sizes.collect(),
             renames: sim.renames.into_iter().map(|Object(rename)| (rename.from, rename.to)).collect(),
             deletes: sim.deletes,
         };
@@ -145,13 +154,13 @@ impl<'a> Fields<'a> {
                 exec.0.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))?
             }
             None if collects => (Work::Collect { outputs }, reads()),
-            None => (Work::Sim { sleep_ms: sim.sleep_ms, outputs }, reads()),
+            None => (Work::Sim { sleep_ms: sim.sleep_ms.unwrap_or_default().0, outputs }, reads()),
         };
         let definition = Definition {
             id: Name::new(&self.id.0),
-            slots: self.slots.unwrap_or(1),
-            priority: self.priority as i8,
-            retries: self.retries,
+            slots,
+            priority: priority as i8,
+            retries: self.retries.unwrap_or_default().0,
             reads,
             work,
         };
@@ -159,7 +168,7 @@ impl<'a> Fields<'a> {
             definition,
             group: self.group.map(|Str(group)| group),
             after: self.after,
-            messages: self.messages,
+            messages: self.messages.unwrap_or_default().0,
             receivers: sim.sends.into_iter().map(|Object(send)| send.to).collect(),
         })
     }
@@ -177,11 +186,34 @@ impl<'a> TryFrom<Str<'a>> for Id<'a> {
 }
 
 /// Rewords an error of the JSON parser, for which every line is line 1.
-fn explain(error: serde_json::Error) -> String {
+fn explain(line: &str, error: serde_json::Error) -> String {
+    if let Some(advice) = other_layout(line) {
+        return format!("each line must be one JSON object, but {advice}");
+    }
+    // Keeping track of fields is slow, so only a bad line is parsed that way, a second time.
+    let again =
+        serde_path_to_error::deserialize::<_, Object<Fields>>(&mut serde_json::Deserializer::from_str(line));
+    let path = again.err().map(|error| error.path().to_string()).unwrap_or_default();
     let text = error.to_string();
+    let field = match path.trim_end_matches(['.', '?']) {
+        path if path.is_empty() || text.starts_with("unknown field") => String::new(),
+        path => format!("`{}`: ", shorten(path)),
+    };
     let what = shorten(text.rsplit_once(" at line ").map_or(&text, |(what, _)| what));
     let kind = if error.is_data() { "" } else { "not JSON: " };
-    format!("{kind}{what} (column {})", error.column())
+    format!("{kind}{field}{what} (column {})", error.column())
+}
+
+/// Recognizes the first line of a file that is JSON, but not JSON Lines in an encoding that we can tell.
+fn other_layout(line: &str) -> Option<&'static str> {
+    match line.as_bytes() {
+        [b'[', ..] => Some("this is an array; `jq -c '.[]' FILE` converts it"),
+        [b'{'] => Some("this object is spread over several lines; `jq -c . FILE` converts it"),
+        [b'{', 0, ..] | [0, b'{', ..] => {
+            Some("this looks like UTF-16 with no byte order mark; save it as UTF-8")
+        }
+        _ => None,
+    }
 }
 
 /// Keeps a quotation from the file to a size that can be shown and stored.
@@ -212,27 +244,4 @@ pub(crate) fn salvage_id(bytes: &[u8]) -> Option<Name> {
     let mut id = None;
     let _ = serde_json::Deserializer::from_slice(bytes).deserialize_map(Search(&mut id));
     id
-}
-
-/// A struct that must be written as an object. Left to itself, serde would take an array too.
-struct Object<T>(T);
-
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct OnlyMaps<T>(PhantomData<T>);
-
-        impl<'de, T: Deserialize<'de>> Visitor<'de> for OnlyMaps<T> {
-            type Value = T;
-
-            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.write_str("an object")
-            }
-
-            fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<T, A::Error> {
-                self.0.deserialize(MapAccessDeserializer::new(map))
-            }
-        }
-
-        deserializer.deserialize_map(OnlyMaps(PhantomData)).map(Object)
-    }
 }

@@ -11,7 +11,7 @@ use crate::lookahead::{Held, Lookahead};
 use crate::placement::{Placement, Position, TaskAddress};
 use crate::source::{self, Text};
 use bytes::Bytes;
-use std::io::{self, BufRead};
+use std::io::{self, Read};
 use std::mem;
 use tablestack_protocol::codec::{self, Encoded};
 use tablestack_protocol::jobs::{Advice, BlockHash};
@@ -56,13 +56,13 @@ impl Parsed {
 }
 
 /// Parses on the calling thread alone.
-pub fn parse(input: impl BufRead, block_lines: u32) -> impl Iterator<Item = io::Result<Parsed>> {
+pub fn parse<'a>(input: impl Read + 'a, block_lines: u32) -> impl Iterator<Item = io::Result<Parsed>> {
     source::texts(input, block_lines).map(|text| text.map(|text| prepare(&text)))
 }
 
 /// Makes the same blocks as [`parse`], on all cores.
 pub fn parse_in_parallel(
-    input: impl BufRead + Send + 'static,
+    input: impl Read + Send + 'static,
     block_lines: u32,
 ) -> impl Iterator<Item = io::Result<Parsed>> {
     source::in_parallel(input, block_lines, prepare)

@@ -4,7 +4,7 @@
 //! submission cuts the same blocks.
 
 use crate::plan::PLAN_VERSION;
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Read};
 use std::iter;
 use std::sync::mpsc;
 use tablestack_protocol::jobs::BlockHash;
@@ -19,7 +19,7 @@ const BLOCK_BYTES: usize = 8 << 20;
 /// Blocks that are being parsed, or wait for their turn.
 const BLOCKS_AHEAD: usize = 16;
 
-/// One block, as it is in the file.
+/// One block of the file's decoded text.
 pub(crate) struct Text {
     pub first_line: u32,
     pub line_count: usize,
@@ -52,7 +52,17 @@ impl Text {
     }
 }
 
-pub(crate) fn texts(mut input: impl BufRead, block_lines: u32) -> impl Iterator<Item = io::Result<Text>> {
+pub(crate) fn texts<'a>(
+    input: impl Read + 'a,
+    block_lines: u32,
+) -> Box<dyn Iterator<Item = io::Result<Text>> + 'a> {
+    match tablestack_text::decode(input) {
+        Ok(decoded) => Box::new(cut(decoded, block_lines)),
+        Err(error) => Box::new(iter::once(Err(error))),
+    }
+}
+
+fn cut(mut input: impl BufRead, block_lines: u32) -> impl Iterator<Item = io::Result<Text>> {
     let (mut next_line, mut usual_size, mut ended) = (1u32, 0, false);
     iter::from_fn(move || {
         let mut text = Text { first_line: next_line, line_count: 0, bytes: Vec::with_capacity(usual_size) };
@@ -96,7 +106,7 @@ fn read_lines(input: &mut impl BufRead, most: u32, bytes: &mut Vec<u8>) -> io::R
 fn read_line(input: &mut impl BufRead, bytes: &mut Vec<u8>) -> io::Result<usize> {
     let start = bytes.len();
     loop {
-        let read = io::Read::take(&mut *input, MAX_STRING_BYTES as u64).read_until(b'\n', bytes)?;
+        let read = Read::take(&mut *input, MAX_STRING_BYTES as u64).read_until(b'\n', bytes)?;
         let (line, stretch) = (&bytes[start..], &bytes[bytes.len() - read..]);
         if read < MAX_STRING_BYTES
             || line.ends_with(b"\n")
@@ -125,7 +135,7 @@ pub(crate) fn check_length(line: &[u8]) -> Result<(), String> {
 
 /// Reads on a thread of its own, runs `work` on the pool, and yields the outcomes in the file's order.
 pub(crate) fn in_parallel<T: Send + 'static>(
-    input: impl BufRead + Send + 'static,
+    input: impl Read + Send + 'static,
     block_lines: u32,
     work: fn(&Text) -> T,
 ) -> impl Iterator<Item = io::Result<T>> {

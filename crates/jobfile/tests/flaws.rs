@@ -57,7 +57,7 @@ fn bad_lines_are_explained() {
         let flaw = flaw_of(lines(&["{'id':'a','sim':{}}", &format!("{{'id':'b',{fields}}}")])).to_string();
         assert!(flaw.starts_with("line 2, task \"b\": ") && flaw.contains(complaint), "{fields}: {flaw}");
     }
-    for line in [&b"\n"[..], b"[\"a\"]", b"{\"sim\":{}}", b"{\"id\":\"\xff\",\"sim\":{}}"] {
+    for line in [&b"[\"a\"]"[..], b"{\"sim\":{}}", b"{\"id\":\"\xff\",\"sim\":{}}"] {
         assert!(matches!(flaw_of(line), Flaw { line: 1, task: None, problem: Problem::BadLine(_) }));
     }
 }

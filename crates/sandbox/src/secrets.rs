@@ -25,7 +25,7 @@ pub fn changed_beside(access_file: &Path) -> Option<SystemTime> {
 pub fn credentials_beside(access_file: &Path) -> Vec<PathBuf> {
     let holds_key = |path: &PathBuf| {
         path.extension().is_some_and(|extension| extension == "toml")
-            && fs::read_to_string(path).is_ok_and(|text| text.contains("PRIVATE KEY"))
+            && tablestack_text::read(path).is_ok_and(|text| text.contains("PRIVATE KEY"))
     };
     let entries = access_file.parent().and_then(|folder| fs::read_dir(folder).ok());
     entries.into_iter().flatten().flatten().map(|entry| entry.path()).filter(holds_key).collect()

@@ -2,6 +2,7 @@
 
 use super::generate::{self, Measures};
 use super::verify::{Allowances, Verification};
+use crate::input::Input;
 use crate::leftovers::Leftovers;
 use crate::local::{self, LocalCluster, Role};
 use crate::operator::{Operator, Timings};
@@ -107,7 +108,7 @@ async fn bench(
     eprintln!("{}", run.report);
     run.report.outcome()?;
     let queries = operator.timings(JOB).await?;
-    let verification = Verification::of(client, JOB, job_file::open(&file)?, args.allowances.into()).await?;
+    let verification = Verification::of(client, JOB, Input::open(&file)?, args.allowances.into()).await?;
     eprintln!("{verification}");
     let replicas = client.map().partitions.get(&Inode::ROOT.maker()).map_or(1, |first| first.replicas.len());
     Ok((figures(args, recipe, &run, replicas, &verification, &queries), verification))
@@ -126,7 +127,7 @@ async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pac
     let usage = || [Usage::of_stores(&stores), Usage::of(&workers), Usage::of(&[process::id()])];
     let before = usage();
     let (started, mut done_each_second) = (Instant::now(), Vec::new());
-    let input = job_file::open(file)?;
+    let input = Input::open(file)?;
     let report = tokio::select! {
         report = job_file::run(client, JOB, input, pace) => report?,
         never = keep_count(client, &mut done_each_second) => match never {},

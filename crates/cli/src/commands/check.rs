@@ -1,23 +1,23 @@
 //! `tablestack check`
 
+use crate::input::Source;
 use crate::{Global, job_file, output};
 use serde_json::json;
-use std::path::PathBuf;
 use tablestack_jobfile::expected::Expected;
 use tablestack_jobfile::{Error, check};
 
 /// Find what makes a job invalid, without a cluster
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job file, or - for standard input
-    job: PathBuf,
+    #[command(flatten)]
+    source: Source,
     /// Also compute the digest that a run must give
     #[arg(long)]
     digest: bool,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let input = job_file::open(&args.job)?;
+    let input = args.source.open()?;
     let checked = match args.digest {
         true => {
             Expected::of(input).map(|expected| (expected.task_count(), Some(expected.digest.to_string())))

@@ -2,6 +2,7 @@
 
 use super::verify::Verification;
 use crate::global::connect;
+use crate::input::Input;
 use crate::local::{self, LocalCluster};
 use crate::{Global, block_on, job_file, output};
 use std::env;
@@ -50,10 +51,10 @@ async fn night(cluster: &LocalCluster, global: &Global) -> anyhow::Result<u64> {
     let tasks = output::counted(TASKS, "task");
     eprintln!("Running {tasks} that exchange messages and files, from {}.", file.display());
     eprintln!("Each holds a slot for 20 to 200 ms, so the number of slots sets the pace.\n");
-    let report = job_file::run(client, &name, job_file::open(&file)?, Pace::default()).await?;
+    let report = job_file::run(client, &name, Input::open(&file)?, Pace::default()).await?;
     report.print(global)?;
     report.outcome()?;
-    let verification = Verification::of(client, &name, job_file::open(&file)?, Leniency::default()).await?;
+    let verification = Verification::of(client, &name, Input::open(&file)?, Leniency::default()).await?;
     if !global.json {
         output::line(&verification)?;
     }
@@ -80,6 +81,6 @@ fn suggest(cluster: &LocalCluster, chosen_folder: Option<&Path>, seed: u64) {
     eprintln!("    {program} status");
     eprintln!("    {program} fs ls /night-{seed}/done/s1");
     eprintln!("    {program} task explain last s1/report0");
-    eprintln!("    {program} generate night --tasks 50000 --seed {} | {program} run -", seed + 1);
+    eprintln!("    {program} run --from '{program} generate night --tasks 50000 --seed {}'", seed + 1);
     eprintln!("    {program} down{folder_flag}");
 }

@@ -4,15 +4,15 @@
 
 use super::{run, submit};
 use crate::global::seconds;
-use crate::{Exit, Global, OrExit, job_file, output};
-use anyhow::Context;
+use crate::input::{Input, Source};
+use crate::{Exit, Global, OrExit, output};
+use anyhow::{Context, ensure};
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufWriter, Write};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
-use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tablestack_jobfile::threads;
 use tablestack_protocol::limits::MAX_ID_BYTES;
@@ -28,8 +28,8 @@ pub struct Args {
     /// One task for each of these numbers, which is also its id. 008-010 keeps its zeros
     #[arg(long, value_name = "FIRST-LAST", value_parser = range, conflicts_with = "each")]
     array: Option<Array>,
-    /// One task for each line of this file that is not empty, or of - for standard input. Its id is the
-    /// line's number
+    /// One task for each line of this file that is not blank, or of - for standard input. White space around
+    /// an item is dropped. Its id is the line's number
     #[arg(long, value_name = "FILE")]
     each: Option<PathBuf>,
     /// A cluster file to put in the task's folder under that name
@@ -89,13 +89,14 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     if args.print {
         return Ok(args.write(items, output::JobFile::default())?);
     }
-    let submission =
-        submit::Args { job: args.command[0].clone().into(), name: args.name.clone(), rate: None };
+    // The job is named after the program, as it would be after its file.
+    let source = Source { job: Some(args.command[0].clone().into()), from: None };
+    let submission = submit::Args { source, name: args.name.clone(), rate: None };
     let proceed = if args.no_wait { submit::submit } else { run::submit_and_wait };
     let (reader, writer) = io::pipe()?;
     // Writing fails only if the submission has stopped reading, and that says why.
     threads::detach(move || _ = args.write(items, writer));
-    proceed(&submission, BufReader::new(OwnedFd::from(reader).into()), global)
+    proceed(&submission, Input::new(reader), global)
 }
 
 impl Args {
@@ -108,12 +109,9 @@ impl Args {
             }
             // All are read first, lest a list that cannot be read pass for a shorter one.
             (_, Some(path)) => {
-                let lines = job_file::open(path)?.lines().collect::<io::Result<Vec<_>>>();
-                let lines = lines.with_context(|| format!("cannot read {}", path.display()));
-                let lines = lines.or_exit(Exit::Usage)?;
-                self.check_names(lines.iter().filter(|line| !line.is_empty()).cloned().map(Some))?;
-                let lines = (1_u64..).zip(lines).filter(|(_, line)| !line.is_empty());
-                Box::new(lines.map(|(number, line)| (number.to_string(), Some(line))))
+                let items = read_list(path).or_exit(Exit::Usage)?;
+                self.check_names(items.iter().map(|(_, item)| Some(item.clone())))?;
+                Box::new(items.into_iter().map(|(number, item)| (number.to_string(), Some(item))))
             }
             (None, None) => Box::new([("1".into(), None)].into_iter()),
         })
@@ -157,6 +155,21 @@ impl Args {
         }
         json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec})
     }
+}
+
+/// The lines that are not blank, with their numbers.
+fn read_list(path: &Path) -> anyhow::Result<Vec<(u64, String)>> {
+    let mut items = Vec::new();
+    for (number, line) in (1..).zip(tablestack_text::decode(Input::open(path)?)?.lines()) {
+        let place = || format!("cannot read line {number} of {}", path.display());
+        let line = line.with_context(place)?;
+        ensure!(!line.contains('\0'), "{}: it has a NUL; save the list as UTF-8, one item a line", place());
+        match tablestack_text::trim(&line) {
+            "" => {}
+            item => items.push((number, item.into())),
+        }
+    }
+    Ok(items)
 }
 
 fn fill(text: &str, item: Option<&str>) -> String {

@@ -1,6 +1,7 @@
 //! `tablestack run`
 
 use super::submit;
+use crate::input::Input;
 use crate::{Global, block_on, ctrl_c, escape, job_file};
 use anyhow::bail;
 use std::io::{self, IsTerminal};
@@ -14,15 +15,11 @@ pub struct Args {
 }
 
 pub fn run(Args { submit: args }: Args, global: &Global) -> anyhow::Result<()> {
-    let input = job_file::open(&args.job)?;
+    let input = args.source.open()?;
     submit_and_wait(&args, input, global)
 }
 
-pub(super) fn submit_and_wait(
-    args: &submit::Args,
-    input: job_file::Input,
-    global: &Global,
-) -> anyhow::Result<()> {
+pub(super) fn submit_and_wait(args: &submit::Args, input: Input, global: &Global) -> anyhow::Result<()> {
     // A script's signals are left alone.
     if io::stderr().is_terminal() {
         ctrl_c::hold()?;
@@ -47,5 +44,6 @@ pub(super) fn submit_and_wait(
         }
     })?;
     report.print(global)?;
+    report.remark_if_nothing_ran();
     report.outcome()
 }

@@ -2,14 +2,15 @@
 
 use crate::results::{Format, Printer};
 use crate::{Exit, Global, block_on, local_file, output};
-use anyhow::bail;
-use std::io::{self, IsTerminal};
+use anyhow::{Context, bail};
+use std::io::{self, BufRead, IsTerminal};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
+use tablestack_jobfile::threads;
 use tablestack_net::Access;
 use tablestack_sql::client::{self, Client, Error};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 /// Query the whole cluster at one instant
@@ -74,7 +75,7 @@ impl Console {
     /// At a terminal, an error or Ctrl-C ends only the statement.
     async fn read_statements(&mut self) -> anyhow::Result<()> {
         local_file::check_stdin()?;
-        let (is_prompt, mut lines) = (io::stdin().is_terminal(), BufReader::new(tokio::io::stdin()).lines());
+        let (is_prompt, mut lines) = (io::stdin().is_terminal(), input_lines());
         if is_prompt {
             eprintln!(
                 "End a statement with `;`, and leave with Ctrl-D. `select * from columns;` lists what there is."
@@ -85,7 +86,7 @@ impl Console {
             if is_prompt {
                 eprint!("{}", if text.is_empty() { "tablestack> " } else { "        ...> " });
             }
-            let line = lines.next_line().await?;
+            let line = lines.recv().await.transpose().context("cannot read standard input")?;
             text.extend(line.iter().flat_map(|line| [line, "\n"]));
             if line.is_none() || is_complete(&text) {
                 let (statements, mut printer) = (std::mem::take(&mut text), Printer::new(self.format));
@@ -147,6 +148,23 @@ impl Console {
         client.send(statements).await?;
         Ok(client)
     }
+}
+
+/// The lines of standard input, which another thread reads.
+fn input_lines() -> mpsc::Receiver<io::Result<String>> {
+    let (sender, lines) = mpsc::channel(1);
+    threads::detach(move || {
+        let forward = |text: &mut dyn BufRead| text.lines().try_for_each(|line| sender.blocking_send(line));
+        // Decoding waits for the first three bytes, which would hold up an empty line at a prompt.
+        let _ = match io::stdin() {
+            stdin if stdin.is_terminal() => forward(&mut stdin.lock()),
+            stdin => match tablestack_text::decode(stdin) {
+                Ok(mut text) => forward(&mut text),
+                Err(error) => sender.blocking_send(Err(error)),
+            },
+        };
+    });
+    lines
 }
 
 /// Whether it ends in a semicolon that is outside strings and comments.

@@ -1,10 +1,10 @@
 //! `tablestack submit`
 
+use crate::input::{Input, Source};
 use crate::report::JobReport;
 use crate::{Global, block_on, escape, job_file, output};
 use std::io::Write;
 use std::num::NonZeroU32;
-use std::path::PathBuf;
 use tablestack_client::Client;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_protocol::jobs::JobState;
@@ -13,8 +13,8 @@ use tablestack_protocol::limits::MAX_ID_BYTES;
 /// Submit a job, and return when it is saved
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job file, or - for standard input
-    pub job: PathBuf,
+    #[command(flatten)]
+    pub source: Source,
     /// The job's name. The same file under the same name resumes [default: a new one, after the file]
     #[arg(long, value_parser = job_name)]
     pub(super) name: Option<String>,
@@ -31,7 +31,12 @@ impl Args {
     /// A name that is made up is announced at once, since resuming needs it.
     pub fn name(&self, client: &Client) -> String {
         self.name.clone().unwrap_or_else(|| {
-            let stem = self.job.file_stem().and_then(|stem| stem.to_str()).filter(|&stem| stem != "-");
+            let stem = self
+                .source
+                .job
+                .as_ref()
+                .and_then(|job| job.file_stem()?.to_str())
+                .filter(|&stem| stem != "-");
             let name = format!("{:.40}-{:08x}", stem.unwrap_or("job"), client.random() as u32);
             eprintln!("submitting job {name}");
             name
@@ -47,22 +52,26 @@ pub(super) fn job_name(text: &str) -> Result<String, String> {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let input = job_file::open(&args.job)?;
+    let input = args.source.open()?;
     submit(&args, input, global)
 }
 
-pub(super) fn submit(args: &Args, input: job_file::Input, global: &Global) -> anyhow::Result<()> {
+pub(super) fn submit(args: &Args, input: Input, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
         let submission = Submission::open(client, &args.name(client), args.pace()).await?;
+        let opened = submission.job().clone();
         let job = job_file::send(submission, input).await?;
-        let report = JobReport::new(&job, client.stamp().time);
+        let report = JobReport::new(&job, client.stamp().time).since(&opened);
         // A job whose tasks have failed already was still saved.
         let saved = !matches!(job.state, JobState::Invalid | JobState::Cancelled);
         if global.json {
             output::json(&report)?;
         } else if saved {
             writeln!(output::Stdout, "{}", job.name)?;
+        }
+        report.remark_if_nothing_ran();
+        if saved && !global.json && opened.state == JobState::Running {
             let tasks = output::counted(report.tasks, "task");
             eprintln!(
                 "saved {tasks}; `tablestack job wait {}` follows the job",

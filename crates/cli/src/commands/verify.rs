@@ -1,13 +1,12 @@
 //! `tablestack verify`
 
-use crate::job_file::{self, Input};
-use crate::{Global, block_on, output, report};
+use crate::input::{Input, Source};
+use crate::{Global, block_on, job_file, output, report};
 use anyhow::ensure;
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 use std::fmt;
 use std::num::NonZeroU64;
-use std::path::PathBuf;
 use tablestack_client::Client;
 use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
@@ -16,8 +15,8 @@ use tablestack_protocol::Name;
 /// Check a job's results, times and files against its job file
 #[derive(clap::Args)]
 pub struct Args {
-    /// The job file, or - for standard input
-    job: PathBuf,
+    #[command(flatten)]
+    source: Source,
     /// The name that it was run under
     #[arg(long, default_value = tablestack_client::jobs::LAST)]
     name: String,
@@ -55,7 +54,7 @@ pub struct Verification {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let input = job_file::open(&args.job)?;
+    let input = args.source.open()?;
     block_on(async {
         let verification =
             Verification::of(&global.client().await?, &args.name, input, args.allowances.into()).await?;

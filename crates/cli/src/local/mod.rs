@@ -32,7 +32,7 @@ use crate::global::ACCESS_FILE;
 use crate::survey::{Health, Survey};
 use crate::{Exit, block_on};
 use anyhow::{Context, bail};
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Child;
@@ -121,9 +121,9 @@ impl LocalCluster {
 
     fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
         let folder = folder.canonicalize()?;
-        let shape = fs::read(folder.join(SHAPE_FILE))?;
+        let shape = tablestack_text::read(&folder.join(SHAPE_FILE))?;
         let shape: Shape =
-            serde_json::from_slice(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
+            serde_json::from_str(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
         let addresses =
             ports::with_services((1..).zip(addresses).chain(joined::load(&folder)?).collect(), &folder)?;

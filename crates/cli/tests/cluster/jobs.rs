@@ -125,7 +125,9 @@ fn only_the_same_file_resumes_an_interrupted_submission() {
     refuses(
         &night.split_inclusive(|&byte| byte == b'\n').take(BLOCK_LINES as usize).collect::<Vec<_>>().concat(),
     );
-    assert_eq!(run(&cluster, "night", &night).ok().json(), report);
+    let mut expected = report;
+    expected["already_ended"] = true.into();
+    assert_eq!(run(&cluster, "night", &night).ok().json(), expected);
 }
 
 #[test]

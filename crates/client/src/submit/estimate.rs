@@ -4,8 +4,31 @@
 //! over. So it assumes that the remaining lines are as long as those so far, and sends the estimate to the map
 //! partition with the pins that it sends anyway.
 
+use std::fs::File;
+use std::io::BufRead;
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::FileExt;
+
+/// So much of a file is decoded to see how much text a byte of it gives.
+const SAMPLE_BYTES: u64 = 128 << 10;
 /// The significant digits of an estimate. More would only flicker.
 const DIGITS: u32 = 3;
+
+/// About how long a file's text is once it is decoded, which differs from its size if it is compressed or in UTF-16.
+/// A pipe has no size.
+pub(super) fn text_bytes(file: BorrowedFd) -> Option<u64> {
+    let file = File::from(file.try_clone_to_owned().ok()?);
+    let size = file.metadata().ok().filter(|it| it.is_file())?.len();
+    let mut sample = vec![0; size.min(SAMPLE_BYTES) as usize];
+    file.read_exact_at(&mut sample, 0).ok()?;
+    let (mut text, mut decoded) = (tablestack_text::decode(&sample[..]).ok()?, 0);
+    // A sample of a compressed file ends in an error.
+    while let Ok(bytes @ 1..) = text.fill_buf().map(<[u8]>::len) {
+        text.consume(bytes);
+        decoded += bytes;
+    }
+    Some((size as f64 * (decoded as f64 / sample.len().max(1) as f64)).round() as u64)
+}
 
 pub(super) struct Estimator {
     /// A pipe has no size, and so no estimate.

@@ -18,6 +18,7 @@ mod lane;
 mod pacing;
 mod pinning;
 mod placing;
+mod room;
 mod window;
 
 pub use pacing::Pace;
@@ -30,8 +31,9 @@ use futures::{FutureExt, Stream, StreamExt, executor, stream};
 use lane::Chunk;
 use pacing::Pacer;
 use pinning::Pinner;
-use std::fs::File;
-use std::io::{self, BufReader, Read};
+use room::Room;
+use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::pin::pin;
 use tablestack_jobfile::Flaw;
 use tablestack_jobfile::plan::{self, Parsed, Placed, Planner};
@@ -90,15 +92,6 @@ pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Res
     submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64), |placing| placing).await
 }
 
-/// It has no bytes, and reading it runs a check.
-struct CheckedEnd(fn() -> io::Result<()>);
-
-impl Read for CheckedEnd {
-    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
-        self.0().map(|()| 0)
-    }
-}
-
 /// Marks the end of the file with `None`, so that a reader which dies is not taken for a shorter file.
 fn to_the_end(blocks: impl Iterator<Item = io::Result<Parsed>>) -> impl Iterator<Item = Reading> {
     blocks.map(Some).chain([None])
@@ -126,18 +119,11 @@ impl<'a> Submission<'a> {
     /// Returns the job once every line is saved, or once it has ended `invalid` or `cancelled`.
     /// After an error, the same file may be submitted again, and goes on from where this stopped.
     ///
-    /// The file may be a pipe. It is read and parsed on other threads.
-    pub async fn send(self, file: BufReader<File>) -> Result<Job> {
-        self.send_checked(file, || Ok(())).await
-    }
-
-    /// Like [`send`](Self::send), but the file's end counts only if `check` then succeeds. A pipe also ends when its
-    /// writer is killed.
-    pub async fn send_checked(self, file: BufReader<File>, check: fn() -> io::Result<()>) -> Result<Job> {
-        let file_bytes = file.get_ref().metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
+    /// The file may be a pipe. It is read and parsed on other threads. An error in reading it leaves the job open.
+    pub async fn send(self, file: impl Read + AsFd + Send + 'static) -> Result<Job> {
+        let file_bytes = estimate::text_bytes(file.as_fd());
         let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(BLOCKS_BETWEEN));
         threads::detach(move || {
-            let file = file.chain(BufReader::new(CheckedEnd(check)));
             let _ = to_the_end(plan::parse_in_parallel(file, block_lines))
                 .try_for_each(|next| parsed.blocking_send(next).ok());
         });
@@ -155,7 +141,7 @@ impl<'a> Submission<'a> {
         let (placed, to_send) = mpsc::channel(BLOCKS_BETWEEN);
         let (tell_behind, behind) = watch::channel(Spared::new());
         let stages = try_join3(
-            Pinner::new(self.client, job, file_bytes, behind).run(blocks, pinned),
+            Pinner::new(self.client, job, file_bytes, behind, Room::new(self.pace)).run(blocks, pinned),
             run(placing::place(Planner::new(job, &self.job.partitions), to_place, placed).boxed()),
             self.send_blocks(to_send, tell_behind),
         );
@@ -202,7 +188,7 @@ impl<'a> Submission<'a> {
         };
         let mut blocks =
             pin!(stream::poll_fn(|context| placed.poll_recv(context)).map(encode).buffered(BLOCKS_BETWEEN));
-        let mut window = Window::new(self.client, &self.job);
+        let mut window = Window::new(self.client, &self.job, Room::new(self.pace));
         let mut pacer = Pacer::new(self.pace, self.job.progress.tasks);
         while let Some((tasks, chunks)) = window.during(blocks.next()).await? {
             if let Some(turn) = pacer.turn(tasks) {

@@ -6,6 +6,7 @@
 //! follows what was placed during the last few calls.
 
 use super::estimate::Estimator;
+use super::room::Room;
 use super::{Halt, Reading};
 use crate::{Client, Error};
 use futures::future::try_join;
@@ -71,6 +72,7 @@ pub(super) struct Pinner<'a> {
     next_block: u32,
     estimator: Estimator,
     is_pipe: bool,
+    room: Room,
     behind: watch::Receiver<Spared>,
     lead: Arc<watch::Sender<Lead>>,
 }
@@ -81,6 +83,7 @@ impl<'a> Pinner<'a> {
         job: JobId,
         file_bytes: Option<u64>,
         behind: watch::Receiver<Spared>,
+        room: Room,
     ) -> Self {
         let lead = Arc::new(watch::Sender::new(Lead { read: 0, placed: 0, limit: SHORTEST_LEAD }));
         Pinner {
@@ -89,6 +92,7 @@ impl<'a> Pinner<'a> {
             next_block: 0,
             estimator: Estimator::new(file_bytes),
             is_pipe: file_bytes.is_none(),
+            room,
             behind,
             lead,
         }
@@ -113,7 +117,12 @@ impl<'a> Pinner<'a> {
         while unpinned.recv_many(&mut batch, usize::MAX).await > 0 {
             let placed_before = self.lead.borrow().placed;
             let pins = self.pins(&batch);
-            let mut advice = self.client.call(PartitionId::MAP, pins).await?.into_iter();
+            let mut advice = loop {
+                match self.client.call(PartitionId::MAP, pins.clone()).await {
+                    Err(error) if self.room.waits_after(&error) => {}
+                    answer => break answer?.into_iter(),
+                }
+            };
             self.lead.send_modify(|lead| lead.fit(lead.placed - placed_before));
             for next in batch.drain(..) {
                 let next = match next {

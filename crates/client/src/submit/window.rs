@@ -10,6 +10,7 @@
 //! A *look* asks an idle partition for its backlog. That is only advice, so nothing waits for it, and it may fail.
 
 use super::lane::{Chunk, Lane};
+use super::room::Room;
 use crate::task::Owned;
 use crate::{Client, Error, Result};
 use futures::StreamExt;
@@ -31,6 +32,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Window<'a> {
     client: &'a Client,
     job: JobId,
+    room: Room,
     lanes: BTreeMap<PartitionId, Lane>,
     calls: FuturesUnordered<Owned<(Chunk, Result<Backlog>)>>,
     /// At most one for each lane.
@@ -38,9 +40,16 @@ pub(super) struct Window<'a> {
 }
 
 impl<'a> Window<'a> {
-    pub fn new(client: &'a Client, job: &Job) -> Window<'a> {
+    pub fn new(client: &'a Client, job: &Job, room: Room) -> Window<'a> {
         let lanes = job.partitions.iter().map(|&partition| (partition, Lane::default())).collect();
-        Window { client, job: job.id, lanes, calls: FuturesUnordered::new(), looks: FuturesUnordered::new() }
+        Window {
+            client,
+            job: job.id,
+            room,
+            lanes,
+            calls: FuturesUnordered::new(),
+            looks: FuturesUnordered::new(),
+        }
     }
 
     /// Takes a block's chunks, and returns when there is room for more.
@@ -120,6 +129,7 @@ impl<'a> Window<'a> {
         match answer {
             Ok(backlog) => lane.saved(chunk, backlog),
             Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => lane.repeat(chunk),
+            Err(error) if self.room.waits_after(&error) => lane.repeat(chunk),
             Err(error) => return Err(error),
         }
         self.launch(partition);

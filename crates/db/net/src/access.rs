@@ -6,7 +6,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use std::path::{self, Path, PathBuf};
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Access {
@@ -34,10 +34,11 @@ pub enum AccessError {
 
 impl Access {
     pub fn load(path: &Path) -> Result<Access, AccessError> {
-        let bytes = fs::read(path).map_err(|cause| AccessError::Unreadable { path: path.into(), cause })?;
+        let text = tablestack_text::read(path)
+            .map_err(|cause| AccessError::Unreadable { path: path.into(), cause })?;
         let malformed = |why: &str| AccessError::Malformed { path: path.into(), why: why.into() };
         // The parser's full report quotes the file, and so might quote the key.
-        let access: Access = toml::from_slice(&bytes).map_err(|error| malformed(error.message()))?;
+        let access: Access = toml::from_str(&text).map_err(|error| malformed(error.message()))?;
         if access.stores.is_empty() {
             return Err(malformed("it names no store"));
         }

@@ -16,7 +16,7 @@ use crate::{BLOCK_LINES, Error, source};
 use foldhash::HashMap;
 use hashing::{Letter, Sum};
 use rayon::prelude::*;
-use std::io::BufRead;
+use std::io::Read;
 use std::mem;
 use tablestack_protocol::Name;
 use tablestack_protocol::files::FileError;
@@ -67,7 +67,7 @@ pub struct ExpectedFile {
 }
 
 impl Expected {
-    pub fn of(input: impl BufRead + Send + 'static) -> Result<Expected, Error> {
+    pub fn of(input: impl Read + Send + 'static) -> Result<Expected, Error> {
         let mut player = Player::default();
         for block in source::in_parallel(input, BLOCK_LINES, |text| Block::parse(text, Box::new)) {
             player.add(block?)?;

@@ -14,7 +14,7 @@ use tablestack_engine::Database;
 use tablestack_jobfile::expected::Expected;
 use tablestack_jobfile::generate::{Recipe, Shape};
 use tablestack_jobfile::plan::{self, Chunk};
-use tablestack_jobfile::{Error, Flaw, check};
+use tablestack_jobfile::{Error, check};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::frames::Ask;
@@ -64,13 +64,10 @@ pub fn run(file: &[u8]) {
     submit(chunks);
 }
 
-fn plan(file: &[u8]) -> Result<Vec<Chunk>, Flaw> {
+fn plan(file: &[u8]) -> Result<Vec<Chunk>, Error> {
     let partitions: Vec<_> = bootstrap_map().of_kind(PartitionKind::Work).collect();
-    match plan::whole(JobId(1), &partitions, plan::parse(file, BLOCK_LINES)) {
-        Ok(blocks) => Ok(blocks.into_iter().flat_map(|block| block.chunks).collect()),
-        Err(Error::Invalid(flaw)) => Err(flaw),
-        Err(error) => unreachable!("memory can be read: {error}"),
-    }
+    let blocks = plan::whole(JobId(1), &partitions, plan::parse(file, BLOCK_LINES))?;
+    Ok(blocks.into_iter().flat_map(|block| block.chunks).collect())
 }
 
 fn written_bytes(chunks: &[Chunk]) -> u64 {

@@ -1,0 +1,91 @@
+//! Where a job file or a list comes from: a file, standard input, or a command that writes it.
+
+use crate::{Exit, OrExit, ctrl_c};
+use anyhow::Context;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Source {
+    /// The job file, or - for standard input
+    pub job: Option<PathBuf>,
+    /// Run this bash command, and take its output as the job file. The job is whole only if the command, and each
+    /// stage of its pipelines, exits with 0
+    #[arg(long, value_name = "COMMAND")]
+    pub from: Option<String>,
+}
+
+impl Source {
+    pub fn open(&self) -> anyhow::Result<Input> {
+        match &self.job {
+            Some(path) => Input::open(path),
+            None => Input::produce(self.from.as_deref().unwrap_or_default()),
+        }
+    }
+}
+
+/// Reading it ends in an error if its writer is known not to have finished.
+pub struct Input {
+    file: File,
+    producer: Option<Child>,
+}
+
+impl Input {
+    /// Opens a file, or standard input for `-`.
+    pub fn open(path: &Path) -> anyhow::Result<Input> {
+        let open = || {
+            let is_stdin = path == Path::new("-");
+            let file =
+                if is_stdin { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(path)? };
+            // A folder opens like a file, and would fail only after a job had been made for it.
+            match file.metadata()?.is_dir() {
+                true => Err(io::Error::from(rustix::io::Errno::ISDIR)),
+                false => Ok(Input::new(file)),
+            }
+        };
+        open().with_context(|| format!("cannot read {}", path.display())).or_exit(Exit::Usage)
+    }
+
+    pub fn new(file: impl Into<OwnedFd>) -> Input {
+        Input { file: file.into().into(), producer: None }
+    }
+
+    fn produce(command: &str) -> anyhow::Result<Input> {
+        let shell =
+            Command::new("bash").args(["-o", "pipefail", "-c", command]).stdout(Stdio::piped()).spawn();
+        let mut shell = shell.context("cannot start bash, which --from needs")?;
+        let output = shell.stdout.take().expect("its output is piped");
+        Ok(Input { producer: Some(shell), ..Input::new(output) })
+    }
+
+    /// A pipe ends in the same way whether its writer has finished or died.
+    fn check_end(&mut self) -> io::Result<()> {
+        ctrl_c::check()?;
+        match self.producer.as_mut().map(Child::wait).transpose()? {
+            Some(status) if !status.success() => {
+                Err(io::Error::other(format!("the command of --from failed ({status})")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Read for Input {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read(buffer)?;
+        if count == 0 && !buffer.is_empty() {
+            self.check_end()?;
+        }
+        Ok(count)
+    }
+}
+
+impl AsFd for Input {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}

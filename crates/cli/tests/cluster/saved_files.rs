@@ -1,0 +1,86 @@
+//! Lists, statements, job files and settings mean the same however an editor has saved them.
+
+use crate::driving::Background;
+use crate::harness::*;
+use serde_json::{Value, json};
+use std::fs;
+use std::process::{Command, Stdio};
+
+const LONE: [&str; 4] = ["--stores=1", "--workers=1", "--partitions=1", "--bulk-partitions=1"];
+
+/// As PowerShell's `>` saves it.
+fn utf16(text: &str) -> Vec<u8> {
+    format!("\u{feff}{}", text.replace('\n', "\r\n")).encode_utf16().flat_map(u16::to_le_bytes).collect()
+}
+
+fn gzip(text: &str) -> Vec<u8> {
+    Outcome::of(&mut Command::new("gzip"), text.as_bytes()).ok().stdout
+}
+
+fn ways_to_save(text: &str) -> [Vec<u8>; 5] {
+    let marked = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    let padded = text.replace('\n', " \n") + "\t\n\n";
+    [marked.into(), text.replace('\n', "\r").into(), padded.into(), utf16(text), gzip(text)]
+}
+
+#[test]
+fn a_list_gives_the_same_items() {
+    let print =
+        |list: &[u8]| Outcome::of(&mut tablestack(&["exec", "--print", "--each=-", "echo", "{}"]), list);
+    let joined = "\u{feff}liver\n\u{feff}côlon 2\n".into();
+    for list in ways_to_save("liver\ncôlon 2\n").into_iter().chain([joined]) {
+        let item = |line| serde_json::from_str::<Value>(line).unwrap()["exec"]["argv"][1].clone();
+        let printed = print(&list).ok().text();
+        assert_eq!(Vec::from_iter(printed.lines().map(item)), ["liver", "côlon 2"], "{list:?}");
+    }
+    print(b"liver\nc\xf4lon\n").fails(2, "line 2").fails(2, "UTF-8");
+    print(b"a\0\n\0").fails(2, "line 1").fails(2, "UTF-8");
+}
+
+#[test]
+fn statements_give_the_same_answers() {
+    let cluster = Cluster::start(&LONE);
+    for script in ways_to_save("-- a comment\nselect 'é' as a;\nselect 2 as b\n") {
+        assert_eq!(cluster.run_with_input(&["sql", "--format=csv"], &script).ok().text(), "a\né\nb\n2\n");
+    }
+}
+
+#[test]
+fn a_cluster_whose_files_an_editor_has_saved_starts_and_keeps_its_revocations() {
+    let cluster = Cluster::start(&LONE);
+    cluster.run(&["credentials", "issue", "submitter", "alice"]).ok();
+    cluster.down().ok();
+    let alice = cluster.access("alice.toml");
+    let entry = format!("{}\t{} \n\n# She has left.\n", alice.cluster, alice.credential().unwrap());
+    fs::write(cluster.path("revoked"), &entry).unwrap();
+    for file in ["access.toml", "alice.toml", "worker.toml", "store.toml", "authority.toml", "revoked"] {
+        let path = cluster.path(file);
+        fs::write(&path, utf16(&fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    cluster.heal();
+    assert_eq!(cluster.with_job("run", "job", [json!({"id": "a", "sim": {}})]).ok().json()["done"], 1);
+    assert!(
+        cluster.run(&["fs", "ls", "/", "--cluster", &cluster.path("alice.toml")]).stderr.contains("revoked")
+    );
+
+    for list in ways_to_save(&entry) {
+        fs::write(cluster.path("revoked"), list).unwrap();
+        assert!(cluster.run(&["credentials", "list"]).ok().text().contains("revoke again"));
+    }
+    fs::write(cluster.path("revoked"), entry + "alice\n").unwrap();
+    cluster.run(&["credentials", "list"]).fails(1, "line 4");
+}
+
+#[test]
+fn the_tasks_of_a_packed_job_file_are_estimated_by_its_text() {
+    let cluster = Cluster::start(&LONE);
+    let job = String::from_iter((0..5_000).map(|id| format!("{{\"id\":\"{id:04}\",\"sim\":{{}}}}\n")));
+    fs::write(cluster.path("job.gz"), gzip(&job)).unwrap();
+    let mut slowly = cluster.command(&["submit", &cluster.path("job.gz"), "--name=job", "--rate=2"]);
+    let slowly = Background::start(slowly.stderr(Stdio::null()));
+    eventually("it has begun", || cluster.done("job") > Some(0));
+    assert_eq!(cluster.report("job").unwrap()["expected_tasks"], 5_000);
+    drop(slowly);
+    let resumed = cluster.run_with_input(&["run", "-", "--name=job", "--json"], &utf16(&job));
+    assert_eq!(resumed.ok().json()["done"], 5_000);
+}

@@ -1,0 +1,97 @@
+//! A submission is whole only if its producer has finished, and says so if it ran nothing.
+
+use crate::driving::Background;
+use crate::harness::*;
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Stdio;
+
+const LONE: [&str; 4] = ["--stores=1", "--workers=1", "--partitions=1", "--bulk-partitions=1"];
+const TO_TASKS: &str = r#"sed 's/.*/{"id":"&","sim":{}}/'"#;
+
+#[test]
+fn a_job_from_a_command_is_whole_only_if_the_command_succeeds() {
+    let cluster = Cluster::start(&LONE);
+    let whole = format!("seq 600 | {TO_TASKS}");
+    let expected = cluster.run(&["check", "--digest", "--json", "--from", &whole]).ok().json();
+    assert_eq!(expected["tasks"], 600);
+    for (name, broken) in [
+        ("killed", format!("seq 300 | {TO_TASKS}; kill -9 $$")),
+        ("first-stage", format!("(seq 300; exit 3) | {TO_TASKS}")),
+        ("fails-late", format!("seq 300 | {TO_TASKS} | gzip; exec >&-; sleep 0.2; false")),
+        ("in-a-line", format!("seq 300 | {TO_TASKS}; printf '{{\"id'; false")),
+        ("silent", "no-such-program".into()),
+    ] {
+        cluster.run(&["check", "--from", &broken]).fails(1, "--from failed");
+        for verb in ["submit", "run"] {
+            cluster.run(&[verb, "--from", &broken, "--name", name]).fails(1, "--from failed");
+            assert_eq!(cluster.report(name).unwrap()["sealed"], false, "{name}");
+        }
+        let resumed = cluster.run(&["run", "--from", &whole, "--name", name, "--json"]).ok().json();
+        assert_eq!(resumed["digest"], expected["digest"], "{name}");
+    }
+    cluster.run(&["verify", "--from", &whole, "--name=killed", "--allow-reruns"]).ok();
+    cluster.run(&["run", "-", "--from", &whole]).fails(2, "cannot be used with");
+}
+
+#[test]
+fn a_command_that_ran_nothing_says_so() {
+    let cluster = Cluster::start(&LONE);
+    let copy = ["--name=nightly", "--timeout=120", "--input=i=/in", "--output=o=/out", "cp", "i", "o"];
+    let nightly = |flag| cluster.run(&[&["exec", flag], &copy[..]].concat()).ok();
+    cluster.put("/in", b"monday");
+    let first = nightly("--json");
+    assert!(first.json()["already_ended"] == false && !first.stderr.contains("nothing ran"), "{first:?}");
+
+    cluster.run_with_input(&["fs", "put", "--force", "-", "/in"], b"tuesday").ok();
+    cluster.run(&["fs", "rm", "/out"]).ok();
+    let remark = format!(
+        "nothing ran: job nightly already ended at {}",
+        first.json()["finished_at"].as_str().unwrap()
+    );
+    assert_eq!(nightly("--json").fails(0, &remark).json()["already_ended"], true);
+    nightly("--no-wait").fails(0, &remark).fails(0, "`tablestack job rm nightly`");
+    cluster.run(&["job", "rm", "nightly"]).ok();
+    nightly("--json");
+    assert_eq!(cluster.get("/out"), b"tuesday");
+
+    cluster.run_with_input(&["exec", "--timeout=120", "--each=-", "true"], b"\n").fails(0, "nothing ran");
+    cluster.run(&["submit", "--from=true"]).fails(0, "nothing ran");
+}
+
+#[test]
+fn run_outlasts_a_shortage_of_memory() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=1"]);
+    let tasks = |ids: std::ops::Range<u32>| {
+        String::from_iter(ids.map(|id| format!("{{\"id\":\"{id}\",\"sim\":{{}}}}\n")))
+    };
+    let mut command = cluster.command(&["run", "-", "--name=patient", "--timeout=10"]);
+    let mut run = Background::start(
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(File::create(cluster.path("said")).unwrap()),
+    );
+    let mut pipe = run.0.stdin.take().unwrap();
+    pipe.write_all(tasks(0..300).as_bytes()).unwrap();
+    eventually("the first block is done", || cluster.done("patient") == Some(256));
+
+    let leaders = [cluster.leader(0), cluster.leader(1)];
+    let follower = STORES.iter().position(|store| !leaders.contains(&store.to_string())).unwrap();
+    let (node, data) = (format!("--node={}", follower + 1), cluster.path(STORES[follower]));
+    cluster.kill(&[STORES[follower]]);
+    let arguments =
+        ["store", "--config", &cluster.path("store.toml"), &node, "--data", &data, "--memory-limit=1M"];
+    let cramped = Background::start(tablestack(&arguments).stderr(Stdio::null()));
+    let put = || cluster.run_with_input(&["fs", "put", "-", "/new", "--force", "--timeout=1"], b"bytes");
+    eventually("new work is refused", || put().stderr.contains("memory limit"));
+
+    pipe.write_all(tasks(300..600).as_bytes()).unwrap();
+    drop(pipe);
+    let said = || fs::read_to_string(cluster.path("said")).unwrap();
+    eventually("the shortage has outlasted the timeout", || said().contains("memory limit"));
+    drop(cramped);
+    cluster.heal();
+    assert!(run.0.wait().unwrap().success(), "{}", said());
+    assert_eq!(cluster.done("patient"), Some(600));
+}
