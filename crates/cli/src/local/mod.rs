@@ -137,12 +137,8 @@ impl LocalCluster {
 
     /// A store would refuse a folder that is too new or too old, but only its log would say so.
     fn check_formats(&self) -> Result<(), StoreError> {
-        for store in self.nodes.iter().filter(|node| node.role == Role::Store && node.pid.is_none()) {
-            if let Err(error @ StoreError::OtherFormat { .. }) = tablestack_store::member_in(&store.data) {
-                return Err(error);
-            }
-        }
-        Ok(())
+        let mut stopped = self.nodes.iter().filter(|node| node.role == Role::Store && node.pid.is_none());
+        stopped.try_for_each(|store| tablestack_store::check_formats_in(&store.data))
     }
 
     /// Starts all that it can, and then reports the first that it could not.

@@ -38,21 +38,16 @@ pub struct Storage {
     /// The last blob that it had then. No blob up to that one is ever freed.
     pub(crate) kept_through: Option<Address>,
     /// The work partitions whose unsafe recoveries have put the counts of references in doubt.
-    #[since(9)]
     #[table(name = "doubted_counts", key(recovered))]
     pub(crate) doubts: Tree<PartitionId, Doubt>,
     /// While there is a doubt: the last blob that it concerns.
-    #[since(9)]
     pub(crate) doubted_through: Option<Address>,
     /// When the partition last heard of a new doubt.
-    #[since(10)]
     pub(crate) doubted_at: Time,
     /// The blobs whose frees wait for the end of the doubt.
-    #[since(9)]
     #[table(key(..), value(frees))]
     pub(crate) put_off_blobs: Tree<Address, u32>,
     /// The uploads whose frees wait likewise.
-    #[since(9)]
     #[table(key(upload))]
     pub(crate) put_off_uploads: Tree<UploadId, ()>,
 }

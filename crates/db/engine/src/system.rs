@@ -7,7 +7,7 @@ use crate::streams::Streams;
 use crate::{Header, Outbox, check};
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_tables::Tables;
+use tablestack_tables::{LoadError, Source, Tables, load_value};
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
 use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES, MAX_UNSAFE_RECOVERIES};
 use tablestack_wire::{Format, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
@@ -45,6 +45,11 @@ pub struct System {
 }
 
 impl System {
+    /// The header of a checkpoint's latest entry. It is on the first page, so nothing else is read.
+    pub fn header_in(checkpoint: &mut dyn Source) -> Result<Header, LoadError> {
+        load_value(checkpoint).map(|(_, _, header): (PartitionId, ClusterMap, Header)| header)
+    }
+
     pub fn here(&self) -> PartitionId {
         self.partition
     }
@@ -66,7 +71,7 @@ impl System {
     /// The format in which the latest entry was written.
     ///
     /// After an upgrade, some replicas run old entries again with the new code, while others have a checkpoint of what
-    /// the old code did. So whatever a new version does differently must be guarded: `if txn.format().has::<9>()`.
+    /// the old code did. So whatever a new version does differently must be guarded: `if txn.format().has::<12>()`.
     pub fn format(&self) -> Format {
         self.header.format
     }

@@ -1,4 +1,4 @@
-//! A service whose call and message have gained a field in format 8 runs entries and batches of format 7.
+//! A service whose call and message have gained a field in format 12 runs entries and batches of format 11.
 
 use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
@@ -10,7 +10,7 @@ use tablestack_wire::procedure::{Call, Invocation, ServiceId};
 use tablestack_wire::streams::Deliver;
 use tablestack_wire::{Format, NodeId, PartitionId, Refusal, Since, procedures};
 
-const OLD: Format = Format(7);
+const OLD: Format = Format(11);
 const SENDER: PartitionId = PartitionId(0);
 const RECEIVER: PartitionId = PartitionId(1);
 const LEDGER: ServiceId = ServiceId(1);
@@ -27,7 +27,7 @@ struct Ledger {
 /// It is both the call and the message that the call sends.
 #[derive(Serialize, Deserialize)]
 struct Pay {
-    #[serde(with = "Since::<8>")]
+    #[serde(with = "Since::<12>")]
     fee: u8,
     amount: u8,
     note: String,

@@ -11,7 +11,6 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::ops::Range;
-use tablestack_wire::Since;
 use tablestack_wire::cluster::{FolderId, Partition};
 use tablestack_wire::history::TERMS_A_RECOVERY;
 
@@ -48,10 +47,8 @@ pub struct LogState {
     pub(crate) cluster: Option<u64>,
     pub(crate) lives: Lives,
     /// The last one that this log goes on from.
-    #[serde(with = "Since::<9>")]
     pub(crate) cold_start: ColdStart,
     /// That cold start has turned out to be a [revival](ColdStart::is_revival).
-    #[serde(with = "Since::<9>")]
     pub(crate) revived: bool,
     /// The entry before the first that is held.
     base: Position,

@@ -41,7 +41,7 @@ mod tidy;
 pub use error::StoreError;
 pub use instruments::{Instruments, LeaderReadings, Readings, ReplicaReadings};
 pub use machine::machine_memory;
-pub use membership::{check_joining, has_run_in, join, member_in, was_removed};
+pub use membership::{check_formats_in, check_joining, has_run_in, join, member_in, was_removed};
 pub use process::{bootstrap, serve};
 pub use queries::{QUERY_THREADS, Queries, Snapshots};
 pub use revocations::undone_revocations;

@@ -35,6 +35,11 @@ pub fn member_in(data: &Path) -> Result<Option<NodeId>> {
     Ok(owner.filter(|node| map.is_some_and(|map| map.stores.contains_key(node))))
 }
 
+/// Refuses a folder that is too new or too old, and changes nothing. No store may be running on the folder.
+pub fn check_formats_in(data: &Path) -> Result<()> {
+    Folder::check_formats(data)
+}
+
 /// Whether a store has ever started on this folder, which may then hold data.
 pub fn has_run_in(data: &Path) -> bool {
     Folder::has_run(data)

@@ -45,7 +45,7 @@ use tablestack_wire::Since;
 /// | `#[tables(key(a))]` | a `BTreeMap` of groups, which may be [`Shared`]. Each of their tables has the key's columns first |
 /// | `#[scratch]` | not stored and not shown. A load and a delta leave it as it is |
 /// | none of those | a *variable*, which is small, and is written whole every time |
-/// | also `#[since(9)]` | new in that [format](tablestack_wire::format). From older data, it is loaded as its default |
+/// | also `#[since(12)]` | new in that [format](tablestack_wire::format). From older data, it is loaded as its default |
 ///
 /// | in `#[table(...)]` | means |
 /// | --- | --- |

@@ -1,4 +1,4 @@
-//! Tables that have gained a column, a variable and a table in format 8 read what format 7 wrote.
+//! Tables that have gained a column, a variable and a table in format 12 read what format 11 wrote.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use tablestack_tables::{
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 use tablestack_wire::{Format, Since};
 
-const OLD: Format = Format(7);
+const OLD: Format = Format(11);
 
 /// Declares the tables, with the fields that a version adds to a row and to a group.
 macro_rules! version {
@@ -72,12 +72,12 @@ macro_rules! version {
 
 version!(old {} {});
 version!(new {
-    #[serde(with = "Since::<8>")]
+    #[serde(with = "Since::<12>")]
     pub overdraft: i64,
 } {
-    #[since(8)]
+    #[since(12)]
     pub closed: u32,
-    #[since(8)]
+    #[since(12)]
     #[table(key(holder), value(amount))]
     pub loans: Tree<u32, u64>,
 });

@@ -14,13 +14,13 @@
 //! #[derive(Debug, PartialEq, Serialize, Deserialize)]
 //! struct Account {
 //!     balance: u8,
-//!     #[serde(with = "Since::<8>")]
+//!     #[serde(with = "Since::<12>")]
 //!     overdraft: u8,
 //! }
 //!
-//! let old = Format(7).during(|| codec::encode(&Account { balance: 5, overdraft: 9 }));
+//! let old = Format(11).during(|| codec::encode(&Account { balance: 5, overdraft: 9 }));
 //! assert_eq!(old[..], [5]);
-//! assert_eq!(Format(7).during(|| codec::decode(&old)), Ok(Account { balance: 5, overdraft: 0 }));
+//! assert_eq!(Format(11).during(|| codec::decode(&old)), Ok(Account { balance: 5, overdraft: 0 }));
 //! ```
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -29,8 +29,8 @@ use std::fmt;
 
 /// The version of all that this build stores or sends. Processes of another version refuse to talk to it.
 pub const FORMAT_VERSION: u8 = 12;
-/// The oldest version whose data this build opens.
-pub const OLDEST_FORMAT: u8 = 8;
+/// The oldest version whose folders this build opens. Some values in such a folder can be older: see `docs/formats.md`.
+pub const OLDEST_FORMAT: u8 = 11;
 
 thread_local! {
     static IN_FORCE: Cell<Format> = const { Cell::new(Format::CURRENT) };
@@ -50,7 +50,8 @@ pub enum OtherFormat {
     TooNew(Format),
     #[error(
         "is in format {0}, and this release reads formats from {OLDEST_FORMAT} on: it is too old; \
-         run the release that wrote it, to copy out what you need"
+         open it once with the build of commit 4637c3a, and let all the stores run for ten minutes, \
+         so that they write their checkpoints in format {OLDEST_FORMAT}"
     )]
     TooOld(Format),
 }
@@ -111,7 +112,7 @@ impl Drop for Restore {
     }
 }
 
-/// Declares a field that was added in a version: `#[serde(with = "Since::<9>")]`. In an older format the field takes no
+/// Declares a field that was added in a version: `#[serde(with = "Since::<12>")]`. In an older format the field takes no
 /// bytes, and is read as its default. SQL and JSON always show it.
 pub struct Since<const VERSION: u8>;
 

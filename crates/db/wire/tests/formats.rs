@@ -6,7 +6,7 @@ use tablestack_wire::{Format, Since};
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Order {
     Pay {
-        #[serde(with = "Since::<8>")]
+        #[serde(with = "Since::<12>")]
         reference: String,
         amount: u8,
     },
@@ -15,16 +15,16 @@ enum Order {
 #[test]
 fn an_encoded_value_keeps_its_format() {
     let order = |reference: &str| Order::Pay { reference: reference.into(), amount: 3 };
-    let old = Format(7).during(|| Encoded::new(&order("rent")));
+    let old = Format(11).during(|| Encoded::new(&order("rent")));
     let new = Encoded::new(&order("rent"));
     assert_eq!(old.decode(), Ok(order("")));
-    assert_eq!(Format(7).during(|| new.decode()), Ok(order("rent")));
+    assert_eq!(Format(11).during(|| new.decode()), Ok(order("rent")));
     assert!(Format(Format::CURRENT.0 + 1).during(|| Encoded::new(&order(""))).decode().is_err());
 }
 
 #[test]
 fn a_panic_restores_the_format() {
-    std::panic::catch_unwind(|| Format(7).during(|| panic!("on purpose"))).unwrap_err();
+    std::panic::catch_unwind(|| Format(11).during(|| panic!("on purpose"))).unwrap_err();
     assert_eq!(Format::in_force(), Format::CURRENT);
 }
 

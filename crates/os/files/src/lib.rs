@@ -49,9 +49,7 @@ impl Service for Files {
                 self.resume_purges(txn);
                 if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS) {
                     self.review_stalls(txn);
-                    if txn.format().has::<9>() {
-                        self.review_top(txn);
-                    }
+                    self.review_top(txn);
                 }
             }
             Occasion::Resume => self.resume(txn),
@@ -84,10 +82,8 @@ impl Files {
         }
         self.review_recalls(txn);
         self.let_go_while_stalled(txn);
-        if txn.format().has::<9>() {
-            self.tell_what_is_held_up(txn);
-            self.expire_calls(txn);
-        }
+        self.tell_what_is_held_up(txn);
+        self.expire_calls(txn);
     }
 
     /// Goes on with the transactions whose last missing row has arrived, oldest first.

@@ -31,7 +31,7 @@ impl Run<Jobs> for RetryJob {
         let is_whole = self.job > jobs.newest_at_loss;
         let row = jobs.row(self.job)?;
         ensure(row.job.state == JobState::Failed, JobRefusal::Is(row.job.state))?;
-        ensure(is_whole || !txn.format().has::<9>(), JobRefusal::MayLackTasks)?;
+        ensure(is_whole, JobRefusal::MayLackTasks)?;
 
         row.job.state = JobState::Running;
         row.job.settled = false;
@@ -126,9 +126,7 @@ impl Jobs {
     }
 
     pub(crate) fn cancel_all_after_loss(&mut self, txn: &mut Txn) {
-        if txn.format().has::<9>() {
-            self.newest_at_loss = self.newest;
-        }
+        self.newest_at_loss = self.newest;
         let unsettled = self.rows.iter().filter(|(_, row)| !row.job.settled);
         for (id, mut row) in unsettled.cloned().collect::<Vec<_>>() {
             row.cancel_after_loss(txn);
@@ -146,7 +144,7 @@ impl JobRow {
         self.tell_parts(txn, PartOrder::Open(self.job.id, self.job.owner));
         self.tell_parts(txn, PartOrder::Stop(self.job.id, self.job.state));
         // Nor would its report count, if it has forgotten a retry.
-        if self.round > 0 && txn.format().has::<9>() {
+        if self.round > 0 {
             self.tell_parts(txn, PartOrder::Retry { job: self.job.id, round: self.round });
         }
     }

@@ -57,12 +57,6 @@ impl Service for Jobs {
                 self.cancel_all_after_loss(txn);
             }
             Occasion::PeerLoss(_) => self.cancel_all_after_loss(txn),
-            // Format 8 has not noted which jobs came before its unsafe recoveries.
-            Occasion::Upgraded { from }
-                if !from.has::<9>() && txn.other_partitions().any(|it| txn.knows_of_loss_here_or_at(it)) =>
-            {
-                self.newest_at_loss = self.newest
-            }
             _ => {}
         }
     }

@@ -13,6 +13,7 @@ use tablestack_tables::Row;
 /// What a partition is to do with its part of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartOrder {
+    // A batch can be older than its folder, and then lacks the owner.
     Open(JobId, #[serde(with = "Since::<9>")] Owner),
     /// Announces a growing job, with its partitions.
     Begin(JobId, ValueAccess, #[serde(with = "Since::<9>")] Owner),

@@ -28,7 +28,6 @@ pub struct Jobs {
     /// For how many unsafe recoveries that number has skipped ahead.
     pub(crate) skips: u32,
     /// What the latest job's number was at any partition's last unsafe recovery. No job up to that one can be retried.
-    #[since(9)]
     pub(crate) newest_at_loss: JobId,
 }
 

@@ -34,19 +34,11 @@ impl Service for Mail {
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
         match occasion {
-            Occasion::Loss if txn.format().has::<9>() => {
+            Occasion::Loss => {
                 self.skip_versions(txn.serials_skipped());
                 self.reset_backpressure(txn, |_| true);
             }
-            Occasion::PeerLoss(peer) if txn.format().has::<9>() => {
-                self.reset_backpressure(txn, |it| it == peer)
-            }
-            // In format 8, unsafe recoveries have left the marks as they were.
-            Occasion::Upgraded { from } if !from.has::<9>() => {
-                let peers = txn.other_partitions().filter(|&it| txn.knows_of_loss_here_or_at(it));
-                let peers = Vec::from_iter(peers);
-                self.reset_backpressure(txn, |it| peers.contains(&it))
-            }
+            Occasion::PeerLoss(peer) => self.reset_backpressure(txn, |it| it == peer),
             _ => {}
         }
     }

@@ -20,7 +20,7 @@ use crate::limits::MAX_ERROR_BYTES;
 use crate::mail::{Message, Outgoing};
 use crate::programs::Log;
 use crate::tasks::{TaskRefs, Work};
-use crate::{JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
+use crate::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -45,7 +45,6 @@ pub struct Exchange {
     /// The worker wants no more tasks from this session, and its slots back.
     pub leaving: bool,
     /// This is not the worker's last session. So if it is `leaving`, that does not mean the cluster.
-    #[serde(with = "Since::<9>")]
     pub goes_on: bool,
     /// The worker has missed assignments, and wants those from this lease id on again.
     pub resend_from: Option<LeaseId>,
@@ -213,7 +212,6 @@ pub struct Assignment {
     /// It is a poison task: several workers have died while running it.
     pub poison: bool,
     /// A poison task has one.
-    #[serde(with = "Since::<9>")]
     pub probation: Option<Probation>,
     pub work: Encoded<Work>,
     pub receivers: TaskRefs,

@@ -32,7 +32,7 @@ pub enum Mark {
     Watch(u64),
     /// It was written over an earlier version, or has been signed.
     Revision(Box<Revision>),
-    /// This directory has been moved, last at that time. Format 10 kept the time of the first move.
+    /// This directory has been moved, last at that time.
     Moved(Time),
 }
 

@@ -6,7 +6,7 @@
 
 use crate::histogram::Histogram;
 use crate::roles::{Credential, Right};
-use crate::{JobId, Name, PartitionId, Refusal, Since, Time, ensure};
+use crate::{JobId, Name, PartitionId, Refusal, Time, ensure};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use tablestack_schema::Row;
@@ -142,7 +142,6 @@ pub struct Job {
     /// When it ended.
     pub finished_at: Option<Time>,
     /// The credential that opened it. A job from before format 9 has none.
-    #[serde(with = "Since::<9>")]
     pub owner: Owner,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     #[column(flatten)]

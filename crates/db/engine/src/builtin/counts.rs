@@ -45,9 +45,7 @@ pub(super) fn on_last_sent(txn: &mut Txn, from: PartitionId, last: BatchId) {
 
 pub(super) fn on_doubt(txn: &mut Txn, of: PartitionId, recovery: u32) {
     if txn.system.content.doubt(of, recovery) {
-        if txn.format().has::<10>() {
-            txn.system.content.doubted_at = txn.now();
-        }
+        txn.system.content.doubted_at = txn.now();
         tell_all(txn, &SystemMessage::CountsDoubted(of, recovery));
     }
 }
@@ -73,7 +71,7 @@ pub(super) fn on_peer_loss(txn: &mut Txn, peer: PartitionId) {
             false => txn.send(peer, &SystemMessage::CountsChecked(of, doubt.ended)),
         }
     }
-    if txn.format().has::<11>() && is_in_own_doubt(txn) && awaits_answer_of(txn, peer) {
+    if is_in_own_doubt(txn) && awaits_answer_of(txn, peer) {
         txn.send(peer, &SystemMessage::AskIfLossHeard(txn.header().unsafe_recoveries));
     }
 }

@@ -151,7 +151,7 @@ impl Run<Builtin> for TendMap {
         }
         self.declined.iter().for_each(|(node, declined)| map.set_declined(*node, declined));
         for report in self.reports {
-            if map.advance(report) && txn.format().has::<9>() {
+            if map.advance(report) {
                 let settled = (report.configuration, txn.now());
                 map.partitions.entry(report.partition).and_modify(|it| it.last_settled = settled);
             }

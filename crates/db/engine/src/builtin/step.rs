@@ -13,7 +13,7 @@ use crate::txn::SystemMessage;
 use tablestack_wire::PartitionId;
 
 pub(super) fn on_election(txn: &mut Txn) {
-    if txn.format().has::<9>() && txn.here() != PartitionId::MAP {
+    if txn.here() != PartitionId::MAP {
         return txn.send(PartitionId::MAP, &SystemMessage::AskIfInStep(txn.now()));
     }
     for to in witnesses(txn) {

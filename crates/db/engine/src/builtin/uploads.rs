@@ -58,7 +58,7 @@ impl Run<Builtin> for PutBlock {
         ensure((1..=BLOCK_BYTES).contains(&(extent.len as usize)), Misuse::BlockSize)?;
         ensure(extent.checksum == self.checksum, Misuse::BlockChecksum)?;
         let now = txn.now();
-        if txn.format().has::<10>() && txn.content.unlinked.contains(&self.upload) {
+        if txn.content.unlinked.contains(&self.upload) {
             txn.system.content.unlinked.insert(self.upload, now);
         }
         if let Some(earlier) = txn.content.blocks.get(&(self.upload, self.block)) {
@@ -90,8 +90,7 @@ impl Query<Builtin> for LocateBlocks {
 
 /// The upload's maker had no row of it, when the question that was `asked_at` that time reached it.
 pub(super) fn on_abandoned(txn: &mut Txn, upload: UploadId, asked_at: Time) {
-    let noted_at = txn.content.unlinked.get(&upload);
-    if noted_at.is_some_and(|&at| at == asked_at || !txn.format().has::<10>()) {
+    if txn.content.unlinked.get(&upload) == Some(&asked_at) {
         txn.system.content.free_blocks(upload);
     }
 }

@@ -88,7 +88,7 @@ impl Database {
     fn run_call(&mut self, Head { id, caller, procedure, blob }: Head, arguments: Decoded) -> Answer {
         let service = self.application.service(procedure.service)?;
         let is_unsure = id.is_some_and(CallId::is_unsure);
-        let id = if self.txn.format().has::<9>() { id.map(CallId::first) } else { id };
+        let id = id.map(CallId::first);
         if let Some(answer) = id.and_then(|id| self.earlier_answer(id)) {
             return answer;
         }

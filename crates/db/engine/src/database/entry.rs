@@ -160,14 +160,8 @@ impl Database {
 
     /// The confirmation comes behind what the peer is told again, since it may end a doubt about the counts of references.
     fn hear_of_loss(&mut self, peer: PartitionId, number: u32) {
-        let confirms_last = self.format().has::<9>();
-        if !confirms_last {
-            self.txn.send(peer, &SystemMessage::LossHeard(number));
-        }
         self.tell(Occasion::PeerLoss(peer));
-        if confirms_last {
-            self.txn.send(peer, &SystemMessage::LossHeard(number));
-        }
+        self.txn.send(peer, &SystemMessage::LossHeard(number));
     }
 
     /// Goes on after an unsafe recovery. The partition cannot know what it has lost, and other partitions have acted on

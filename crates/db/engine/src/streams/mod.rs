@@ -37,11 +37,9 @@ pub struct Streams {
     #[table(name = "inbound_streams", key(sender), value(next_batch))]
     pub received: Tree<PartitionId, u64>,
     /// The last batch that has been handled from each partition.
-    #[since(9)]
     #[table(name = "last_received_batches", key(sender))]
     pub(crate) last_received: Tree<PartitionId, BatchId>,
     /// Whether an entry has run in a format that notes the last batches.
-    #[since(9)]
     pub(crate) notes_last_batches: bool,
     /// The partitions that have said that one of their stores is full, and the tick until which that holds.
     #[table(name = "full_partitions", key(full_partition), value(until_tick))]
@@ -55,7 +53,6 @@ pub struct Streams {
     /// Whether the partition has found that it is out of step with others. It then serves nothing.
     pub out_of_step: bool,
     /// The last time at which it is known to have been in step with the map partition.
-    #[since(9)]
     pub in_step_at: Time,
     /// The batches that the current entry has sent, and that are in no outbox yet. Each last one is being filled.
     #[scratch]
@@ -69,7 +66,7 @@ impl Streams {
 
     /// Moves all that this entry has sent into the outboxes.
     pub(crate) fn pack(&mut self, at: Time) {
-        self.notes_last_batches |= Format::in_force().has::<9>();
+        self.notes_last_batches = true;
         for (to, batches) in std::mem::take(&mut self.unsent) {
             self.push(to, batches, at);
         }
@@ -118,7 +115,7 @@ impl Streams {
 
     /// The batches that were last [accepted](Self::accept) have been handled, and this was the last of them.
     pub(crate) fn note_last(&mut self, from: PartitionId, batch: &Batch) {
-        if let Some(&after_last) = self.received.get(&from).filter(|_| batch.format.has::<9>()) {
+        if let Some(&after_last) = self.received.get(&from) {
             self.last_received.insert(from, BatchId { after_last, last_at: batch.at });
         }
     }

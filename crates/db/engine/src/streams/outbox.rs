@@ -35,7 +35,6 @@ pub struct Outbox {
     next_batch: u64,
     /// The size of its batches.
     bytes: u64,
-    #[since(9)]
     #[column(flatten)]
     pub(crate) last_sent: BatchId,
 }
@@ -95,9 +94,7 @@ impl Outbox {
 
     pub(super) fn push(&mut self, batch: Batch) {
         self.bytes += batch.messages.len() as u64;
-        if batch.format.has::<9>() {
-            self.last_sent = BatchId { after_last: self.next_batch + 1, last_at: batch.at };
-        }
+        self.last_sent = BatchId { after_last: self.next_batch + 1, last_at: batch.at };
         self.batches.insert(self.next_batch, batch);
         self.next_batch += 1;
     }

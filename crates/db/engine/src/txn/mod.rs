@@ -51,6 +51,7 @@ pub enum SystemMessage {
     /// Asks the partition that linked an upload to tell these stripes again that it is freed.
     RepeatUploadFreed(UploadId, Vec<PartitionId>),
     /// A bulk partition asks whether an upload that was never linked is still wanted. The answer says when it asked.
+    /// A batch can be older than its folder, and then lacks that time.
     UploadDoubted(UploadId, #[serde(with = "Since::<10>")] Time),
     UploadAbandoned(UploadId, #[serde(with = "Since::<10>")] Time),
     /// The cluster has a new store or partition.
@@ -134,7 +135,7 @@ impl Txn {
         Ok(self.call_id.ok_or(Misuse::NoCallId)?)
     }
 
-    /// Who has made the running call, if it is [signed](Call::SIGNED). No call before format 9 is.
+    /// Who has made the running call, if it is [signed](Call::SIGNED).
     pub fn caller(&self) -> Option<Credential> {
         self.caller
     }

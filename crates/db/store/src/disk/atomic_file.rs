@@ -43,15 +43,16 @@ pub fn mend<T: Serialize>(path: &Path, value: &T) -> Result<()> {
     write(path, value)
 }
 
-/// Refuses a file whose format this release does not read. Any other fault is left for the file's reader to find.
-pub fn check_format(path: &Path) -> Result<()> {
+/// The format of a file. Any fault but a format that is too new is left for the file's reader to find.
+pub fn format_of(path: &Path) -> Result<Option<Format>> {
     match open(path) {
         Err(error @ StoreError::OtherFormat { .. }) => Err(error),
-        _ => Ok(()),
+        opened => Ok(opened.ok().flatten().map(|(format, _)| format)),
     }
 }
 
-/// Returns the file's format, which this release reads, and its encoded value.
+/// Returns the file's format and its encoded value. No file is too old here: the map, for one, is written only when it
+/// changes, and so can be much older than its folder.
 fn open(path: &Path) -> Result<Option<(Format, Vec<u8>)>> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -63,6 +64,6 @@ fn open(path: &Path) -> Result<Option<(Format, Vec<u8>)>> {
         .filter(|&(checksum, rest)| u32::from_le_bytes(*checksum) == codec::checksum(rest))
         .and_then(|(_, rest)| rest.split_first())
         .ok_or_else(|| StoreError::damaged(path, "it does not match its checksum"))?;
-    StoreError::check_format(path, Format(format))?;
+    StoreError::check_format(path, Format(format).max(Format::OLDEST))?;
     Ok(Some((Format(format), value.into())))
 }

@@ -61,6 +61,12 @@ impl Checkpoints {
         Ok(atomic_file::read::<Manifest>(&folder.join(MANIFEST))?.map_or(0, |manifest| manifest.mark.index))
     }
 
+    /// The pages of the folder's checkpoint. This changes nothing.
+    pub fn pages_in(folder: &Path) -> Result<PackReader> {
+        let manifest = atomic_file::read::<Manifest>(&folder.join(MANIFEST))?;
+        PackReader::open(folder, manifest.map(|manifest| manifest.pages).unwrap_or_default())
+    }
+
     pub fn write(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {
         self.write_within(mark, tables, u64::MAX)
     }

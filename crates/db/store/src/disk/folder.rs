@@ -1,9 +1,8 @@
 //! The data folder as a whole: one store at a time, and only ever the same store.
 
-use super::atomic_file;
-use super::checkpoints::MANIFEST;
 use super::listing::list;
 use super::serial::SALT;
+use super::{atomic_file, formats};
 use crate::error::{At, Result, StoreError, is_unreadable};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -14,7 +13,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use tablestack_net::private;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
-use tablestack_wire::{NodeId, PartitionId};
+use tablestack_wire::{Format, NodeId, PartitionId};
 
 const IDENTITY: &str = "identity";
 const MAP: &str = "map";
@@ -108,7 +107,7 @@ impl Folder {
         fresh: Layout,
         has_peers: bool,
     ) -> Result<Layout> {
-        self.check_formats()?;
+        Folder::check_formats(&self.path)?;
         let path = self.path.join(IDENTITY);
         let foreign = |owner| Err(StoreError::ForeignFolder { path: self.path.clone(), owner });
         let damage = match atomic_file::read::<Identity>(&path) {
@@ -147,13 +146,16 @@ impl Folder {
     }
 
     /// Refuses the whole folder if any log or checkpoint is too new or too old, while all the others are untouched too.
-    fn check_formats(&self) -> Result<()> {
-        let mut files = vec![self.path.join(IDENTITY), self.path.join(MAP)];
-        for (part, name) in [(LOGS, SALT), (CHECKPOINTS, MANIFEST)] {
-            let folders = list(&self.path.join(part), |_| Some(())).unwrap_or_default();
-            files.extend(folders.into_iter().map(|(_, folder)| folder.join(name)));
-        }
-        files.iter().try_for_each(|file| atomic_file::check_format(file))
+    pub fn check_formats(path: &Path) -> Result<()> {
+        let parts =
+            |name| list(&path.join(name), |_| Some(())).unwrap_or_default().into_iter().map(|it| it.1);
+        let identity = formats::check_mark(&path.join(IDENTITY))?;
+        atomic_file::format_of(&path.join(MAP))?;
+        // A folder that this release has marked passed the slower checks then.
+        let is_upgrade = identity != Some(Format::CURRENT);
+        parts(CHECKPOINTS).try_for_each(|folder| formats::check_checkpoint(&folder))?;
+        parts(LOGS).try_for_each(|folder| formats::check_mark(&folder.join(SALT)).map(drop))?;
+        parts(LOGS).filter(|_| is_upgrade).try_for_each(|folder| formats::check_entries(&folder))
     }
 
     /// Reads which store the folder belongs to, and its map if it has one, without the lock. Damage is left for the
@@ -162,6 +164,7 @@ impl Folder {
         fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
             atomic_file::read(path).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
         }
+        formats::check_mark(&path.join(IDENTITY))?;
         Ok((read::<Identity>(&path.join(IDENTITY))?.map(|identity| identity.node), read(&path.join(MAP))?))
     }
 

@@ -36,7 +36,7 @@ const PURGE_BYTES: u64 = FILE_BYTES;
 /// The most entries in one read.
 const READ_ENTRIES: u64 = 4096;
 
-const STATE_KEY: &[u8] = b"state";
+pub(super) const STATE_KEY: &[u8] = b"state";
 const SERIAL_KEY: &[u8] = b"serial";
 /// The group for what belongs to no partition.
 const OWN_GROUP: u64 = 1 << 32;
@@ -48,7 +48,7 @@ enum Blobs<'a> {
     OnBlobLog { checksum: u32 },
 }
 
-struct Records;
+pub(super) struct Records;
 
 impl MessageExt for Records {
     type Entry = Record;

@@ -12,10 +12,11 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `listing`, `atomic_file`, `bad_pages`, `throttle` and `direct` are ways to read and write files, and `folder` names the files.
+//! - `listing`, `atomic_file`, `bad_pages`, `throttle` and `direct` are ways to read and write files.
 //! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are unchecked or missing.
 //! - `packs` and `checkpoints` have the tables.
-//! - `engine_flaws`, `serial`, `copied`, `spares` and `engine_files` adapt raft-engine, and `log` uses it.
+//! - `engine_flaws`, `serial`, `copied`, `spares`, `engine_files` and `read_only` adapt raft-engine, and `log` uses it.
+//! - `formats` finds what this release cannot open, and `folder` names the files.
 //! - `recovery` opens and checks them all.
 
 pub(crate) mod atomic_file;
@@ -27,9 +28,11 @@ mod direct;
 mod engine_files;
 mod engine_flaws;
 mod folder;
+mod formats;
 mod listing;
 mod log;
 mod packs;
+mod read_only;
 mod recovery;
 mod runs;
 mod serial;

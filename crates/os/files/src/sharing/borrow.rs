@@ -83,9 +83,7 @@ impl Files {
                     return;
                 }
                 // If its lender is down, a directory that went back would be lost to all the readers here.
-                if let Some(ours) = demand.filter(|_| held.recalled.is_none() && held.is_shared_directory())
-                    && txn.format().has::<9>()
-                {
+                if let Some(ours) = demand.filter(|_| held.recalled.is_none() && held.is_shared_directory()) {
                     return txn.send(*held_of, &FileMessage::AskForRecall(key.clone(), ours.timestamp));
                 }
                 if !self.give_back(txn, key) {

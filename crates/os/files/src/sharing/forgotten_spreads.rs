@@ -14,7 +14,7 @@ use tablestack_protocol::{Inode, PartitionId};
 
 impl Files {
     pub(super) fn ask_for_spreads(&mut self, txn: &mut Txn) {
-        if !txn.format().has::<9>() || !txn.is_kind(txn.here(), PartitionKind::Work) {
+        if !txn.is_kind(txn.here(), PartitionKind::Work) {
             return;
         }
         self.asked_for_spreads = txn.other_work_partitions().collect();

@@ -32,14 +32,12 @@ impl Files {
         let readers = self.read_locked.get(&key.directory).filter(|read_locked| read_locked.broken);
         readers.is_some_and(|it| it.readers.iter().any(|&reader| system.is_stalled(reader)))
             && self.is_read_locked(key.directory, self.names.entries().get(key))
-            && system.format().has::<9>()
     }
 
     /// Whether a transaction waits for a partition that seems down, directly or by way of a name's home.
     pub(crate) fn waits_for_outage(&self, system: &System, timestamp: TxnTimestamp, parked: &Parked) -> bool {
         let is_out_of_reach = |key: &Key| {
-            system.is_stalled(self.home(key))
-                || system.format().has::<9>() && (self.held_up.contains(key) || self.is_held_up(system, key))
+            system.is_stalled(self.home(key)) || self.held_up.contains(key) || self.is_held_up(system, key)
         };
         parked.intents.iter().any(|intent| intent.is_asked() && system.is_stalled(intent.home))
             || parked.keys.iter().any(|key| is_out_of_reach(key) && self.is_waiting_for(key, timestamp))

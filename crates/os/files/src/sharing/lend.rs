@@ -67,7 +67,7 @@ impl Files {
         // even then must not replace what has been lent since. Nor does it end such a loan, which is not the one it went with.
         let may_replace =
             lent.exclusive || lent.holders.iter().all(|holder| self.recounting.contains(holder));
-        if node.is_some() && !may_replace && txn.format().has::<9>() {
+        if node.is_some() && !may_replace {
             return;
         }
         lent.holders.retain(|holder| *holder != borrower);
@@ -80,7 +80,7 @@ impl Files {
         } else if is_back {
             self.lent.remove(&key);
         }
-        if key.directory == Inode::ROOT && txn.format().has::<9>() {
+        if key.directory == Inode::ROOT {
             self.unsettled.push(key.clone());
         }
         match node {
@@ -206,7 +206,7 @@ impl Files {
         }
         let Some(lent) = self.lent.get_mut(key).or_broken("a name that is recalled is lent") else { return };
         // An intent ends without a recall. But only a message that goes unconfirmed shows that its holder is down.
-        if lent.is_intent && txn.format().has::<9>() {
+        if lent.is_intent {
             for &holder in &lent.holders {
                 if txn.silence(holder).is_zero() {
                     txn.send(holder, &FileMessage::Recall(key.clone(), timestamp));

@@ -98,7 +98,7 @@ impl Files {
             self.settle_lending(txn, &key, demand.filter(|_| is_at_home));
             let on_lender = self.demand_on_lender(&key, demand).filter(|_| !is_at_home);
             self.settle_borrowing(txn, &key, home, on_lender);
-            if key.directory == Inode::ROOT && txn.format().has::<9>() {
+            if key.directory == Inode::ROOT {
                 self.settle_top(txn, key);
             }
         }

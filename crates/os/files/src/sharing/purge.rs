@@ -5,7 +5,7 @@
 //!
 //! That fails after an unsafe recovery which has lost what others had acted on. A directory that was [moved](super::moved)
 //! before it may have two names, and one that was deleted before it may have its name again. Such a directory is *spared*:
-//! its rows stay, though perhaps no path reaches them. The news of a move may be late, or lost too. So from format 11 on, a
+//! its rows stay, though perhaps no path reaches them. The news of a move may be late, or lost too. So a
 //! maker also spares every directory that it had when it heard of the loss.
 
 use crate::messages::FileMessage;
@@ -26,7 +26,7 @@ pub(crate) fn destroy(txn: &mut Txn, node: Node) {
 
 /// After an unsafe recovery, a path may still reach a deleted directory. Its loans then cannot be left to fall idle.
 pub(super) fn may_have_two_names(txn: &Txn) -> bool {
-    txn.content.is_miscounted() && txn.format().has::<9>()
+    txn.content.is_miscounted()
 }
 
 /// Whether a directory was there when its maker's latest inode had that serial number.
@@ -49,9 +49,6 @@ impl Files {
     /// Notes which directories are older than the news of an unsafe recovery. That news comes ahead of any purge by a name
     /// that has come back.
     pub(crate) fn note_losses(&mut self, txn: &Txn) {
-        if !txn.format().has::<11>() {
-            return;
-        }
         let (loss, doubts) = (txn.content.miscounted_at(), txn.content.doubts_raised());
         if loss > self.loss_noted {
             (self.loss_noted, self.spared_through) = (loss, self.inodes_made);
@@ -68,7 +65,7 @@ impl Files {
 
     /// Spares the directory, or puts off a step of its purge. Returns whether it did either.
     pub(super) fn holds_back_purge(&mut self, txn: &Txn, directory: Inode, asked_at: Time) -> bool {
-        if directory.maker() != txn.here() || !txn.format().has::<10>() {
+        if directory.maker() != txn.here() {
             return false;
         }
         self.note_losses(txn);
@@ -113,7 +110,7 @@ impl Files {
 
     /// A directory that was deleted in the time that a partition has lost may have its name again.
     pub(super) fn recall_purged(&mut self, txn: &mut Txn) {
-        let purged = self.lent.iter().filter(|(_, lent)| lent.purged && txn.format().has::<9>());
+        let purged = self.lent.iter().filter(|(_, lent)| lent.purged);
         for key in Vec::from_iter(purged.map(|(key, _)| key.clone())) {
             self.recall(txn, &key, TxnTimestamp::default());
         }

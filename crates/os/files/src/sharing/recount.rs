@@ -36,9 +36,6 @@ impl Files {
         self.on_recounted(txn, recovered);
         self.repeat_spreads(txn, recovered);
         self.repeat_moves(txn, recovered);
-        if !txn.format().has::<9>() {
-            return txn.send(recovered, &FileMessage::Recounted);
-        }
         if wants_answer {
             self.recounting.insert(recovered);
         }

@@ -82,8 +82,7 @@ impl Files {
     /// was not [asked for](super::forgotten_spreads), the directory spreads again, and the names that are here now stay too.
     fn recall_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
         // Outside a recount, the sender may only have forgotten that the directory is gone.
-        let may_exist =
-            directory == Inode::ROOT || self.visits.contains(&directory) || !txn.format().has::<9>();
+        let may_exist = directory == Inode::ROOT || self.visits.contains(&directory);
         if self.may_have_spread(directory) {
             self.recalled_spreads.insert(directory, spread);
         } else if !self.spreads.contains(&directory) && may_exist {

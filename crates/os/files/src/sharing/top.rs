@@ -21,7 +21,6 @@ const REVIEWED: usize = 4096;
 pub(super) fn is_own_top(txn: &Txn, key: &Key, held: &Held) -> bool {
     key.directory == Inode::ROOT
         && held.node.as_ref().is_some_and(|node| node.is_directory() && node.inode.maker() == txn.here())
-        && txn.format().has::<9>()
 }
 
 impl Files {

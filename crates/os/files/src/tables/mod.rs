@@ -54,45 +54,34 @@ pub struct Files {
     pub roll_calls: Tree<Inode, Vec<PartitionId>>,
     /// The names of which another partition, mostly their home, has said that they wait for a partition that seems down.
     #[table(name = "held_up_names", key(..))]
-    #[since(9)]
     pub held_up: Tree<Key, HeldUp>,
     /// The partitions that have been told so of a name whose home the partition is, and whether that name exists.
     #[table(key(.., asker), value(name_exists))]
-    #[since(9)]
     pub held_up_askers: Tree<(Key, PartitionId), bool>,
     /// The partitions to which the partition has given second-hand copies, and whether it has recalled those.
     #[table(name = "passed_on_names", key(.., reader), value(recalled))]
-    #[since(9)]
     pub passed_on: Tree<(Key, PartitionId), bool>,
     /// The directories that have been moved, and that the partition has made, moved or had the name of since.
     #[table(name = "moved_directories", key(directory))]
-    #[since(10)]
     pub moved: Tree<Inode, Moved>,
     /// The deleted directories whose purge waits until it is known what an unsafe recovery has lost.
     #[table(key(directory), value(asked_at))]
-    #[since(10)]
     pub put_off_purges: Tree<Inode, Time>,
     /// When the latest loss that the partition has heard of was found, of those on which others had acted.
-    #[since(11)]
     pub(crate) loss_noted: Time,
     /// The serial number of its latest inode then. No directory up to that one is ever purged.
-    #[since(11)]
     pub(crate) spared_through: u64,
     /// How many unsafe recoveries had raised a doubt when the partition last looked.
-    #[since(11)]
     pub(crate) doubts_noted: u64,
     /// The serial number of its latest inode then. While there is a doubt, no directory up to that one is purged.
-    #[since(11)]
     pub(crate) put_off_through: u64,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
     pub(crate) recounting: BTreeSet<PartitionId>,
     /// Those of them that may know of a spread which the partition has forgotten.
-    #[since(9)]
     pub(crate) asked_for_spreads: BTreeSet<PartitionId>,
     /// The forgotten spreads that it has been told of, until all have answered.
-    #[since(9)]
     #[table(key(directory))]
     pub(crate) recalled_spreads: Tree<Inode, Arc<Spread>>,
     /// The serial number of the partition's latest inode.

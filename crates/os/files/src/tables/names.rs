@@ -26,7 +26,6 @@ pub struct Names {
     read_locks: Tree<(Inode, PartitionId), ReadLock>,
     /// The names of directories at the top that the partition has from their makers, while their home seems down.
     #[table(name = "second_hand_names", key(..))]
-    #[since(9)]
     second_hand: Tree<Key, SecondHand>,
     #[scratch]
     cache: PathCache,

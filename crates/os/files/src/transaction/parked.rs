@@ -142,10 +142,7 @@ impl Files {
     pub(crate) fn let_go_while_stalled(&mut self, txn: &mut Txn) {
         let can_let_go = |parked: &Parked| {
             let has_rows = parked.keys.len() > parked.missing as usize;
-            match txn.format().has::<9>() {
-                true => has_rows || parked.intents.iter().any(|intent| intent.held().is_some()),
-                false => has_rows && parked.lasting >= parked.keys.len(),
-            }
+            has_rows || parked.intents.iter().any(|intent| intent.held().is_some())
         };
         // A lookup's home is not on record. But a home that is up answers at once, and each input has only one.
         let stalled = self.parked.iter().filter(|(timestamp, parked)| {
@@ -163,13 +160,9 @@ impl Files {
         let (kept, granted): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(is_kept);
         let parked = self.parked.get_mut(&timestamp)?;
         (parked.lasting, parked.keys) = (lasting, kept);
-        if txn.format().has::<9>() {
-            parked.intents.iter_mut().filter(|it| it.held().is_some()).for_each(|it| release(txn, it));
-        }
+        parked.intents.iter_mut().filter(|it| it.held().is_some()).for_each(|it| release(txn, it));
         // Under load, a healthy partition seems down too. A transaction that lost its loans each time would never end.
-        let lingers = txn.format().has::<9>() || granted.len() >= LINGERING_FROM_LOCK_REQUESTS;
-        let linger_from = lingers.then_some(txn.ticks());
-        self.give_up_lock_requests(timestamp, granted, linger_from);
+        self.give_up_lock_requests(timestamp, granted, Some(txn.ticks()));
         Some(())
     }
 

@@ -10,7 +10,7 @@ use tablestack_protocol::limits::{CALL_BYTES, MAILBOX_MESSAGES};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit};
-use tablestack_protocol::{Format, Name, PartitionId, Refusal, TaskRef};
+use tablestack_protocol::{Name, PartitionId, Refusal, TaskRef};
 
 fn pass(scenario: &mut Scenario, at: usize, ticks: u8, held: bool) {
     scenario.entry_with(at, Header { ticks, held, ..Header::default() }, None::<Call>);
@@ -142,31 +142,4 @@ fn no_unsafe_recovery_leaves_a_sender_holding_back_from_a_mailbox_that_has_room(
         let [_, second] = after(&|scenario| scenario.recover(at, before[at].clone(), 1));
         assert!(!second, "a mailbox that is still full pushes back again");
     }
-}
-
-#[test]
-fn an_upgrade_lifts_the_mark_that_an_unsafe_recovery_of_format_8_has_left_on_a_mailbox() {
-    let mut scenario = Format(8).during(|| Scenario::new(2));
-    let [relay, full] = [HERE, THERE].map(|at| {
-        let is_there = |name: &String| scenario.databases[at].map().home_of(name) == PartitionId(at as u16);
-        Name::from((0..).map(|number| format!("box{number}")).find(is_there).unwrap())
-    });
-    let empty = || Body::Inline(Default::default());
-    let send = |scenario: &mut Scenario| {
-        scenario.drain(&[HERE, THERE]);
-        let version = scenario.databases[HERE].os().mail.mailboxes.get(&relay).map_or(0, |it| it.version);
-        let (mailbox, sends) = (relay.clone(), vec![(full.clone(), empty())]);
-        scenario.call(HERE, Step { mailbox, version, consume: 0, state: Default::default(), sends })
-    };
-    Format(8).during(|| {
-        let with_room = scenario.databases[THERE].clone();
-        let bodies = vec![empty(); MAILBOX_MESSAGES as usize];
-        scenario.call(THERE, SendMail { sender: "sender".into(), mailbox: full.clone(), bodies }).unwrap();
-        send(&mut scenario).unwrap();
-        scenario.drain(&[HERE, THERE]);
-        scenario.recover(THERE, with_room, 1);
-        assert!(matches!(send(&mut scenario), Err(Refusal::Full(_))));
-    });
-    scenario.upgrade();
-    send(&mut scenario).unwrap();
 }

@@ -11,7 +11,7 @@ use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-use tablestack_protocol::{Format, Inode, Name, NodeId, PartitionId, Refusal, UploadId, codec};
+use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, UploadId, codec};
 
 /// The home of the root's names.
 const HOME: usize = 1;
@@ -424,22 +424,6 @@ fn a_loan_that_comes_back_from_the_past_ends_no_later_one() {
 }
 
 impl Scenario {
-    /// `/twice` has come back after it was moved to `/third/moved`, which is then deleted. OTHER had just read `/twice/file`.
-    /// Format 9 keeps no record of the move, so the directory is purged.
-    fn with_purged_directory() -> Scenario {
-        let mut scenario = Format(9).during(Scenario::with_bulk);
-        scenario.transact(THIRD, [make("/twice/file"), make("/third/other")], &ALL);
-        let earlier = scenario.databases[HOME].clone();
-        let (from, to) = ("/twice".parse().unwrap(), "/third/moved".parse().unwrap());
-        scenario.transact(THIRD, [FileOp::Rename { from, to, replace: false }], &ALL);
-        scenario.recover(HOME, earlier, 1);
-        scenario.drain(&ALL);
-        assert!(scenario.sees(OTHER, "/twice/file"));
-        let path = "/third/moved".parse().unwrap();
-        scenario.call(THIRD, Transact { ops: vec![FileOp::Delete { path, recursive: true }] }).unwrap();
-        scenario
-    }
-
     pub fn sees(&mut self, at: usize, path: &str) -> bool {
         let stat = || Transact { ops: vec![FileOp::Stat { path: path.parse().unwrap() }] };
         let _parked = self.call(at, stat());
@@ -462,21 +446,6 @@ fn a_directory_that_was_deleted_in_the_lost_time_is_empty_for_all() {
     scenario.recover(HOME, earlier, 1);
     scenario.drain(&ALL);
     assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/back/file")), [false; 3]);
-}
-
-#[test]
-fn a_directory_that_is_deleted_by_one_of_two_names_is_empty_for_all() {
-    let mut scenario = Scenario::with_purged_directory();
-    assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/twice/file")), [false; 3]);
-}
-
-#[test]
-fn a_directory_that_is_deleted_by_one_of_two_names_keeps_what_is_saved_by_the_other() {
-    let mut scenario = Scenario::with_purged_directory();
-    let _parked = scenario.call(HOME, Transact { ops: vec![make("/twice/file")] });
-    scenario.drain(&[HOME, THIRD]);
-    scenario.transact(HOME, [], &ALL);
-    assert!(scenario.sees(THIRD, "/twice/file"));
 }
 
 /// THIRD finds that it has acted on HOME's lost time, and loses that finding before anybody has heard of it.

@@ -8,7 +8,7 @@ use tablestack_protocol::growing::{
 };
 use tablestack_protocol::jobs::{AwaitRound, JobRefusal, JobState, RetryJob, StopJob};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{Format, Name, PartitionId, Refusal, SessionId, Time, WorkerId, codec};
+use tablestack_protocol::{Name, PartitionId, Refusal, SessionId, Time, WorkerId, codec};
 
 const ALL: &[usize] = &[MAP, 1, 2];
 
@@ -189,31 +189,5 @@ fn a_job_that_a_partition_may_have_forgotten_is_not_retried_or_else_is_cancelled
             false => JobRefusal::MayLackTasks,
         }));
         assert!(scenario.job().settled);
-    }
-}
-
-#[test]
-fn a_job_of_format_8_is_retried_unless_the_cluster_has_had_an_unsafe_recovery() {
-    for recovered in [None, Some(MAP), Some(1)] {
-        let mut scenario = Format(8).during(|| {
-            let mut scenario = Scenario::new(1);
-            scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default() }).unwrap();
-            scenario.settle(&[MAP, 1]);
-            let additions = Additions { constants: Vec::new(), tasks: vec![task(&"only".into(), &[])] };
-            scenario.call(1, Grow { job: JOB, additions }).unwrap();
-            scenario.call(MAP, CloseJob { job: JOB }).unwrap();
-            work(&mut scenario, 1, &Outcome::Failed { error: "no".into(), blame: Blame::Task }, Vec::new());
-            scenario.settle(&[MAP, 1]);
-            if let Some(at) = recovered {
-                scenario.recover(at, scenario.databases[at].clone(), 1);
-                scenario.settle(&[MAP, 1]);
-            }
-            scenario
-        });
-        scenario.upgrade();
-        match scenario.call(MAP, RetryJob { job: JOB }) {
-            Ok(_) => assert_eq!(recovered, None),
-            Err(refusal) => assert!(refusal.is(JobRefusal::MayLackTasks) && recovered.is_some()),
-        }
     }
 }

@@ -9,7 +9,7 @@ use tablestack_protocol::files::FileOp;
 use tablestack_protocol::jobs::{GetJob, Job};
 use tablestack_protocol::procedure::{self, Answer, CallId, Invocation, ProcedureId, Read};
 use tablestack_protocol::streams::{Deliver, Trim};
-use tablestack_protocol::{Format, JobId, NodeId, PartitionId, Time, codec};
+use tablestack_protocol::{JobId, NodeId, PartitionId, Time, codec};
 
 pub const MAP: usize = 0;
 /// The first job that is opened, which the tests call "job".
@@ -97,14 +97,6 @@ impl Scenario {
         let answers = calls.into_iter().map(Into::into).map(run).collect();
         database.finish();
         answers
-    }
-
-    /// Each partition runs its first entry in the current format.
-    pub fn upgrade(&mut self) {
-        for at in 0..self.databases.len() {
-            let header = Header { ticks: 0, format: Format::CURRENT, ..*self.databases[at].header() };
-            self.entry_with(at, header, None::<Call>);
-        }
     }
 
     pub fn call(&mut self, at: usize, call: impl Into<Call>) -> Answer {

@@ -3,7 +3,6 @@
 use crate::scenario::{Call, Kernel, MAP, Scenario, write};
 use std::time::Duration;
 use tablestack_engine::{Database, Header};
-use tablestack_protocol::Format;
 use tablestack_protocol::files::{FileOp, Transact};
 
 /// The home of the root's names.
@@ -107,16 +106,6 @@ fn a_directory_that_is_made_afterwards_is_purged_as_ever() {
     scenario.transact(THIRD, [rename("/later", "/other/later")], &ALL);
     scenario.transact(OTHER, [delete("/other/later")], &ALL);
     assert_eq!(["names", "moved directories"].map(|what| scenario.count(what)), left);
-}
-
-#[test]
-fn a_move_from_before_an_upgrade_costs_no_file() {
-    for (deleted, kept) in [("/old", "/other/new"), ("/other/new", "/old")] {
-        let mut scenario = Format(9).during(|| Scenario::with_two_names(OTHER, &[HOME]));
-        scenario.upgrade();
-        scenario.transact(THIRD, [delete(deleted)], &ALL);
-        assert!(scenario.sees(HOME, &format!("{kept}/below/file")), "{deleted}");
-    }
 }
 
 /// OTHER has made the directory, and hears nothing from THIRD, which has moved it, until the old name is deleted.

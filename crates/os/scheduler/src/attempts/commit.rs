@@ -30,9 +30,7 @@ impl Scheduler {
         mut worked: Option<Worked>,
     ) {
         // The worker may have had its time from a store whose clock was wrong. No work ends after it is reported.
-        if let Some(Worked { started_at, micros }) = &mut worked
-            && cx.txn.format().has::<9>()
-        {
+        if let Some(Worked { started_at, micros }) = &mut worked {
             *started_at = cx.txn.now().before(Duration::from_micros(*micros)).min(*started_at);
         }
         let earlier = self.take_finished(session, lease_id).unwrap_or_default();
@@ -119,9 +117,7 @@ impl PartMut<'_> {
     fn record_times(&mut self, system: &System, lease: &Lease, mut worked: Worked) {
         let task = self.tasks.edit(lease.task);
         // Work that was timed by a fast clock may not fit between its lease and now.
-        if system.format().has::<10>() {
-            worked.micros = worked.micros.min(system.now().since(task.leased_at).as_micros() as u64);
-        }
+        worked.micros = worked.micros.min(system.now().since(task.leased_at).as_micros() as u64);
         task.note_work(worked);
         let is_last =
             |pending: &Pending| pending.spec.messages.checked_sub(pending.consumed) == Some(lease.messages);

@@ -67,8 +67,7 @@ impl Scheduler {
         let last_heard = cx.txn.now().before(TICK.saturating_mul((cx.txn.ticks() - session.heard) as u32));
         for &lease_id in &lease_ids {
             let has_reported = self.lease(id, lease_id).is_some_and(|lease| lease.finished.is_some());
-            let has_ended =
-                self.lease(id, lease_id).is_some_and(Lease::is_committing) && cx.txn.format().has::<10>();
+            let has_ended = self.lease(id, lease_id).is_some_and(Lease::is_committing);
             let loss = Loss { last_heard, is_outage, has_reported };
             match self.end_lease(cx, id, lease_id) {
                 Some((lease, mut part)) if lease.is_reserved => part.strand(cx.txn, lease.task),

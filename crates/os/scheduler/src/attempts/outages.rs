@@ -52,7 +52,7 @@ impl Scheduler {
         let is_news = for_bytes && !self.without_bytes().contains(&silent);
         self.note_outage(cx.txn, silent, for_bytes);
         if let Some(&(since, _)) = self.outages.get(&silent).filter(|_| !is_stranded) {
-            self.note_vain_attempt(cx.txn, Spell { partition: silent, began: since.0 }, &lease);
+            self.note_vain_attempt(Spell { partition: silent, began: since.0 }, &lease);
         }
         if is_news {
             let others = cx.txn.other_work_partitions().filter(|&it| it != silent && !cx.txn.is_stalled(it));
@@ -81,7 +81,7 @@ impl Scheduler {
 
     pub(crate) fn review_outages(&mut self, txn: &Txn) {
         if txn.is_time_for(RECHECK_EVERY_TICKS) {
-            self.without_bytes().into_iter().for_each(|silent| self.begin_recheck(txn, Until::Back(silent)));
+            self.without_bytes().into_iter().for_each(|silent| self.begin_recheck(Until::Back(silent)));
         }
     }
 

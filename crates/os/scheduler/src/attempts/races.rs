@@ -28,7 +28,7 @@ const DOWN_AFTER: Duration = Duration::from_secs(5);
 const PROBE_EVERY_TICKS: u64 = 10;
 
 fn seems_down(system: &System, partition: PartitionId) -> bool {
-    system.format().has::<10>() && partition != system.here() && system.silence(partition) > DOWN_AFTER
+    partition != system.here() && system.silence(partition) > DOWN_AFTER
 }
 
 fn has_queue_in_reach(system: &System, path: &str) -> bool {
@@ -192,7 +192,7 @@ impl Scheduler {
         let unused: Vec<_> =
             self.file_turns.held.iter().filter(|row| !is_in_use(row)).map(|row| row.0).collect();
         unused.into_iter().for_each(|(job, number)| self.file_turns.end(txn, job, number));
-        if txn.format().has::<10>() && txn.is_time_for(PROBE_EVERY_TICKS) {
+        if txn.is_time_for(PROBE_EVERY_TICKS) {
             self.bypass_outages(txn);
         }
     }

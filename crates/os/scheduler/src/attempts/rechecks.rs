@@ -4,7 +4,6 @@
 //! whose inputs are still those that it has tried in vain goes aside again, and takes no slot.
 
 use crate::tables::{Lease, Part, Scheduler, Until};
-use tablestack_engine::System;
 use tablestack_files::Inputs;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::ids::stable_hash;
@@ -37,9 +36,8 @@ impl Spell {
 
 impl Scheduler {
     /// Notes what the task of a lease that has ended could not read.
-    pub(super) fn note_vain_attempt(&mut self, system: &System, spell: Spell, lease: &Lease) {
-        if system.format().has::<11>()
-            && let Some(mut part) = self.edit_part(lease.job)
+    pub(super) fn note_vain_attempt(&mut self, spell: Spell, lease: &Lease) {
+        if let Some(mut part) = self.edit_part(lease.job)
             && let Some(history) = part.history_mut(lease.task)
         {
             history.tried_in_vain = Some(spell.digest(&lease.inputs));
@@ -47,10 +45,8 @@ impl Scheduler {
     }
 
     /// Begins to queue again the tasks that wait for this, unless that is under way.
-    pub(super) fn begin_recheck(&mut self, system: &System, until: Until) {
-        if system.format().has::<11>() {
-            self.rechecks.get_or_insert_with(&until, || (JobId(0), 0));
-        }
+    pub(super) fn begin_recheck(&mut self, until: Until) {
+        self.rechecks.get_or_insert_with(&until, || (JobId(0), 0));
     }
 
     pub(crate) fn continue_rechecks(&mut self) {

@@ -28,7 +28,7 @@ impl Scheduler {
     pub(crate) fn rest_reader(&mut self, system: &System, keeper: PartitionId, lease: &Lease) {
         self.deferred.insert((Until::Mended(keeper), lease.job, lease.task), ());
         let due = system.ticks() + REST_TICKS;
-        let began = if system.format().has::<11>() { system.ticks() } else { 0 };
+        let began = system.ticks();
         let row =
             self.stranded.get_or_insert_with(&keeper, || Stranded { due, began, ..Stranded::default() });
         let is_scout = row.has_out(lease.job, lease.task);
@@ -50,15 +50,14 @@ impl Scheduler {
         }
         let spell = Spell { partition: keeper, began: row.began };
         let kind = (lease.job, spell.digest(&lease.inputs));
-        if system.format().has::<11>()
-            && row.samples.len() < MAX_SAMPLES
+        if row.samples.len() < MAX_SAMPLES
             && row.samples.iter().all(|&(job, digest, _)| (job, digest) != kind)
         {
             row.samples.push((kind.0, kind.1, lease.task));
         }
-        self.note_vain_attempt(system, spell, lease);
+        self.note_vain_attempt(spell, lease);
         if is_scout {
-            self.begin_recheck(system, Until::Mended(keeper));
+            self.begin_recheck(Until::Mended(keeper));
         }
     }
 

@@ -21,12 +21,10 @@ impl Scheduler {
     pub(crate) fn free_slots_of_stuck_commits(&mut self, txn: &mut Txn) {
         let is_outage = txn.other_work_partitions().any(|other| txn.is_stalled(other));
         let patience = if is_outage { STUCK_IN_AN_OUTAGE_AFTER } else { STUCK_AFTER };
-        let (now, ends_reservations) = (txn.now(), txn.format().has::<9>());
+        let now = txn.now();
         let is_due = |lease: &Lease| {
             let parked = lease.finished.as_ref().and_then(|finished| finished.parked);
-            parked.is_some_and(|it| now.since(it.parked_at) > patience)
-                && !lease.is_stuck
-                && (!lease.is_reserved || ends_reservations)
+            parked.is_some_and(|it| now.since(it.parked_at) > patience) && !lease.is_stuck
         };
         for id in self.sessions_where(|session| session.leases.iter().any(is_due)) {
             self.free_slots_at(txn, id, is_due);

@@ -71,14 +71,12 @@ impl Scheduler {
             let Some(emptiest) = emptiest else { break };
             dispatch.keep(emptiest, queue.priority(), queue.width());
         }
-        if txn.format().has::<9>() {
-            self.claims.make(queue.job, queue.head, txn.ticks());
-        }
+        self.claims.make(queue.job, queue.head, txn.ticks());
     }
 
     /// No slot is left. If the next task is wide, it makes its claim now, since the workers here may all stay busy for long.
     pub(super) fn claim_next_turn(&mut self, txn: &Txn, dispatch: &mut Dispatch, turns: &mut Turns) {
-        if !txn.format().has::<9>() || turns.first().is_none_or(|queue| queue.width() == 1) {
+        if turns.first().is_none_or(|queue| queue.width() == 1) {
             return;
         }
         let Some(widest) = self.widest_worker(txn) else { return };
@@ -119,7 +117,7 @@ impl Scheduler {
             let mut stuck = self.claims.holds.iter().filter(|(_, hold)| hold.until <= txn.ticks());
             stuck.any(|&((of, _), _)| of == job || !has_fetched)
         };
-        if !txn.format().has::<9>() || !is_worth_it || is_stuck() {
+        if !is_worth_it || is_stuck() {
             return false;
         }
         let (session, until) = (dispatch.pool[chosen].session, txn.ticks() + HOLD_TICKS);

@@ -95,7 +95,6 @@ impl Scheduler {
             let fits = |offer: &Offer| offer.free >= need.slots && suits(offer);
             let Some(fullest) = dispatch.pool.iter().rposition(fits) else {
                 let since = self.referrals.searches.get(id).and_then(|search| search.since);
-                let since = since.filter(|_| cx.txn.format().has::<9>());
                 for _ in 0..workers_to_keep(need.slots, since, cx.txn.ticks()) {
                     let Some(emptiest) = dispatch.pool.iter().position(suits) else { break };
                     dispatch.keep(emptiest, need.priority, need.slots);

@@ -106,9 +106,7 @@ impl Scheduler {
             return cx.files.unpark(cx.txn, parked);
         };
         part.count_fetch(cx.txn, -1);
-        if cx.txn.format().has::<9>()
-            && let Some(pending) = part.tasks.edit(number).pending_mut()
-        {
+        if let Some(pending) = part.tasks.edit(number).pending_mut() {
             pending.has_fetched = true;
         }
         if parked.is_none() {
@@ -134,16 +132,12 @@ impl Scheduler {
         let Some(part) = self.parts.get(&job) else { return false };
         let fetching = u64::from(part.fetching(txn.ticks())) * u64::from(self.fetching_jobs.max(1));
         fetching >= limit.min(MAX_FETCHING)
-            || fetching >= MIN_FETCHING
-                && txn.format().has::<9>()
-                && fetching * part.directories_to_pass(next) >= DIRECTORIES_FETCHED
+            || fetching >= MIN_FETCHING && fetching * part.directories_to_pass(next) >= DIRECTORIES_FETCHED
     }
 
     pub(super) fn count_fetching_jobs(&mut self, txn: &Txn) {
-        if txn.format().has::<9>() {
-            let parts = self.active.iter().filter_map(|job| self.parts.get(job));
-            self.fetching_jobs = parts.filter(|part| part.fetching(txn.ticks()) > 0).count() as u32;
-        }
+        let parts = self.active.iter().filter_map(|job| self.parts.get(job));
+        self.fetching_jobs = parts.filter(|part| part.fetching(txn.ticks()) > 0).count() as u32;
     }
 }
 

@@ -40,7 +40,7 @@ impl PartMut<'_> {
             return Some((task.worker, number));
         }
         let (job, outages, stranded) = (self.job, self.outages, self.stranded);
-        let outages = outages.iter().filter(|_| txn.format().has::<11>()).map(|row| Until::Back(row.0));
+        let outages = outages.iter().map(|row| Until::Back(row.0));
         let waits = outages.chain(stranded.iter().map(|row| Until::Mended(row.0)));
         let has_rested = waits.map(|until| (until, job, number)).find_map(|key| self.deferred.remove(&key));
         match self.ready.remove(&place).or(has_rested) {

@@ -91,7 +91,7 @@ mod tests {
     #[test]
     fn a_bag_takes_messages_from_both_sides_of_an_upgrade() {
         let mut bag = Bag::default();
-        for (seq, format) in (0..).zip([Format(7), Format::CURRENT, Format(7)]) {
+        for (seq, format) in (0..).zip([Format(11), Format::CURRENT, Format(11)]) {
             let message = Message { sender: "sender".into(), seq, body: Body::Inline("word".into()) };
             let bytes = &format.during(|| codec::encode(&message));
             bag.push(&EncodedMessage { format, bytes, stored: None }, 1);

@@ -3,7 +3,7 @@
 use super::referrals::{Need, Question, SearchId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use tablestack_protocol::{PartitionId, Since};
+use tablestack_protocol::PartitionId;
 use tablestack_tables::Row;
 
 /// A want that has not been repeated for this many ticks is void.
@@ -20,7 +20,6 @@ pub struct Want {
     /// The free slots that the asker has gathered for each of these tasks, on workers that it keeps for them.
     pub(crate) gathered: u32,
     /// Whether it is for more workers to keep for a wide task that is overdue. That goes before others of its priority.
-    #[serde(with = "Since::<9>")]
     pub(crate) is_overdue: bool,
     /// Set if the want is for a search: for tasks that must avoid some nodes.
     pub(crate) search: Option<Box<(SearchId, Need)>>,

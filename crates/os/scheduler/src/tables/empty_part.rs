@@ -8,9 +8,9 @@ use super::growth::Growth;
 use super::part::Part;
 use serde::{Deserialize, Serialize};
 use tablestack_jobs::Tally;
+use tablestack_protocol::PartitionId;
 use tablestack_protocol::growing::JobKey;
 use tablestack_protocol::jobs::{JobState, Owner};
-use tablestack_protocol::{PartitionId, Since};
 use tablestack_tables::Row;
 
 #[derive(Clone, Default, Serialize, Deserialize, Row)]
@@ -22,7 +22,6 @@ pub struct EmptyPart {
     /// A growing job's partitions, its masked key, and its tally of additions.
     growth: Option<Box<(Vec<PartitionId>, JobKey, Tally)>>,
     /// The credential that opened the job.
-    #[serde(with = "Since::<9>")]
     pub(crate) owner: Owner,
 }
 

@@ -72,12 +72,10 @@ pub struct Part {
     /// How many of its tasks are parked for their inputs, not counting those that seem stuck.
     pub(crate) fetching: u32,
     /// The same, counting those too.
-    #[since(9)]
     pub(crate) parked_starts: u32,
     /// The tick at which one of its tasks was last parked for its inputs, or got some.
     pub(crate) fetched_at: u64,
     /// The credential that opened the job, once the job has been announced.
-    #[since(9)]
     pub(crate) owner: Owner,
     /// How the job ended, if it was stopped.
     pub stopped: Option<JobState>,
@@ -143,9 +141,7 @@ impl Part {
     /// Notes that a task has been parked for its inputs (1), or has been woken (-1).
     pub(crate) fn count_fetch(&mut self, system: &System, change: i32) {
         let ticks = system.ticks();
-        if system.format().has::<9>() {
-            self.parked_starts = self.parked_starts.saturating_add_signed(change);
-        }
+        self.parked_starts = self.parked_starts.saturating_add_signed(change);
         let before = if change > 0 { self.fetching(ticks) } else { self.fetching };
         self.fetching = before.saturating_add_signed(change);
         self.fetched_at = ticks;

@@ -51,18 +51,14 @@ pub struct Scheduler {
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
     /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
     #[table(key(silent), value(since, lacks_bytes))]
-    #[since(10)]
     pub(crate) outages: Tree<PartitionId, (Time, bool)>,
     /// The partitions whose stores told a worker that they lack bytes which another store may have.
     #[table(name = "stranded_inputs", key(keeper))]
-    #[since(10)]
     pub(crate) stranded: Tree<PartitionId, Stranded, 73>,
     /// How far the deferred tasks that wait for a partition's bytes have been queued again, to see whether their inputs have been replaced.
     #[table(key(until), value(job, number))]
-    #[since(11)]
     pub(crate) rechecks: Tree<Until, (JobId, TaskNumber)>,
     #[tables]
-    #[since(9)]
     pub claims: Claims,
     #[tables]
     pub referrals: Referrals,
@@ -83,7 +79,6 @@ pub struct Scheduler {
     /// How many tasks were parked for their inputs in this tick, and still are.
     pub(crate) staging: u32,
     /// How many jobs had tasks that were fetching their inputs, at the latest tick.
-    #[since(9)]
     pub(crate) fetching_jobs: u32,
     /// How many leases the partition has granted.
     pub(crate) leases_granted: u64,

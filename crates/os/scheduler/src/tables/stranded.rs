@@ -1,7 +1,7 @@
 //! What is known of bytes that a partition's stores should have, and cannot give for now.
 
 use serde::{Deserialize, Serialize};
-use tablestack_protocol::{Inode, JobId, Since, TaskNumber};
+use tablestack_protocol::{Inode, JobId, TaskNumber};
 use tablestack_tables::Row;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
@@ -17,12 +17,9 @@ pub(crate) struct Stranded {
     /// The tick at which the next is let out, or at which the one that is out is taken to have its bytes.
     pub due: u64,
     /// The tick at which the first task was given back.
-    #[serde(with = "Since::<11>")]
     pub began: u64,
     /// For each job and digest of inputs, the number of one task that was given back. The first has waited longest for a turn.
-    #[serde(with = "Since::<11>")]
     pub samples: Vec<(JobId, u32, TaskNumber)>,
     /// If the last scout was one of those, the scout before it, after which the turns go on.
-    #[serde(with = "Since::<11>")]
     pub earlier_scout: Option<(JobId, TaskNumber)>,
 }

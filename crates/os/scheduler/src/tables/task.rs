@@ -13,7 +13,7 @@ use tablestack_protocol::exchange::{Probation, Worked};
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
-use tablestack_protocol::{Name, Since, TaskNumber, TaskRef, Time, WorkerId};
+use tablestack_protocol::{Name, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
 use triomphe::Arc;
 
@@ -80,7 +80,6 @@ pub struct Pending {
     /// What it has learnt of its reads by looking them up. Empty until then.
     pub inputs: Box<[Input]>,
     /// Whether it has waited for the names of its inputs before.
-    #[serde(with = "Since::<9>")]
     pub has_fetched: bool,
     /// The fields that few tasks need: those for steps, failures and withdrawal.
     #[column(flatten)]
@@ -101,14 +100,12 @@ pub struct History {
     /// How many workers have died while they ran it, less those that a probation has forgiven.
     pub losses: u8,
     /// The most milliseconds for which it had run when its worker was lost.
-    #[serde(with = "Since::<9>")]
     pub longest_lost_ms: u32,
     /// Workers that were lost in an outage or before its last probation began, and do not add up to a loss yet.
     pub outages: u8,
     /// Whether it has been left in a reserve, by a worker that died or found no slots for it. It is not reserved again.
     pub stranded: bool,
     /// A digest of what it read from the partition that gave it no bytes, when it was last given back for that.
-    #[serde(with = "Since::<11>")]
     pub tried_in_vain: Option<u32>,
     /// How often there was no room for its effects.
     pub postponed: u8,
@@ -227,7 +224,7 @@ impl Task {
 
     /// A number that differs each time that the task is tried, also if it was returned and so has had no more attempts.
     pub(crate) fn draw(&self, system: &System) -> u64 {
-        let ticks = if system.format().has::<9>() && self.is_poison() { system.ticks() } else { 0 };
+        let ticks = if self.is_poison() { system.ticks() } else { 0 };
         u64::from(self.attempts) + ticks
     }
 

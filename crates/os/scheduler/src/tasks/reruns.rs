@@ -55,11 +55,9 @@ impl PartMut<'_> {
         let Some((task, _)) = self.unfinished(number) else { return };
         let ran = loss.last_heard.since(task.started_at().unwrap_or(task.leased_at));
         let ran_ms = u32::try_from(ran.as_millis()).unwrap_or(u32::MAX);
-        let last_probation = task.last_probation().filter(|_| txn.format().has::<9>());
+        let last_probation = task.last_probation();
         let Some(history) = self.history_mut(number) else { return };
-        if txn.format().has::<9>() {
-            history.longest_lost_ms = history.longest_lost_ms.max(ran_ms);
-        }
+        history.longest_lost_ms = history.longest_lost_ms.max(ran_ms);
         let excuse = match last_probation {
             Some(probation) if ran_ms > probation.millis => {
                 history.losses = POISON_LOSSES;

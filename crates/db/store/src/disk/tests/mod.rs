@@ -1,6 +1,7 @@
 mod blob_log;
 mod checkpoints;
 mod folder;
+mod formats;
 pub mod recovery;
 
 use crate::disk::listing::list;

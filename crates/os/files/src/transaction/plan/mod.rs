@@ -216,14 +216,12 @@ impl<'a, 'p> Plan<'a, 'p> {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
         let (target, _) = self.vacate(to, replace && !node.is_directory())?;
-        if node.is_directory() && self.system.format().has::<10>() {
+        if node.is_directory() {
             self.changes.directories_moved.push(node.inode);
             node.mark = match node.mark {
                 // Of two names that an unsafe recovery leaves, the later then has the later time, whatever the clocks say.
-                Mark::Moved(at) if self.system.format().has::<11>() => {
-                    Mark::Moved(self.system.now().max(Time(at.0 + 1)))
-                }
-                kept @ (Mark::Moved(_) | Mark::Watch(_)) => kept,
+                Mark::Moved(at) => Mark::Moved(self.system.now().max(Time(at.0 + 1))),
+                kept @ Mark::Watch(_) => kept,
                 _ => Mark::Moved(self.system.now()),
             };
         }
