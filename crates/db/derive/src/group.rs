@@ -27,6 +27,8 @@ pub struct Member<'a> {
     pub role: Role,
     /// The version of the format that added it.
     pub since: Option<LitInt>,
+    /// Whether a frozen group leaves it out when it hands its rows over.
+    pub is_dropped: bool,
 }
 
 pub enum Role {
@@ -62,6 +64,20 @@ impl<'a> Group<'a> {
         Ok(Group { input, name, members: members.collect::<Result<_>>()? })
     }
 
+    /// A group that has no columns, so that a table is no different from a nested group.
+    pub fn frozen(input: &'a DeriveInput) -> Result<Self> {
+        let member = |field: &'a Field| {
+            let has = |attribute| named(&field.attrs, attribute).next().is_some();
+            let role = if has("table") { Role::Nested } else { Role::parse(field)? };
+            Ok(Member { field, role, since: None, is_dropped: has("dropped") })
+        };
+        Ok(Group {
+            input,
+            name: String::new(),
+            members: fields_of(input)?.map(member).collect::<Result<_>>()?,
+        })
+    }
+
     /// The members that have such a role.
     pub fn members(&self, is_wanted: fn(&Role) -> bool) -> Vec<&Member<'a>> {
         self.members.iter().filter(|member| is_wanted(&member.role)).collect()
@@ -82,7 +98,7 @@ impl<'a> Group<'a> {
 impl<'a> Member<'a> {
     fn parse(field: &'a Field) -> Result<Self> {
         let since = named(&field.attrs, "since").next().map(Attribute::parse_args).transpose()?;
-        Ok(Member { field, role: Role::parse(field)?, since })
+        Ok(Member { field, role: Role::parse(field)?, since, is_dropped: false })
     }
 
     pub fn name(&self) -> &'a Ident {

@@ -92,8 +92,12 @@ pub fn serialize(group: &Group) -> TokenStream {
 
 /// For each member, an expression for whether that format has it.
 fn exist_in(format: TokenStream, members: &[&Member]) -> Vec<TokenStream> {
-    let has = |version| quote!(#format.has::<#version>());
-    members.iter().map(|member| member.since.as_ref().map_or(quote!(true), has)).collect()
+    let exists = |member: &&Member| match &member.since {
+        Some(version) => quote!(#format.has::<#version>()),
+        None if member.is_dropped => quote!(#format != ::tablestack_tables::derived::Format::HANDOVER),
+        None => quote!(true),
+    };
+    members.iter().map(exists).collect()
 }
 
 /// An expression or a pattern for a member, which is wrapped if only some formats have it.
@@ -101,6 +105,7 @@ fn versioned(member: &Member, plain: fn(&syn::Ident) -> TokenStream) -> TokenStr
     let plain = plain(member.name());
     match &member.since {
         Some(version) => quote!(::tablestack_tables::derived::Added::<#version, _>(#plain)),
+        None if member.is_dropped => quote!(::tablestack_tables::derived::Dropped(#plain)),
         None => plain,
     }
 }

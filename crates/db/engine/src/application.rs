@@ -6,6 +6,7 @@
 use crate::builtin::Builtin;
 use crate::service::{Decode, Ran, Weigh};
 use crate::streams::RawMessage;
+use crate::upgrade::{Predecessor, Upgrade};
 use crate::{NextCalls, NextMessages, Occasion, Recall, Sender, Service, Stored, System, Txn, invariant};
 use bytes::Bytes;
 use std::any::Any;
@@ -26,6 +27,7 @@ pub struct Application {
     /// From the bottom up.
     pub(crate) services: Vec<Box<dyn Hosted>>,
     procedures: Vec<Listed>,
+    pub(crate) predecessor: Option<Predecessor>,
 }
 
 /// A call or a read of some service.
@@ -63,6 +65,15 @@ impl<T: Tables + Clone + Default + Send + Sync + 'static> Builder<T> {
         self
     }
 
+    /// Has data of the oldest format [opened by frozen code](Upgrade). Without this, the live services run old entries too.
+    pub fn upgrading(mut self) -> Builder<T>
+    where
+        T: Upgrade,
+    {
+        self.application.predecessor = Some(Predecessor::of::<T>());
+        self
+    }
+
     pub fn build(self) -> Application {
         self.application
     }
@@ -96,6 +107,7 @@ impl Application {
             blank: || Box::new(T::default()),
             services: Vec::new(),
             procedures: Vec::new(),
+            predecessor: None,
         };
         // `Builtin` has no size, so nothing is leaked.
         Builder { application, tables: PhantomData }

@@ -44,7 +44,7 @@ pub(crate) struct Dedup {
 /// Roughly the bytes that an answer's row takes. A refusal counts by its size too, since it may quote arguments. That is
 /// its size without any field that was added later, so a row counts the same when it is dropped after an upgrade.
 fn footprint(answer: &Answer) -> usize {
-    let size = |refusal| Format(0).during(|| codec::encode(refusal).len());
+    let size = |refusal| Format::OLDEST.during(|| codec::encode(refusal).len());
     128 + answer.as_ref().map_or_else(size, |output| output.len())
 }
 

@@ -12,6 +12,7 @@
 //! - `header`, [`invariant`], [`events`], `dedup`, [`streams`] and [`content`] are the database's own tables.
 //! - `system` gathers those, and `txn` is how a procedure changes them.
 //! - `service` says what a service is, and `builtin` is the service of the database's own procedures.
+//! - `upgrade` says how data of the format before is opened.
 //! - `application` lists services, and `database` runs log entries through them.
 
 mod application;
@@ -26,6 +27,7 @@ mod service;
 pub mod streams;
 mod system;
 mod txn;
+mod upgrade;
 
 pub use application::{Application, Listed};
 pub use database::{Database, PreparedRead};
@@ -35,3 +37,4 @@ pub use service::{Handle, NextCalls, NextMessages, Occasion, Query, Recall, Run,
 pub use streams::{Message, Outbox, Sender};
 pub use system::System;
 pub use txn::{Adoption, SystemMessage, Txn};
+pub use upgrade::{Frozen, Outline, Translation, Upgrade};

@@ -69,9 +69,6 @@ impl System {
     }
 
     /// The format in which the latest entry was written.
-    ///
-    /// After an upgrade, some replicas run old entries again with the new code, while others have a checkpoint of what
-    /// the old code did. So whatever a new version does differently must be guarded: `if txn.format().has::<12>()`.
     pub fn format(&self) -> Format {
         self.header.format
     }

@@ -29,10 +29,15 @@ impl<T: Tables + Clone + Send + 'static> AnyTables for T {
     }
 
     fn digest(&self) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new();
-        postcard::to_io(self, BufWriter::new(&mut hasher)).expect("a hasher takes any write");
-        hasher.finalize().into()
+        digest(self)
     }
+}
+
+/// A hash of every row and variable of some tables.
+pub fn digest(tables: &impl Serialize) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    postcard::to_io(tables, BufWriter::new(&mut hasher)).expect("a hasher takes any write");
+    hasher.finalize().into()
 }
 
 impl dyn AnyTables {

@@ -132,6 +132,11 @@ impl<K, G> Keyed for BTreeMap<K, G> {
 #[serde(bound(serialize = "T: Serialize", deserialize = "T: Deserialize<'de> + Default"))]
 pub struct Added<const VERSION: u8, T>(#[serde(with = "Since::<VERSION>")] pub T);
 
+/// A variable that has `#[dropped]`.
+#[derive(Serialize, Deserialize)]
+#[serde(bound(serialize = "T: Serialize"))]
+pub struct Dropped<T>(#[serde(serialize_with = "tablestack_wire::format::dropped")] pub T);
+
 /// The tables of keyed groups, each with the key's columns first.
 pub fn keyed_by(key: &[Column], tables: Vec<Table>) -> Vec<Table> {
     tables.into_iter().map(|table| Table { columns: [key, &table.columns].concat(), ..table }).collect()

@@ -30,6 +30,7 @@ mod checkpoint;
 mod declare;
 mod delta;
 mod folded;
+mod handover;
 mod page;
 mod persist;
 mod pieces;
@@ -44,13 +45,14 @@ mod tree;
 mod unpacking;
 pub mod warm;
 
-pub use any::AnyTables;
+pub use any::{AnyTables, digest};
 pub use array::Array;
 pub use catalog::{CatalogError, PARTITION_COLUMN, catalog};
 pub use checkpoint::{LoadError, PageId, Sink, Source};
 pub use declare::Tables;
 pub use delta::{Delta, DeltaWriter};
 pub use folded::Fold;
+pub use handover::{Peeked, hand_over};
 pub use persist::{MemoryPages, Persist, load_new};
 pub use pieces::{load_value, save_value};
 pub use portion::{Portion, View};
@@ -60,7 +62,7 @@ pub use shared::Shared;
 pub use sweep::Sweep;
 pub use swelling::{SWELLING_BYTES, Swelling};
 pub use table::Table;
-pub use tablestack_derive::Tables;
+pub use tablestack_derive::{FrozenTables, Tables};
 pub use tablestack_schema::{self as schema, Cell, Column, Kind, Row};
 pub use tree::{Tree, Window};
 pub use unpacking::weigh_unpacking;
@@ -68,7 +70,7 @@ pub use unpacking::weigh_unpacking;
 /// What the derived code names.
 #[doc(hidden)]
 pub mod derived {
-    pub use crate::declare::{Added, Keyed, Stored, Tuple, keyed_by};
+    pub use crate::declare::{Added, Dropped, Keyed, Stored, Tuple, keyed_by};
     pub use crate::pieces::load_with_format;
     pub use crate::scan::{Cursor, concatenate};
     pub use tablestack_wire::Format;

@@ -10,6 +10,7 @@ use crate::checkpoint::{LoadError, Sink, Source};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::any::type_name;
 use std::io::{self, Write};
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 use tablestack_wire::{Format, codec};
@@ -71,8 +72,15 @@ pub(crate) fn first_piece<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 pub(crate) fn unpack<T: DeserializeOwned>(piece: &[u8]) -> Result<T, LoadError> {
-    let encoded = decompress(piece)?;
-    Ok(format_of(piece).during(|| postcard::from_bytes(&encoded))?)
+    decode(&decompress(piece)?, format_of(piece))
+}
+
+fn decode<T: DeserializeOwned>(encoded: &[u8], format: Format) -> Result<T, LoadError> {
+    let (value, rest) = format.during(|| postcard::take_from_bytes(encoded))?;
+    if format == Format::HANDOVER && !rest.is_empty() {
+        return Err(LoadError::Damaged(format!("{} lacks a field that is not dropped", type_name::<T>())));
+    }
+    Ok(value)
 }
 
 pub fn save_value<T: Serialize>(value: &T, sink: &mut dyn Sink) {
@@ -98,7 +106,7 @@ pub fn load_with_format<T: DeserializeOwned>(source: &mut dyn Source) -> Result<
         is_full = piece.len() == MAX_PAGE_BYTES;
         encoded.extend_from_slice(&piece);
     }
-    Ok((format.during(|| postcard::from_bytes(&encoded))?, format))
+    Ok((decode(&encoded, format)?, format))
 }
 
 pub(crate) fn encoded_len(piece: &[u8]) -> usize {

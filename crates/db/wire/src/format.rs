@@ -59,6 +59,9 @@ pub enum OtherFormat {
 impl Format {
     pub const CURRENT: Format = Format(FORMAT_VERSION);
     pub const OLDEST: Format = Format(OLDEST_FORMAT);
+    /// The fields that the oldest format and the current one have in common. Frozen tables write their rows in this
+    /// format, without what is [`dropped`], and the live tables read them, without what is new. No file has this format.
+    pub const HANDOVER: Format = Format(0);
 
     /// The format in which this thread encodes and decodes. It is the current one, except [`during`](Self::during)
     /// some work.
@@ -87,7 +90,7 @@ impl Format {
     #[inline]
     pub fn has<const VERSION: u8>(self) -> bool {
         const { assert!(VERSION <= FORMAT_VERSION, "raise FORMAT_VERSION first") };
-        self.0 >= VERSION
+        self.0 >= VERSION || VERSION <= OLDEST_FORMAT && self == Format::HANDOVER
     }
 }
 
@@ -128,4 +131,9 @@ impl<const VERSION: u8> Since<VERSION> {
         let exists = from.is_human_readable() || Format::in_force().has::<VERSION>();
         if exists { T::deserialize(from) } else { Ok(T::default()) }
     }
+}
+
+/// Declares a field of a frozen row that the live row no longer has: `#[serde(serialize_with = "dropped")]`.
+pub fn dropped<T: Serialize, S: Serializer>(field: &T, to: S) -> Result<S::Ok, S::Error> {
+    if Format::in_force() == Format::HANDOVER { to.serialize_unit() } else { field.serialize(to) }
 }

@@ -6,6 +6,8 @@
 //! [`Namespace`]: tablestack_files::Namespace
 //! [`Post`]: tablestack_mail::Post
 
+mod upgrade;
+
 use std::sync::LazyLock;
 use tablestack_cluster::Cluster;
 use tablestack_engine::Application;
@@ -44,5 +46,6 @@ pub static OS: LazyLock<Application> = LazyLock::new(|| {
                 (scheduler, Context { txn, files: files.into(), mail: (&*mail).into() })
             },
         )
+        .upgrading()
         .build()
 });

@@ -26,9 +26,15 @@ struct Head {
 
 impl Database {
     /// Runs encoded [`Invocation`](tablestack_wire::procedure::Invocation)s with their blobs, except those that have run
-    /// before. Returns the answer to each.
+    /// before. Returns the answer to each, except in an old entry: no caller's process outlives an upgrade.
     pub fn calls<'a>(&mut self, calls: impl IntoIterator<Item = (&'a [u8], Option<Extent>)>) -> Vec<Answer> {
         let mut calls = calls.into_iter().peekable();
+        if self
+            .edit_frozen(|frozen| calls.by_ref().for_each(|(call, blob)| frozen.call(call, blob)))
+            .is_some()
+        {
+            return Vec::new();
+        }
         let mut answers = Vec::with_capacity(calls.size_hint().0);
         let mut heads = Vec::new();
         let mut arguments = Vec::new();

@@ -7,13 +7,13 @@
 use super::Database;
 use crate::streams::{Fragment, Messages, RawMessage};
 use crate::txn::SystemMessage;
-use crate::{Header, Message, Occasion, OrBroken, Sender, invariant};
+use crate::{Header, Message, Occasion, OrBroken, Sender, Translation, invariant};
 use serde::{Deserialize, Serialize};
 use tablestack_tables::Persist;
 use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::procedure::{ServiceId, Subscriber};
 use tablestack_wire::streams::Batch;
-use tablestack_wire::{PartitionId, Stamp};
+use tablestack_wire::{Format, PartitionId, Stamp};
 
 /// What one fragment costs of an entry's budget, in rows.
 const EFFORT_A_FRAGMENT: usize = 256;
@@ -31,11 +31,17 @@ impl Message for LossAdmitted {
 
 impl Database {
     pub fn begin(&mut self, header: Header) {
-        header.format.during(|| self.open_entry(header));
+        if !self.begin_frozen(header) {
+            header.format.during(|| self.open_entry(header));
+        }
     }
 
     /// Ends the entry. Returns who is to get [pushes](Database::pushes), and from where.
     pub fn finish(&mut self) -> Vec<(Subscriber, u64)> {
+        if self.edit_frozen(|frozen| frozen.finish()).is_some() {
+            self.show_outline();
+            return Vec::new();
+        }
         self.format().during(|| self.close_entry())
     }
 
@@ -148,6 +154,12 @@ impl Database {
             let id = fragment.of;
             if let Some(bytes) = self.txn.system.streams.join(from.partition, fragment) {
                 self.receive(from, RawMessage { id, bytes: &bytes, ..message });
+            }
+        } else if message.format < Format::CURRENT
+            && let Some(translations) = self.translate(message)
+        {
+            for Translation { id, bytes } in translations {
+                self.receive(from, RawMessage { id, format: Format::CURRENT, bytes: &bytes });
             }
         } else if let Some(LossAdmitted(number)) = message.decode() {
             self.hear_of_loss(from.partition, number);

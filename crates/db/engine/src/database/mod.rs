@@ -2,25 +2,29 @@
 
 mod calls;
 mod entry;
+mod frozen;
 
 use crate::application::Reader;
-use crate::{Application, Recall, System, Txn};
+use crate::{Application, Frozen, Recall, System, Txn};
 use bytes::Bytes;
 use std::ops::Deref;
 use std::sync::Arc;
 use tablestack_tables::{
-    AnyTables, Delta, DeltaWriter, LoadError, Persist, Rows, Sampler, Scan, Sink, Source, Sweep, Table,
+    AnyTables, Delta, DeltaWriter, LoadError, Peeked, Persist, Rows, Sampler, Scan, Sink, Source, Sweep,
+    Table,
 };
 use tablestack_wire::cluster::{Alert, ClusterMap};
 use tablestack_wire::procedure::{Answer, Invocation, Opened, ServiceId, Subscriber};
-use tablestack_wire::{PartitionId, Refusal};
+use tablestack_wire::{PartitionId, Refusal, ensure};
 
-/// A clone is a frozen snapshot. It dereferences to the [`System`].
+/// A clone is a snapshot. It dereferences to the [`System`].
 #[derive(Clone)]
 pub struct Database {
     application: &'static Application,
     txn: Txn,
     tables: Box<dyn AnyTables>,
+    /// The tables of an older format, until the first entry of the current one.
+    frozen: Option<Box<dyn Frozen>>,
 }
 
 /// A read that is decoded once, and may be tried many times.
@@ -58,7 +62,7 @@ impl Database {
 
     /// A database into which a checkpoint can be [loaded](Persist::load).
     pub fn blank(application: &'static Application) -> Database {
-        Database { application, txn: Txn::default(), tables: (application.blank)() }
+        Database { application, txn: Txn::default(), tables: (application.blank)(), frozen: None }
     }
 
     pub fn application(&self) -> &'static Application {
@@ -76,6 +80,7 @@ impl Database {
     }
 
     pub fn read(&self, PreparedRead(read): &PreparedRead) -> Answer {
+        ensure(!self.awaits_upgrade(), Refusal::Busy)?;
         read(self.tables.as_ref(), self)
     }
 
@@ -98,7 +103,7 @@ impl Database {
 
     /// Whether work was left over for a later entry.
     pub fn has_chores(&self) -> bool {
-        self.streams.outboxes.get(&self.here()).is_some_and(|own| !own.is_empty())
+        self.awaits_upgrade() || self.streams.outboxes.get(&self.here()).is_some_and(|own| !own.is_empty())
     }
 
     /// Whether each tick needs an entry of its own.
@@ -135,21 +140,34 @@ impl Database {
 
     /// A hash of every row, equal on all replicas at the same entry. It reads them all.
     pub fn fingerprint(&self) -> [u8; 32] {
-        blake3::Hasher::new().update(&self.txn.digest()).update(&self.tables.digest()).finalize().into()
+        let digests = self.read_frozen(|frozen| frozen.digests());
+        blake3::hash(digests.unwrap_or_else(|| [self.txn.digest(), self.tables.digest()]).as_flattened())
+            .into()
+    }
+
+    fn load_live(&mut self, source: &mut dyn Source) -> Result<(), LoadError> {
+        self.txn.system.load(source)?;
+        self.tables.load(source)
     }
 }
 
 impl Persist for Database {
     fn save(&self, sink: &mut dyn Sink) {
-        self.txn.save(sink);
-        self.tables.save(sink);
+        if self.read_frozen(|frozen| frozen.save(sink)).is_none() {
+            self.txn.save(sink);
+            self.tables.save(sink);
+        }
     }
 
     fn load(&mut self, source: &mut dyn Source) -> Result<(), LoadError> {
-        self.txn.system.load(source)?;
-        self.tables.load(source)
+        let source = &mut Peeked::new(source)?;
+        self.freeze_for(source.format());
+        self.edit_frozen(|frozen| frozen.load(source)).unwrap_or_else(|| self.load_live(source))?;
+        self.show_outline();
+        Ok(())
     }
 
+    /// Neither snapshot may [await its upgrade](Database::awaits_upgrade).
     fn diff(&self, earlier: &Database, delta: &mut DeltaWriter) {
         self.txn.diff(&earlier.txn, delta);
         self.tables.diff(&earlier.tables, delta);
@@ -158,16 +176,25 @@ impl Persist for Database {
     fn with_delta(&self, delta: &mut Delta) -> Result<Database, LoadError> {
         let system = self.txn.with_delta(delta)?;
         let txn = Txn { system, swelling: self.txn.swelling.clone(), ..Txn::default() };
-        Ok(Database { application: self.application, txn, tables: self.tables.with_delta(delta)? })
+        Ok(Database {
+            application: self.application,
+            txn,
+            tables: self.tables.with_delta(delta)?,
+            frozen: None,
+        })
     }
 
     fn pack(&mut self, sweep: &mut Sweep) {
-        self.txn.system.pack(sweep);
-        self.tables.pack(sweep);
+        if self.edit_frozen(|frozen| frozen.pack(sweep)).is_none() {
+            self.txn.system.pack(sweep);
+            self.tables.pack(sweep);
+        }
     }
 
     fn sample(&self, sampler: &mut Sampler) {
-        self.txn.sample(sampler);
-        self.tables.sample(sampler);
+        if self.read_frozen(|frozen| frozen.sample(sampler)).is_none() {
+            self.txn.sample(sampler);
+            self.tables.sample(sampler);
+        }
     }
 }

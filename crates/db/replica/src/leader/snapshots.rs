@@ -47,7 +47,7 @@ impl Snapshots {
 
     /// Keeps the database as it is now for all epochs after `old`, up to `new`.
     pub fn freeze(&mut self, cx: &Context, database: &Database, old: Epoch, new: Epoch) {
-        if new <= old || are_released(cx, &(Epoch(old.0 + 1)..=new)) {
+        if new <= old || database.awaits_upgrade() || are_released(cx, &(Epoch(old.0 + 1)..=new)) {
             return;
         }
         if self.snapshots.len() == MAX_SNAPSHOTS {

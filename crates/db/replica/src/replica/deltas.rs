@@ -88,7 +88,10 @@ impl Replica {
     }
 
     pub(super) fn offer_delta(&mut self, cx: &mut Context) {
-        if self.leader.as_mut().is_some_and(|leader| leader.deltas.wants_snapshot(cx)) {
+        // No delta spans an upgrade, so every replica runs the entry that makes it.
+        if !self.database.awaits_upgrade()
+            && self.leader.as_mut().is_some_and(|leader| leader.deltas.wants_snapshot(cx))
+        {
             let (snapshot, logged) = (self.freeze(), self.checkpoints.logged());
             let sample = self.sample_if_due(cx);
             if let Some(leader) = &mut self.leader {

@@ -4,10 +4,12 @@
 use super::{BRANCH_LEAVES, Leaf, LeafPosition, Tree};
 use crate::checkpoint::{LoadError, Sink, Source};
 use crate::persist::Persist;
-use crate::{Delta, DeltaWriter, Sampler, Sweep, load_value, save_value};
+use crate::pieces::load_with_format;
+use crate::{Delta, DeltaWriter, Sampler, Sweep, save_value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::type_name;
+use tablestack_wire::Format;
 
 /// What a delta says of one stretch of a tree.
 #[derive(Serialize, Deserialize)]
@@ -30,9 +32,10 @@ where
 
     fn load(&mut self, source: &mut dyn Source) -> Result<(), LoadError> {
         *self = Tree::default();
-        let (leaves, leaf_rows): (usize, usize) = load_value(source)?;
+        let ((leaves, leaf_rows), format) = load_with_format::<(usize, usize)>(source)?;
         // This is for the test that loads each format's data. In a cluster, the audit would find and mend the effect.
-        if cfg!(debug_assertions) && leaf_rows != Self::LEAF_ROWS {
+        // All replicas hand over the same leaves at the same entry, so from there on they may cut them in a new way.
+        if cfg!(debug_assertions) && leaf_rows != Self::LEAF_ROWS && format != Format::HANDOVER {
             return Err(LoadError::Unpinned { tree: type_name::<Self>(), leaf_rows });
         }
         for _ in 0..leaves {

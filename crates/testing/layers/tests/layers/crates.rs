@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 
 /// The crates of the operating system, from the bottom up. A service that is not listed has the place of `*`.
-const OS: [&str; 9] = ["protocol", "cluster", "files", "mail", "jobs", "*", "scheduler", "kernel", "views"];
+const OS: [&str; 10] =
+    ["format11", "protocol", "cluster", "files", "mail", "jobs", "*", "scheduler", "kernel", "views"];
 const BANK: &str = "crates/examples/bank";
 const SIMULATOR_CORE: &str = "crates/testing/sim-core";
 
@@ -75,4 +76,11 @@ fn a_service_depends_only_on_those_below_it() {
             height(&it.on).map_or(it.is_for_tests, |other| Some(other) < height(&folder))
         });
     }
+}
+
+#[test]
+fn only_the_kernel_sees_the_frozen_code() {
+    let sees_it = |folder: &PathBuf| dependencies(folder).iter().any(|it| it.on.ends_with("format11"));
+    let users: Vec<_> = crates_in("crates/os").into_iter().filter(sees_it).collect();
+    assert_eq!(users, [Path::new("crates/os/kernel")]);
 }

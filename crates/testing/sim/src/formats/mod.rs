@@ -6,6 +6,7 @@
 mod fixture;
 mod record;
 mod script;
+mod upgrades;
 
 use fixture::{Excerpt, Fixture};
 use std::path::PathBuf;
@@ -18,8 +19,7 @@ use tablestack_tables::{Cell, LoadError, Portion, Rows, Sample, Scan, Table};
 
 const BYTES_CHANGED: &str =
     "the stored bytes have changed: raise FORMAT_VERSION, and declare what is new with `Since`";
-const RUNS_DIFFERENTLY: &str =
-    "old entries run differently now: guard what is new with `txn.format().has::<N>()`";
+const RUNS_DIFFERENTLY: &str = "recorded entries run differently now: see docs/formats.md";
 
 fn path(format: Format) -> PathBuf {
     PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("formats/{format}.bin"))
@@ -56,15 +56,24 @@ fn check_excerpt(fixture: &Fixture, excerpt: &Excerpt, format: Format) {
         Err(error @ LoadError::Unpinned { .. }) => panic!("{error}"),
         Err(error) => panic!("format {format}: {error}; {BYTES_CHANGED}"),
     };
-    let (mut replayed, late) = (load(&excerpt.early), load(&excerpt.late));
+    let (mut replayed, mut late) = (load(&excerpt.early), load(&excerpt.late));
     let about = format!("format {format}, in the excerpt for {}", excerpt.shows);
     assert!(format.during(|| late.fingerprint()) == excerpt.fingerprint, "{about}: {BYTES_CHANGED}");
 
     let outputs: Vec<u32> = excerpt.entries.iter().map(|entry| run(&mut replayed, entry)).collect();
-    assert!(outputs == excerpt.outputs, "{about}: {RUNS_DIFFERENTLY}");
+    // Frozen code makes no answers or pushes, since nobody is left to take them. The answers that it saves are rows.
+    assert!(outputs == excerpt.outputs || late.awaits_upgrade(), "{about}: {RUNS_DIFFERENTLY}");
     assert!(replayed.fingerprint() == late.fingerprint(), "{about}: {RUNS_DIFFERENTLY}");
     assert_eq!(Sample::of(&replayed, 0, usize::MAX), Sample::of(&late, 0, usize::MAX), "{about}");
 
+    if late.awaits_upgrade() {
+        [&mut replayed, &mut late].into_iter().for_each(|database| upgrades::run_first_entry(database, []));
+        assert!(
+            replayed.fingerprint() == late.fingerprint(),
+            "{about}: two replicas were upgraded differently"
+        );
+        assert_eq!(Sample::of(&replayed, 0, usize::MAX), Sample::of(&late, 0, usize::MAX), "{about}");
+    }
     assert_eq!(late.check(), Ok(()), "{about}");
     for table in OS.catalog() {
         let all: Vec<usize> = (0..table.columns.len()).collect();

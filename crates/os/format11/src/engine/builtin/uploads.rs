@@ -1,0 +1,113 @@
+//! Large content: blocks on bulk partitions, and a row on the work partition that will link them.
+//!
+//! A bulk partition that has blocks of an unlinked upload keeps asking that work partition about it. If the upload's
+//! row is gone, no link can follow, so the work partition answers that the blocks are abandoned. The row also goes when
+//! the upload is linked. But the link is announced earlier on the same stream, so the bulk partition then ignores the
+//! answer.
+//!
+//! Any writer can put a block under any id, also one that is yet to be given out, or has been freed. So an answer counts
+//! only if no block has come since the question, and no reader is shown blocks that may have come after the link.
+//!
+//! An unsafe recovery of either partition ends the upload, since blocks that were acknowledged may be gone.
+
+use super::Builtin;
+use crate::engine::content::Upload;
+use crate::engine::txn::SystemMessage;
+use crate::engine::{Run, Txn};
+use crate::wire::content::{BeginUpload, PutBlock, TouchUploads};
+use crate::wire::limits::{BLOCK_BYTES, MAX_STRIPES, UPLOAD_TICKS};
+use std::time::Duration;
+use tablestack_wire::cluster::PartitionKind;
+use tablestack_wire::{Misuse, Refusal, Time, UploadId, ensure};
+
+const DOUBT_EVERY: Duration = Duration::from_secs(10);
+
+impl Run<Builtin> for BeginUpload {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<UploadId, Refusal> {
+        txn.require_kind(PartitionKind::Work)?;
+        ensure((1..=MAX_STRIPES).contains(&self.stripes.len()), Misuse::StripeCount)?;
+        let is_bulk = |&stripe: &_| txn.is_kind(stripe, PartitionKind::Bulk);
+        ensure(self.stripes.iter().all(is_bulk), Misuse::WrongPartition(PartitionKind::Bulk))?;
+
+        let serial = txn.content.uploads_begun.max(txn.serials_skipped()) + 1;
+        let upload = UploadId::new(txn.here(), serial);
+        let row = Upload { stripes: self.stripes, touched: txn.ticks() };
+        txn.system.content.uploads_begun = serial;
+        txn.system.content.uploads.insert(upload, row);
+        Ok(upload)
+    }
+}
+
+impl Run<Builtin> for TouchUploads {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        let ticks = txn.ticks();
+        for upload in &self.uploads {
+            if let Some(row) = txn.system.content.uploads.get_mut(upload) {
+                row.touched = ticks;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Run<Builtin> for PutBlock {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u32, Refusal> {
+        let (extent, unsafe_recoveries) = (txn.blob.unwrap_or_default(), txn.header().unsafe_recoveries);
+        txn.require_kind(PartitionKind::Bulk)?;
+        ensure(txn.is_kind(self.upload.maker(), PartitionKind::Work), Misuse::NoSuchUpload)?;
+        ensure((1..=BLOCK_BYTES).contains(&(extent.len as usize)), Misuse::BlockSize)?;
+        ensure(extent.checksum == self.checksum, Misuse::BlockChecksum)?;
+        let now = txn.now();
+        if txn.content.unlinked.contains(&self.upload) {
+            txn.system.content.unlinked.insert(self.upload, now);
+        }
+        if let Some(earlier) = txn.content.blocks.get(&(self.upload, self.block)) {
+            return ensure(earlier.checksum == self.checksum, Misuse::BlockChanged)
+                .map(|()| unsafe_recoveries);
+        }
+
+        let content = &mut txn.system.content;
+        if content.blocks_of(self.upload, 0).next().is_none() {
+            content.unlinked.insert(self.upload, now);
+        }
+        content.refer(extent);
+        content.blocks.insert((self.upload, self.block), extent);
+        Ok(unsafe_recoveries)
+    }
+}
+
+/// The upload's maker had no row of it, when the question that was `asked_at` that time reached it.
+pub(super) fn on_abandoned(txn: &mut Txn, upload: UploadId, asked_at: Time) {
+    if txn.content.unlinked.get(&upload) == Some(&asked_at) {
+        txn.system.content.free_blocks(upload);
+    }
+}
+
+/// The partition has had an unsafe recovery. An upload that was begun here may have been linked or abandoned in the lost
+/// time. One whose blocks are here may have been linked, and asking about it would free them.
+pub(super) fn on_loss(txn: &mut Txn) {
+    drop_those(txn, |_| true);
+    txn.system.content.unlinked = Default::default();
+}
+
+/// Ends the uploads that were begun here and that `which` picks, so that they cannot be linked.
+pub(super) fn drop_those(txn: &mut Txn, which: impl Fn(&Upload) -> bool) {
+    let picked = txn.content.uploads.iter().filter(|(_, row)| which(row));
+    for upload in picked.map(|&(upload, _)| upload).collect::<Vec<_>>() {
+        txn.system.content.uploads.remove(&upload);
+    }
+}
+
+/// Drops the uploads that were begun here and have fallen idle, and asks about those whose blocks are here.
+pub(super) fn review(txn: &mut Txn) {
+    let ticks = txn.ticks();
+    drop_those(txn, |upload| ticks - upload.touched > UPLOAD_TICKS);
+    let now = txn.now();
+    let is_doubtful = |&&(upload, asked): &&(UploadId, _)| {
+        now.since(asked) > DOUBT_EVERY && !txn.is_stalled(upload.maker())
+    };
+    for (upload, _) in txn.content.unlinked.iter().filter(is_doubtful).copied().collect::<Vec<_>>() {
+        txn.system.content.unlinked.insert(upload, now);
+        txn.send(upload.maker(), &SystemMessage::UploadDoubted(upload, now));
+    }
+}

@@ -1,0 +1,151 @@
+//! A transaction: all that a procedure can do besides changing its own service's tables.
+
+mod content;
+mod fullness;
+mod map;
+
+use crate::engine::events::Event;
+use crate::engine::streams::BatchId;
+use crate::engine::{Call, Message, System};
+use crate::wire::content::{Address, Extent};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Deref;
+use std::sync::Arc;
+use tablestack_tables::{Sweep, Swelling};
+use tablestack_wire::builtin::BUILTIN;
+use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::procedure::{CallId, ServiceId};
+use tablestack_wire::roles::Credential;
+use tablestack_wire::streams::Batch;
+use tablestack_wire::{Misuse, Name, PartitionId, Refusal, Since, Time, UploadId, codec};
+
+/// How many rows one entry spends on the partition's messages to itself: about ten milliseconds' worth.
+const EFFORT_AN_ENTRY: usize = 32 << 10;
+
+/// It dereferences to the `System`, which tells the time and much else.
+#[derive(Clone, Default)]
+pub struct Txn {
+    pub(crate) system: System,
+    /// The id, the caller and the blob of the call that is running.
+    pub(crate) call_id: Option<CallId>,
+    pub(crate) caller: Option<Credential>,
+    pub(crate) blob: Option<Extent>,
+    /// The batches that the running call has brought from another partition.
+    pub(crate) arrived: Option<(PartitionId, Vec<Batch>)>,
+    /// The rows that this entry's messages have worked through.
+    pub(crate) effort: usize,
+    /// Tracks the pages that this entry has unpacked.
+    pub(crate) swelling: Swelling,
+}
+
+/// What the database itself tells another partition.
+#[derive(Serialize, Deserialize)]
+pub enum SystemMessage {
+    /// One reference to a blob is gone.
+    FreeExtent(Address),
+    UploadLinked(UploadId),
+    UploadFreed(UploadId),
+    /// Asks the partition that linked an upload to tell these stripes again that it is freed.
+    RepeatUploadFreed(UploadId, Vec<PartitionId>),
+    /// A bulk partition asks whether an upload that was never linked is still wanted. The answer says when it asked.
+    /// A batch can be older than its folder, and then lacks that time.
+    UploadDoubted(UploadId, #[serde(with = "Since::<10>")] Time),
+    UploadAbandoned(UploadId, #[serde(with = "Since::<10>")] Time),
+    /// The cluster has a new store or partition.
+    Map(Arc<ClusterMap>),
+    /// One of the sender's stores has no room for more.
+    Full,
+    /// A work partition had an unsafe recovery at this time, so some references may be counted too seldom.
+    Miscounted(Time),
+    /// It only uses the stream, which shows whether the two partitions are in step.
+    Greeting,
+    /// The sender has heard of the receiver's so-manyth unsafe recovery. All that the receiver has lost came before this.
+    LossHeard(u32),
+    /// A greeting to the map partition, sent at this time, that is answered.
+    AskIfInStep(Time),
+    InStep(Time),
+    /// The last batch that the sender remembers having sent, before the unsafe recovery that it has just had.
+    LastSent(BatchId),
+    /// This work partition has had its so-manyth unsafe recovery, which may have spoilt the counts of references.
+    CountsDoubted(PartitionId, u32),
+    /// It has not, unless a `Miscounted` has come before this.
+    CountsChecked(PartitionId, u32),
+    /// The sender still awaits the confirmation of its so-manyth unsafe recovery, and the receiver has had one too.
+    AskIfLossHeard(u32),
+    /// Answers that. If no `LossHeard` has come before this, none will.
+    NothingMoreHeard(u32),
+}
+
+impl Message for SystemMessage {
+    const TO: ServiceId = BUILTIN;
+}
+
+impl Deref for Txn {
+    type Target = System;
+
+    fn deref(&self) -> &System {
+        &self.system
+    }
+}
+
+impl Txn {
+    /// Sends a partition message, which arrives once, and after all that this partition has sent to `to` before. A
+    /// message to this partition itself is handled when the entry's calls have run, or in a later entry.
+    #[inline]
+    pub fn send(&mut self, to: PartitionId, message: &impl Message) {
+        self.system.streams.send(to, message);
+    }
+
+    /// Counts rows that a message has worked through against the entry's budget.
+    pub fn spend(&mut self, rows: usize) {
+        self.effort += rows;
+    }
+
+    pub(crate) fn has_budget(&self) -> bool {
+        self.effort < EFFORT_AN_ENTRY
+    }
+
+    /// Adds a row to the table of events. `kind` is a word or two in snake case.
+    pub fn log_event(&mut self, kind: &'static str, subject: impl Into<Name>, detail: impl Into<Name>) {
+        let event = Event {
+            at: self.now(),
+            kind: Name::new_static(kind),
+            subject: subject.into(),
+            detail: detail.into(),
+        };
+        self.system.events.add(event);
+    }
+
+    /// The id of the running call. A call that answers `Refusal::Parked` keeps it, for `answer`.
+    pub fn call_id(&self) -> Result<CallId, Refusal> {
+        Ok(self.call_id.ok_or(Misuse::NoCallId)?)
+    }
+
+    /// Who has made the running call, if it is signed.
+    pub fn caller(&self) -> Option<Credential> {
+        self.caller
+    }
+
+    /// Gives a parked call its answer, for which its caller is waiting.
+    pub fn answer<C: Call>(&mut self, id: CallId, is_lookup: bool, answer: Result<C::Output, Refusal>) {
+        self.system.dedup.remember(id, is_lookup, answer.map(|output| codec::encode(&output)));
+    }
+
+    /// Packs pages again if this entry has unpacked too many. Work that can touch rows all over its tables calls this
+    /// between its steps, with a closure that sweeps those tables. It changes no row.
+    #[inline]
+    pub fn pack_if_swollen(&mut self, pack: impl FnMut(&mut Sweep)) {
+        if self.swelling.is_excessive() {
+            self.swelling.undo_with(pack);
+        }
+    }
+}
+
+/// Checks the content that a call offers, and counts the references to take. They are taken only if every offer is
+/// valid.
+pub struct Adoption<'a> {
+    txn: &'a Txn,
+    extents: Vec<Extent>,
+    uploads: BTreeSet<UploadId>,
+}

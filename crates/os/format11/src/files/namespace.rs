@@ -1,0 +1,238 @@
+//! What the file service offers to other services.
+//!
+//! A caller sees transactions that succeed, are refused or must wait. It sees no loan, lock, copy or cache. The file
+//! service never calls back: when a wait ends, the caller finds that among the `Woken`.
+
+use crate::engine::Txn;
+use crate::files::sharing::likely_readers;
+use crate::files::tables::{Files, Input, Purpose, ReadSet, TxnTimestamp, Woken};
+use crate::files::transaction::{Changes, Plan, Stop};
+use crate::protocol::files::{FileError, FileOp};
+use crate::protocol::{Inode, JobId, LeaseId, PartitionId, SessionId, TaskNumber, TaskRef, path};
+use crate::wire::content::Content;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::sync::Arc;
+use tablestack_tables::{Persist, Sweep};
+
+/// If a commit has more new files than this, their names are not sent home at once. They go later, as idle loans.
+const FILES_SENT_HOME: usize = 1 << 10;
+
+/// The way to names. It gives no access to their tables.
+pub struct Namespace<'a>(&'a mut Files);
+
+/// The files that a task's reads named when it started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inputs {
+    /// These are copies, not counted references.
+    pub files: Arc<[(Inode, Content)]>,
+    /// While this holds, the reads still name those files.
+    #[serde(skip)]
+    read_set: ReadSet,
+}
+
+/// Why a transaction has not taken effect. Unless it is parked, its wait has ended, if it had one.
+#[derive(Debug)]
+pub enum Unapplied {
+    /// It waits for names. Its next try must pass this timestamp.
+    Parked(TxnTimestamp),
+    Refused(FileError),
+    /// The task's read at this position names another file than it did at the start.
+    InputChanged(usize),
+}
+
+/// An attempt that has ended.
+pub struct Attempt<'a, D> {
+    pub job: JobId,
+    pub task: TaskNumber,
+    pub session: SessionId,
+    pub lease_id: LeaseId,
+    /// Set if its commit has been tried before.
+    pub parked: Option<TxnTimestamp>,
+    pub inputs: &'a Inputs,
+    /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
+    pub dependants: Option<D>,
+}
+
+impl<'a> From<&'a mut Files> for Namespace<'a> {
+    fn from(files: &'a mut Files) -> Namespace<'a> {
+        Namespace(files)
+    }
+}
+
+impl Namespace<'_> {
+    /// Finds the files that a task reads. `reads` gives each path, with what the task has learned of
+    /// it.
+    pub fn find_inputs<'p, R: Iterator<Item = (&'p str, &'p Input)>>(
+        &mut self,
+        txn: &mut Txn,
+        (job, task): (JobId, TaskNumber),
+        parked: Option<TxnTimestamp>,
+        reads: impl Fn() -> R,
+    ) -> Result<Inputs, Unapplied> {
+        let mut found = SmallVec::<[_; 8]>::new();
+        let planned = self.0.plan(txn, parked, None, |plan| {
+            found = reads().filter_map(|(path, known)| plan.read(path, known)).collect();
+        });
+        let changes = self.settle(txn, planned, parked, Purpose::Start { job, task })?;
+        let read_set = self.0.apply(txn, changes).read_set;
+        self.0.unpark(txn, parked);
+        Ok(Inputs { files: Arc::from(&found[..]), read_set })
+    }
+
+    /// Checks that an attempt's `reads` still name its inputs, and makes its changes, all or none. This is optimistic
+    /// validation (Kung and Robinson, 1981). Returns whether it changed a name whose home is elsewhere.
+    ///
+    /// If it succeeds, the content in `ops` belongs to the file service.
+    pub fn commit<'p, R: Iterator<Item = (&'p str, &'p Input)>>(
+        &mut self,
+        txn: &mut Txn,
+        attempt: Attempt<impl Iterator<Item = PartitionId> + Clone>,
+        reads: impl Fn() -> R,
+        ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
+    ) -> Result<bool, Unapplied> {
+        let Attempt { job, task, session, lease_id, parked, inputs, dependants } = attempt;
+        let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks());
+        let writer = (job, TaskRef { partition: txn.here(), number: task });
+        let mut changed = None;
+        let planned = self.0.plan(txn, parked, Some(writer), |plan| {
+            match inputs_stand {
+                true => plan.pass_over(inputs.files.len()),
+                false => changed = find_changed_input(plan, reads(), inputs),
+            }
+            ops.clone().take_while(|_| changed.is_none()).for_each(|op| plan.add(op));
+        });
+        if let Some(position) = changed {
+            self.0.unpark(txn, parked);
+            return Err(Unapplied::InputChanged(position));
+        }
+        let planned = planned.map_err(|stop| match stop {
+            Stop::Missing(missing)
+                if dependants.clone().is_some_and(|it| are_loans_reused(it, txn.here())) =>
+            {
+                Stop::Missing(missing.borrowing_all())
+            }
+            stop => stop,
+        });
+        let changes = self.settle(txn, planned, parked, Purpose::Commit { session, lease_id })?;
+        let readers =
+            dependants.and_then(|it| readers_of_new_files(&changes, it, txn.here(), parked.is_some()));
+        let leaving: Vec<_> = changes.files().take_while(|_| readers.is_some()).cloned().collect();
+        let removed: SmallVec<[_; 4]> = changes.removed().take(FILES_SENT_HOME).cloned().collect();
+        let remote = self.0.apply(txn, changes).remote;
+        self.0.unpark(txn, parked);
+        removed.into_iter().take_while(|_| remote).for_each(|key| self.0.pass_around(txn, key, &[]));
+        if let Some(readers) = readers {
+            for directory in written_directories(ops).take_while(|_| !readers.is_empty()) {
+                self.0.pass_around_directories(txn, directory, &readers);
+            }
+            leaving.into_iter().for_each(|key| self.0.pass_around(txn, key, &readers));
+        }
+        Ok(remote)
+    }
+
+    /// Says that a task has started. Its outputs are unknown until it ends, but are mostly beside its inputs. So the
+    /// directory that holds all of those can travel to its `dependants` while it runs.
+    pub fn expect_outputs<'p>(
+        &mut self,
+        txn: &mut Txn,
+        reads: impl Iterator<Item = &'p str>,
+        dependants: impl Iterator<Item = PartitionId> + Clone,
+    ) {
+        let readers = likely_readers(dependants, txn.here(), 1);
+        if !readers.is_empty()
+            && let Some(directory) = path::common_directory(reads)
+        {
+            self.0.pass_around_directories(txn, directory, &readers);
+        }
+    }
+
+    /// Gives up a transaction, if it is parked.
+    pub fn unpark(&mut self, txn: &mut Txn, parked: Option<TxnTimestamp>) {
+        self.0.unpark(txn, parked);
+    }
+
+    /// Gives up the search for inputs of each of a job's tasks.
+    pub fn unpark_starts(&mut self, txn: &mut Txn, of: JobId) {
+        let is_start = |purpose: &Purpose| matches!(*purpose, Purpose::Start { job, .. } if job == of);
+        let starts = self.0.parked.iter().filter(|(_, parked)| is_start(&parked.purpose));
+        for timestamp in starts.map(|row| row.0).collect::<Vec<_>>() {
+            self.0.unpark(txn, Some(timestamp));
+        }
+    }
+
+    /// A service that parks transactions calls this on each `Resume`.
+    pub fn take_woken(&mut self) -> Vec<Woken> {
+        std::mem::take(&mut self.0.woken)
+    }
+
+    /// For a caller's `Txn::pack_if_swollen`.
+    pub fn pack(&mut self, sweep: &mut Sweep) {
+        self.0.pack(sweep);
+    }
+
+    /// Passes on a plan that can be applied. One that misses rows is parked, and one that is refused is unparked.
+    #[inline]
+    fn settle(
+        &mut self,
+        txn: &mut Txn,
+        planned: Result<Changes, Stop>,
+        parked: Option<TxnTimestamp>,
+        purpose: Purpose,
+    ) -> Result<Changes, Unapplied> {
+        planned.map_err(|stop| match stop {
+            Stop::Missing(missing) => Unapplied::Parked(self.0.park(txn, parked, purpose, missing)),
+            Stop::Refused(error) => {
+                self.0.unpark(txn, parked);
+                Unapplied::Refused(error)
+            }
+        })
+    }
+}
+
+/// Plans the task's reads, and stops at the first that is known to name another file than it did at the start. Returns
+/// its position.
+fn find_changed_input<'p>(
+    plan: &mut Plan<'_, 'p>,
+    reads: impl Iterator<Item = (&'p str, &'p Input)>,
+    inputs: &Inputs,
+) -> Option<usize> {
+    reads.zip(&*inputs.files).position(|((path, known), (given, _))| {
+        // Only a task that has yet to start asks for copies. A commit borrows.
+        let known = if let Input::Unknown = known { &Input::ToBorrow } else { known };
+        plan.read(path, known).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked()
+    })
+}
+
+/// Who is likely to read a commit's new files. The list is empty if their names should only go home, and `None` means
+/// that they should stay here.
+fn readers_of_new_files(
+    changes: &Changes,
+    dependants: impl Iterator<Item = PartitionId> + Clone,
+    here: PartitionId,
+    has_borrowed: bool,
+) -> Option<Vec<PartitionId>> {
+    let files = changes.files().count();
+    let readers = likely_readers(dependants.clone(), here, files);
+    let go_home = has_borrowed && files <= FILES_SENT_HOME && !are_mostly_here(dependants, here);
+    (!readers.is_empty() || go_home).then_some(readers)
+}
+
+/// Whether a commit's new files will be read here or lent ahead. Its names are then worth a loan, which outlasts it.
+fn are_loans_reused(dependants: impl Iterator<Item = PartitionId> + Clone, here: PartitionId) -> bool {
+    are_mostly_here(dependants.clone(), here) || !likely_readers(dependants, here, 1).is_empty()
+}
+
+fn are_mostly_here(dependants: impl Iterator<Item = PartitionId>, here: PartitionId) -> bool {
+    dependants.map(|partition| if partition == here { 1 } else { -1 }).sum::<i64>() > 0
+}
+
+/// The directories in which these steps write. A run of files in one directory gives it only once.
+fn written_directories<'p>(ops: impl Iterator<Item = &'p FileOp<Content>>) -> impl Iterator<Item = &'p str> {
+    let mut last = None;
+    let directories = ops.filter_map(|op| match op {
+        FileOp::Write { path, .. } => Some(path::split(path.as_str())?.0),
+        _ => None,
+    });
+    directories.filter(move |&directory| last.replace(directory) != Some(directory))
+}

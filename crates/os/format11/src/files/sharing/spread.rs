@@ -1,0 +1,138 @@
+//! Spreading a directory. When other partitions make most of its names, new names get their homes by hash, over all the
+//! work partitions.
+//!
+//! No row moves. The names in use stay where they are, listed by hash, and every other name gets its home from its
+//! hash. The partition that made the directory drops requests for names that are no longer its own: news of the spread
+//! is already on the stream to each asker, which then asks again.
+//!
+//! A spread is for good, so it must not include a partition that is down. The maker therefore holds a *roll call* first,
+//! and the directory spreads when all have answered.
+
+use crate::engine::Txn;
+use crate::files::messages::FileMessage;
+use crate::files::tables::{Files, Key, in_directory};
+use crate::protocol::cluster::PartitionKind;
+use crate::protocol::files::Spread;
+use crate::protocol::ids::stable_hash;
+use crate::protocol::{Inode, PartitionId};
+use smol_str::ToSmolStr;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A directory with more names than this does not spread, since every partition keeps four bytes for each that stays.
+const MAX_STAYING: usize = 64 << 10;
+
+impl Files {
+    /// Notes that another partition has borrowed a name that does not exist yet.
+    pub(crate) fn count_visit(&mut self, txn: &mut Txn, directory: Inode) {
+        if directory.maker() != txn.here() || self.spreads.contains(&directory) {
+            return;
+        }
+        if directory == Inode::ROOT {
+            self.visits.get_or_insert_with(&directory, || 0);
+        }
+        // A request may arrive after its directory has been purged, and nothing would undo a spread then.
+        let Some(visits) = self.visits.get_mut(&directory) else { return };
+        *visits = visits.saturating_add(1);
+        let visits = *visits;
+        if visits >= Spread::AFTER_VISITS && visits.is_power_of_two() && !self.roll_calls.contains(&directory)
+        {
+            let others: Vec<_> = txn.other_work_partitions().collect();
+            others.iter().for_each(|&other| txn.send(other, &FileMessage::RollCall(directory)));
+            self.roll_calls.insert(directory, others);
+        }
+    }
+
+    /// The answer is late if the directory has been purged, or the roll call was given up in a recount.
+    pub(crate) fn on_present(&mut self, txn: &mut Txn, from: PartitionId, directory: Inode) {
+        let Some(awaited) = self.roll_calls.get_mut(&directory) else { return };
+        awaited.retain(|&other| other != from);
+        if awaited.is_empty() {
+            self.roll_calls.remove(&directory);
+            self.spread_if_worthwhile(txn, directory);
+        }
+    }
+
+    fn spread_if_worthwhile(&mut self, txn: &mut Txn, directory: Inode) {
+        let Some(&visits) = self.visits.get(&directory) else { return };
+        let limit = MAX_STAYING.min(2 * visits as usize);
+        let staying = self.hashes_in_use(directory, limit + 1);
+        if staying.len() <= limit {
+            self.spread(txn, directory, staying);
+        }
+    }
+
+    fn hashes_in_use(&self, directory: Inode, limit: usize) -> Vec<u32> {
+        let first = Key::first_in(directory);
+        let names = in_directory(self.names.entries(), &first).map(|(key, _)| key);
+        let names = names.chain(in_directory(&self.lent, &first).map(|(key, _)| key));
+        names.take(limit).map(|key| stable_hash(&key.name) as u32).collect()
+    }
+
+    /// The other partition has had an unsafe recovery, and may have forgotten that a directory of either has spread.
+    pub(crate) fn repeat_spreads(&self, txn: &mut Txn, recovered: PartitionId) {
+        for (directory, spread) in self.spreads.iter() {
+            if [txn.here(), recovered].contains(&directory.maker()) {
+                txn.send(recovered, &FileMessage::Spread(*directory, spread.clone()));
+            }
+        }
+    }
+
+    /// Another partition knows that a directory which was made here has spread. If that is forgotten here, and
+    /// was not asked for, the directory spreads again, and the names that are here now stay too.
+    fn recall_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
+        // Outside a recount, the sender may only have forgotten that the directory is gone.
+        let may_exist = directory == Inode::ROOT || self.visits.contains(&directory);
+        if self.may_have_spread(directory) {
+            self.recalled_spreads.insert(directory, spread);
+        } else if !self.spreads.contains(&directory) && may_exist {
+            let in_use = self.hashes_in_use(directory, usize::MAX);
+            let staying: BTreeSet<u32> = spread.staying.iter().copied().chain(in_use).collect();
+            self.spread(txn, directory, Vec::from_iter(staying));
+            self.touch_lock_requests_in(directory);
+        }
+    }
+
+    pub(super) fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
+        staying.sort_unstable();
+        let spread = Arc::new(Spread { over: txn.map().of_kind(PartitionKind::Work).collect(), staying });
+        let here = txn.here();
+        for &partition in spread.over.iter().filter(|&&partition| partition != here) {
+            txn.send(partition, &FileMessage::Spread(directory, spread.clone()));
+        }
+        txn.log_event(
+            "directory_spread",
+            directory.to_smolstr(),
+            format!("over {} partitions", spread.over.len()),
+        );
+        self.visits.remove(&directory);
+        self.spreads.insert(directory, spread);
+    }
+
+    /// Whether a request has come to the directory's maker for a name that lives elsewhere.
+    pub(crate) fn redirect_borrower(&mut self, txn: &mut Txn, borrower: PartitionId, key: &Key) -> bool {
+        if key.directory.maker() != txn.here() || self.home(key) == txn.here() {
+            return false;
+        }
+        if let Some(spread) =
+            self.spreads.get(&key.directory).filter(|spread| !spread.over.contains(&borrower))
+        {
+            txn.send(borrower, &FileMessage::Spread(key.directory, spread.clone()));
+        }
+        true
+    }
+
+    pub(crate) fn on_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
+        if directory.maker() == txn.here() {
+            return self.recall_spread(txn, directory, spread);
+        }
+        let misdirected = in_directory(self.names.loans(), &Key::first_in(directory))
+            .filter(|(key, loan)| loan.held().is_none() && loan.lender != spread.home(directory, &key.name));
+        for key in misdirected.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.names.write_loan(&key, None);
+            self.touched.push(key);
+        }
+        self.spreads.insert(directory, spread);
+        self.touch_lock_requests_in(directory);
+    }
+}

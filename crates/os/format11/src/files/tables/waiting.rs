@@ -1,0 +1,153 @@
+//! The rows of transactions that wait for names, and what their owners are told when the wait ends.
+
+use super::key::{Demand, Key, Need, TxnTimestamp};
+use crate::protocol::files::{FileOp, Node};
+use crate::protocol::procedure::CallId;
+use crate::protocol::{Inode, JobId, LeaseId, PartitionId, SessionId, TaskNumber};
+use crate::wire::content::Content;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parked {
+    /// Whose transaction it is: a client's call, a task's start or an attempt's commit.
+    pub purpose: Purpose,
+    /// The names on which it has lock requests.
+    pub keys: Vec<Key>,
+    /// How many of its lock requests are still waiting for their rows.
+    pub missing: u32,
+    /// How many of its inputs are being looked up.
+    pub looking: u32,
+    /// The names that a commit has asked their homes to prepare.
+    pub intents: Vec<Intent>,
+    /// Whether its intents were not enough, so that it borrows all that it misses.
+    pub(crate) borrows_all: bool,
+    /// The lock requests for so many of `keys` stay until it ends. The rest were made while it looked ahead, and are
+    /// dropped when it next parks.
+    pub(crate) lasting: usize,
+    /// The step from which it will look ahead, or 0 if it need not.
+    pub(crate) unseen_from: usize,
+}
+
+impl Parked {
+    pub(crate) fn new(purpose: Purpose) -> Parked {
+        Parked {
+            purpose,
+            keys: Vec::new(),
+            missing: 0,
+            looking: 0,
+            intents: Vec::new(),
+            borrows_all: false,
+            lasting: 0,
+            unseen_from: 0,
+        }
+    }
+
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.missing > 0 || self.looking > 0 || self.intents.iter().any(Intent::is_asked)
+    }
+}
+
+/// A commit's hold on one name whose home is elsewhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    pub key: Key,
+    pub home: PartitionId,
+    pub state: IntentState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum IntentState {
+    Asked,
+    /// This is the only copy of the row.
+    Held(Option<Node>),
+    Denied,
+}
+
+impl Intent {
+    pub(crate) fn is_asked(&self) -> bool {
+        matches!(self.state, IntentState::Asked)
+    }
+
+    pub fn held(&self) -> Option<&Option<Node>> {
+        if let IntentState::Held(node) = &self.state { Some(node) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A client's transaction.
+    Call { id: CallId, ops: Vec<FileOp<Content>> },
+    /// A ready task that must find its inputs. It holds no slot meanwhile.
+    Start { job: JobId, task: TaskNumber },
+    /// A finished attempt, whose effects wait in its lease.
+    Commit { session: SessionId, lease_id: LeaseId },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LockRequest {
+    /// What the transaction needs of the name: to read, create or write it.
+    pub need: Need,
+    /// Whether the row has yet to arrive.
+    pub waiting: bool,
+}
+
+impl Demand {
+    /// Sums up lock requests, which come oldest first.
+    pub(crate) fn of(requests: impl Iterator<Item = (TxnTimestamp, LockRequest)>) -> Option<Demand> {
+        let demands = requests.map(|(timestamp, request)| Demand { timestamp, need: request.need });
+        demands.reduce(|oldest, other| Demand { need: oldest.need.max(other.need), ..oldest })
+    }
+}
+
+/// The weight of the clients' transactions that are parked.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ParkedCalls {
+    /// The weight of the clients' lookups that wait for names.
+    pub lookup_weight: usize,
+    /// The weight of their other transactions that wait.
+    pub change_weight: usize,
+}
+
+impl ParkedCalls {
+    pub fn like(&mut self, ops: &[FileOp<Content>]) -> &mut usize {
+        if ops.iter().all(FileOp::only_looks) { &mut self.lookup_weight } else { &mut self.change_weight }
+    }
+}
+
+/// News of a transaction that another service has parked. That service takes these in
+/// the same entry, in order.
+#[derive(Clone, Debug)]
+pub enum Woken {
+    /// The input at this position has been looked up. The task is to keep `input`, and pass it with its reads.
+    Learned { job: JobId, task: TaskNumber, position: u32, input: Input },
+    /// The task's awaited inputs have arrived. If it is still `parked`, it must look for them again, or be unparked.
+    Start { job: JobId, task: TaskNumber, parked: Option<TxnTimestamp> },
+    /// The names that the commit missed have arrived. It must be tried again, or be unparked.
+    Commit { session: SessionId, lease_id: LeaseId },
+}
+
+/// What a task knows about one of its inputs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Input {
+    #[default]
+    Unknown,
+    /// The input must be borrowed: its lookup gave no copy, or was not worth making.
+    ToBorrow,
+    Copied(FileCopy),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileCopy {
+    pub home: PartitionId,
+    /// The serial number of the read lock that covers this copy. No other directory's lock has that number.
+    pub read_lock: u64,
+    pub inode: Inode,
+    pub content: Content,
+}
+
+/// Which input or intent of which parked transaction a question or an answer is about.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Asker {
+    pub(crate) timestamp: TxnTimestamp,
+    pub(crate) position: u32,
+}

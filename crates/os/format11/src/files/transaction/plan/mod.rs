@@ -1,0 +1,345 @@
+//! Planning a transaction: working out its changes, without making them.
+
+mod paths;
+
+use super::changes::Changes;
+use super::parked::{MISSES_AT_ONCE, Missing};
+use crate::engine::System;
+use crate::files::tables::{Files, Input, Intent, Key, Need, PathCache, TxnTimestamp};
+use crate::protocol::files::{FileError, FileOp, Mark, Node, Revision, VersionId};
+use crate::protocol::{Inode, JobId, Path, TaskRef, Time};
+use crate::wire::content::Content;
+
+/// Why a transaction cannot take effect now.
+pub(crate) enum Stop {
+    Missing(Missing),
+    Refused(FileError),
+}
+
+/// A name's node, and for how long a `ReadSet` may rely on it. What this plan has made is not to be
+/// relied on at all, since it may never be applied.
+struct Found {
+    node: Node,
+    fresh_until: u64,
+}
+
+/// Why one step stopped.
+enum Halt {
+    Missing,
+    Refused(FileError),
+}
+
+impl From<FileError> for Halt {
+    fn from(error: FileError) -> Halt {
+        Halt::Refused(error)
+    }
+}
+
+/// `'p` is the lifetime of the paths that it is given.
+pub(crate) struct Plan<'a, 'p> {
+    files: &'a Files,
+    path_cache: &'a mut PathCache,
+    system: &'a System,
+    writer: Option<(JobId, TaskRef)>,
+    /// The names that were prepared for this transaction.
+    intents: &'a [Intent],
+    changes: Changes,
+    missing: Missing,
+    /// How many steps the plan has been given, and how many of the first it skips because it is looking ahead.
+    steps: usize,
+    left_out: usize,
+    refusal: Option<FileError>,
+    /// The directory that was resolved last. Neighbouring paths mostly share theirs.
+    last_directory: (&'p str, Inode),
+    /// Whether the plan has removed a name or begun a watch. The path cache knows nothing of those changes.
+    avoids_path_cache: bool,
+    /// Whether the plan has gone through a watched directory. `last_directory` may then be behind a watch that a write
+    /// must end.
+    has_passed_watch: bool,
+}
+
+impl<'a, 'p> Plan<'a, 'p> {
+    pub(super) fn new(
+        files: &'a Files,
+        path_cache: &'a mut PathCache,
+        system: &'a System,
+        writer: Option<(JobId, TaskRef)>,
+    ) -> Plan<'a, 'p> {
+        Plan {
+            changes: Changes {
+                inodes_made: files.inodes_made,
+                read_set: path_cache.read_set(),
+                ..Changes::default()
+            },
+            intents: &[],
+            steps: 0,
+            left_out: 0,
+            files,
+            path_cache,
+            system,
+            writer,
+            avoids_path_cache: false,
+            has_passed_watch: false,
+            missing: Missing::default(),
+            refusal: None,
+            last_directory: ("", Inode::ROOT),
+        }
+    }
+
+    /// Plans a transaction, whose steps `give` adds. If the transaction is parked, `timestamp` identifies it. One that
+    /// is looking ahead does that first, so `give` may be called twice.
+    #[inline]
+    pub(super) fn run(
+        mut self,
+        timestamp: Option<TxnTimestamp>,
+        mut give: impl FnMut(&mut Plan<'a, 'p>),
+    ) -> Result<Changes, Stop> {
+        if let Some(parked) = timestamp.and_then(|timestamp| self.files.parked.get(&timestamp)) {
+            self.left_out = parked.unseen_from;
+            self.intents = &parked.intents;
+            self.changes.prepared_for = timestamp.filter(|_| !parked.intents.is_empty());
+        }
+        if self.left_out > 0 {
+            give(&mut self);
+            if self.missing.count() > 0 {
+                return Err(Stop::Missing(Missing { is_ahead: true, ..self.missing }));
+            }
+            self = Plan::new(self.files, self.path_cache, self.system, self.writer);
+        }
+        give(&mut self);
+        match self.refusal {
+            Some(error) => Err(Stop::Refused(error)),
+            None if self.missing.count() == 0 => Ok(self.changes),
+            None => Err(Stop::Missing(self.missing)),
+        }
+    }
+
+    /// Counts steps that need not be planned this time.
+    pub fn pass_over(&mut self, steps: usize) {
+        self.steps += steps;
+    }
+
+    /// Reads the file at `path`, which is a task's input. A task's inputs must be the plan's first steps. If this
+    /// returns `None`, `run` says why.
+    pub fn read(&mut self, path: &'p str, known: &Input) -> Option<(Inode, Content)> {
+        self.step(|plan| {
+            let key = plan.locate(path, Need::Read)?;
+            let found = match known {
+                Input::Copied(copy) if plan.files.is_good(copy, key.directory) => {
+                    plan.changes.read_set.rely_on(&Key::first_in(key.directory), u64::MAX);
+                    return Ok((copy.inode, copy.content.clone()));
+                }
+                Input::Unknown => plan.get_at_hand(&key, Need::Read).inspect_err(|_| {
+                    plan.missing.inputs.push((key.clone(), plan.steps as u32 - 1));
+                })?,
+                _ => plan.get(&key, Need::Read)?,
+            };
+            let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
+            plan.changes.read_set.rely_on(&key, found.fresh_until);
+            let node = found.node;
+            Ok((node.inode, node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?))
+        })
+    }
+
+    pub fn add(&mut self, op: &'p FileOp<Content>) {
+        self.step(|plan| match op {
+            FileOp::Write { path, content, replace } => plan.write(path, content, *replace),
+            FileOp::MakeDirectory { path, existing_ok } => plan.make_directory(path, *existing_ok),
+            FileOp::Rename { from, to, replace } => plan.rename(from, to, *replace),
+            FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
+            FileOp::Expect { path, inode } => plan.expect(path, *inode),
+            FileOp::ExpectFile { path, first, until } => plan.expect_file(path, *first, *until),
+            FileOp::ExpectVersion { path, version } => plan.expect_version(path, *version),
+            FileOp::SetTime { path, at } => plan.set_time(path, *at),
+            FileOp::Sign { path, signature } => plan.sign(path, *signature),
+            FileOp::Watch { path } => plan.watch(path),
+            FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
+            FileOp::Stat { path } => plan.stat(path),
+            FileOp::Peek { directory, name } => plan.peek(Key { directory: *directory, name: name.clone() }),
+        });
+    }
+
+    /// Whether rows have been missed or steps left out, so that nothing seen so far is final.
+    pub fn is_blocked(&self) -> bool {
+        self.missing.count() > 0 || self.left_out > 0
+    }
+
+    /// Plans one step. After a miss, later steps run only to find more misses, so that many rows are fetched at once.
+    fn step<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T, Halt>) -> Option<T> {
+        self.steps += 1;
+        if self.refusal.is_some() || self.steps <= self.left_out || self.missing.unseen_from > 0 {
+            return None;
+        }
+        match step(self) {
+            Ok(value) => return Some(value),
+            Err(Halt::Refused(error)) if !self.is_blocked() => self.refusal = Some(error),
+            Err(_) if self.missing.count() >= MISSES_AT_ONCE => self.missing.unseen_from = self.steps,
+            Err(_) => {}
+        }
+        None
+    }
+
+    fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
+        let (key, replaced) = self.vacate(path, replace)?;
+        let mut node = self.new_node(Some(content.clone()));
+        if let Some(first) = replaced {
+            node.mark = Mark::Revision(Box::new(Revision { first, writer: self.writer, signature: None }));
+        }
+        self.changes.rows.insert(key, Some(node));
+        Ok(())
+    }
+
+    fn make_directory(&mut self, path: &'p Path, existing_ok: bool) -> Result<(), Halt> {
+        let exists = || FileError::Exists(path.to_string()).into();
+        if *path == Path::root() {
+            return if existing_ok { Ok(()) } else { Err(exists()) };
+        }
+        let key = self.locate(path.as_str(), Need::Create)?;
+        match self.get_last(&key, Need::Create)? {
+            Some(Found { node, .. }) if existing_ok && node.is_directory() => {}
+            Some(_) => return Err(exists()),
+            None => _ = self.new_directory(key),
+        }
+        Ok(())
+    }
+
+    fn rename(&mut self, from: &'p Path, to: &'p Path, replace: bool) -> Result<(), Halt> {
+        let source = self.existing(from.as_str(), Need::Write);
+        if let Err(Halt::Missing) = source {
+            let _ = self.vacate(to, replace);
+        }
+        let (source, Found { mut node, .. }) = source?;
+        if from == to && replace {
+            return Ok(());
+        }
+        if from != to && from.contains(to) && node.is_directory() {
+            return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
+        }
+        let (target, _) = self.vacate(to, replace && !node.is_directory())?;
+        if node.is_directory() {
+            self.changes.directories_moved.push(node.inode);
+            node.mark = match node.mark {
+                // Of two names that an unsafe recovery leaves, the later then has the later time, whatever the clocks say.
+                Mark::Moved(at) => Mark::Moved(self.system.now().max(Time(at.0 + 1))),
+                kept @ Mark::Watch(_) => kept,
+                _ => Mark::Moved(self.system.now()),
+            };
+        }
+        self.change_paths(source, None);
+        self.changes.rows.insert(target, Some(node));
+        Ok(())
+    }
+
+    fn delete(&mut self, path: &'p Path, recursive: bool) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        if node.is_directory() && !recursive {
+            return Err(FileError::IsADirectory(path.to_string()).into());
+        }
+        self.change_paths(key, None);
+        self.changes.deleted.push(node);
+        Ok(())
+    }
+
+    fn expect(&mut self, path: &'p Path, inode: Inode) -> Result<(), Halt> {
+        let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
+    }
+
+    fn expect_version(&mut self, path: &'p Path, version: VersionId) -> Result<(), Halt> {
+        let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        if VersionId::of(&node) == version {
+            Ok(())
+        } else {
+            Err(FileError::Changed(path.to_string()).into())
+        }
+    }
+
+    fn expect_file(&mut self, path: &'p Path, first: Inode, until: Time) -> Result<(), Halt> {
+        let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        let holds = node.first_version() == first && self.system.now() < until;
+        if holds { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
+    }
+
+    fn set_time(&mut self, path: &'p Path, at: Option<Time>) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        self.changes.rows.insert(key, Some(Node { created_at: at.unwrap_or(self.system.now()), ..node }));
+        Ok(())
+    }
+
+    fn sign(&mut self, path: &'p Path, signature: u64) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        if node.is_directory() {
+            return Err(FileError::IsADirectory(path.to_string()).into());
+        }
+        let revision =
+            Revision { first: node.first_version(), writer: node.writer(), signature: Some(signature) };
+        self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
+        Ok(())
+    }
+
+    fn watch(&mut self, path: &'p Path) -> Result<(), Halt> {
+        let (key, Found { mut node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        if !node.is_directory() {
+            return Err(FileError::NotADirectory(path.to_string()).into());
+        }
+        if node.watch().is_none() {
+            node.mark = Mark::Watch(self.new_inode().0);
+            self.change_paths(key, Some(node.clone()));
+        }
+        self.changes.answers.push(Some(node));
+        Ok(())
+    }
+
+    fn delete_watched(&mut self, path: &'p Path, watch: u64) -> Result<(), Halt> {
+        if self.existing(path.as_str(), Need::Write)?.1.node.watch() != Some(watch) {
+            return Err(FileError::NotEmpty(path.to_string()).into());
+        }
+        self.delete(path, true)
+    }
+
+    fn stat(&mut self, path: &'p Path) -> Result<(), Halt> {
+        let node =
+            if path.as_str() == "/" { Node::ROOT } else { self.existing(path.as_str(), Need::Read)?.1.node };
+        self.changes.answers.push(Some(node));
+        Ok(())
+    }
+
+    fn peek(&mut self, key: Key) -> Result<(), Halt> {
+        let found = self.get(&key, Need::Read)?;
+        self.changes.answers.push(found.map(|found| found.node));
+        Ok(())
+    }
+
+    /// Frees `path` for a new node, and makes its parents. Also returns the first version of the file that was there.
+    fn vacate(&mut self, path: &'p Path, replace: bool) -> Result<(Key, Option<Inode>), Halt> {
+        let key = self.locate(path.as_str(), Need::Create)?;
+        match self.get_last(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
+            None => Ok((key, None)),
+            Some(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
+            Some(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
+            Some(node) => {
+                let first = node.first_version();
+                self.changes.deleted.push(node);
+                Ok((key, Some(first)))
+            }
+        }
+    }
+
+    fn new_directory(&mut self, key: Key) -> Inode {
+        let node = self.new_node(None);
+        let inode = node.inode;
+        self.changes.directories_made.push(inode);
+        self.changes.rows.insert(key, Some(node));
+        inode
+    }
+
+    fn new_node(&mut self, content: Option<Content>) -> Node {
+        let mark = self.writer.map_or(Mark::None, |(job, task)| Mark::Writer(job, task));
+        Node { inode: self.new_inode(), content, created_at: self.system.now(), mark }
+    }
+
+    fn new_inode(&mut self) -> Inode {
+        self.changes.inodes_made += 1;
+        Inode::new(self.system.here(), self.changes.inodes_made)
+    }
+}

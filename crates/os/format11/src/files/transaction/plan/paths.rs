@@ -1,0 +1,115 @@
+//! How a plan finds names: among its own changes first, and then in the rows at hand.
+//!
+//! A path is resolved a name at a time, from the nearest directory that is in the path cache.
+
+use super::{Found, Halt, Plan};
+use crate::files::tables::{AtHand, Key, Need};
+use crate::files::transaction::parked::MAX_INTENTS;
+use crate::protocol::files::{FileError, Mark, Node};
+use crate::protocol::{Inode, Name, path};
+
+impl<'p> Plan<'_, 'p> {
+    pub(super) fn existing(&mut self, path: &'p str, need: Need) -> Result<(Key, Found), Halt> {
+        let key = self.locate(path, Need::Read)?;
+        let node = self.get_last(&key, need)?.ok_or_else(|| FileError::NotFound(path.into()))?;
+        Ok((key, node))
+    }
+
+    /// The key of `path`. With `Need::Create`, parents that are missing are made, and their watches end.
+    pub(super) fn locate(&mut self, path: &'p str, parents: Need) -> Result<Key, Halt> {
+        let (parent, name) = path::split(path).ok_or(FileError::Root)?;
+        if self.last_directory.0 != parent || self.has_passed_watch && parents == Need::Create {
+            self.last_directory = (parent, self.resolve(parent, path, parents)?);
+        }
+        Ok(Key { directory: self.last_directory.1, name: Name::new(name) })
+    }
+
+    /// Finds `directory`, which is on the way to `path`, and relies on the names that lead to it. It starts from the
+    /// nearest ancestor in the path cache.
+    fn resolve(&mut self, directory: &str, path: &str, parents: Need) -> Result<Inode, Halt> {
+        let (mut inode, mut read_set, mut end) = (Inode::ROOT, self.path_cache.read_set(), 0);
+        let ancestors = path::ancestors(directory);
+        for ancestor in ancestors.take_while(|ancestor| !ancestor.is_empty() && !self.avoids_path_cache) {
+            if let Some((known, relied_on)) = self.path_cache.directory(ancestor, self.system.ticks()) {
+                if ancestor.len() == directory.len() {
+                    self.changes.read_set.include(relied_on);
+                    return Ok(known);
+                }
+                read_set.include(relied_on);
+                (inode, end) = (known, ancestor.len());
+                break;
+            }
+        }
+        for part in directory[end..].split('/').skip(1) {
+            end += 1 + part.len();
+            let key = Key { directory: inode, name: Name::new(part) };
+            let so_far = directory.get(..end).unwrap_or(directory);
+            let found = self.get(&key, parents)?;
+            read_set.rely_on(&key, found.as_ref().map_or(0, |found| found.fresh_until));
+            inode = match found {
+                Some(Found { node, .. }) if node.watch().is_some() => {
+                    // This path must not be cached, or a later writer would get past the watch without ending it.
+                    read_set.rely_on(&key, 0);
+                    self.pass_watch(key, node, parents)?
+                }
+                Some(Found { node, .. }) if node.is_directory() => node.inode,
+                Some(_) => return Err(FileError::NotADirectory(so_far.into()).into()),
+                None if parents == Need::Create => self.new_directory(key),
+                None => return Err(FileError::NotFound(path.into()).into()),
+            };
+            self.path_cache.remember(so_far, inode, &read_set, self.system.ticks());
+        }
+        self.changes.read_set.include(&read_set);
+        Ok(inode)
+    }
+
+    /// Goes through a watched directory. On the way to a new name, that ends the watch.
+    fn pass_watch(&mut self, key: Key, node: Node, parents: Need) -> Result<Inode, Halt> {
+        let inode = node.inode;
+        if parents == Need::Create {
+            self.get(&key, Need::Write)?;
+            self.changes.rows.insert(key, Some(Node { mark: Mark::None, ..node }));
+        } else {
+            self.has_passed_watch = true;
+        }
+        Ok(inode)
+    }
+
+    /// Gets the last name of a step's path.
+    pub(super) fn get_last(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
+        self.get(key, need).inspect_err(|_| {
+            let changed = &mut self.missing.changed;
+            if need != Need::Read && changed.len() < MAX_INTENTS && !changed.contains(key) {
+                changed.push(key.clone());
+            }
+        })
+    }
+
+    pub(super) fn get(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
+        self.get_at_hand(key, need).inspect_err(|_| {
+            if self.missing.rows.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
+                self.missing.rows.push((key.clone(), need));
+            }
+        })
+    }
+
+    pub(super) fn get_at_hand(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
+        let prepared = || self.intents.iter().find(|intent| intent.key == *key)?.held();
+        if let Some(changed) = self.changes.rows.get(key).or_else(prepared) {
+            return Ok(changed.clone().map(|node| Found { node, fresh_until: 0 }));
+        }
+        let AtHand { node, fresh_until } =
+            self.files.at_hand(self.system.here(), key, need).ok_or(Halt::Missing)?;
+        if self.system.ticks() >= fresh_until {
+            self.changes.loans_used.push(key.clone());
+        }
+        Ok(node.map(|node| Found { node: node.clone(), fresh_until }))
+    }
+
+    /// Changes a row that paths may lead through, so that they must be looked up afresh.
+    pub(super) fn change_paths(&mut self, key: Key, node: Option<Node>) {
+        self.changes.rows.insert(key, node);
+        self.last_directory = ("", Inode::ROOT);
+        self.avoids_path_cache = true;
+    }
+}

@@ -1,0 +1,157 @@
+//! How a job ends: by its partitions' reports, by request, or by a partition's unsafe recovery.
+//!
+//! A retry begins a new *round*, and only reports of the current round count.
+
+use crate::engine::{Handle, OrBroken, Run, Sender, Txn};
+use crate::jobs::messages::{PartOrder, Progressed, Tally};
+use crate::jobs::tables::{JobRow, Jobs};
+use crate::protocol::cluster::PartitionKind;
+use crate::protocol::jobs::{JobRefusal, JobState, RemoveJob, RetryJob, StopJob};
+use crate::protocol::limits::abridge;
+use crate::protocol::{JobId, PartitionId, Refusal, ensure};
+
+impl Run<Jobs> for StopJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
+        let state = if self.flaw.is_some() { JobState::Invalid } else { JobState::Cancelled };
+        let row = jobs.row(self.job)?;
+        if row.job.state == state {
+            return Ok(());
+        }
+        ensure(row.job.state == JobState::Running, JobRefusal::Is(row.job.state))?;
+
+        row.job.flaw = self.flaw.map(|flaw| abridge(&flaw).into());
+        row.end(txn, state);
+        row.tell_parts(txn, PartOrder::Stop(self.job, state));
+        Ok(())
+    }
+}
+
+impl Run<Jobs> for RetryJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<u32, Refusal> {
+        let is_whole = self.job > jobs.newest_at_loss;
+        let row = jobs.row(self.job)?;
+        ensure(row.job.state == JobState::Failed, JobRefusal::Is(row.job.state))?;
+        ensure(is_whole, JobRefusal::MayLackTasks)?;
+
+        row.job.state = JobState::Running;
+        row.job.settled = false;
+        row.job.finished_at = None;
+        row.job.sealed.take_if(|_| row.job.grows);
+        row.round += 1;
+        row.tell_parts(txn, PartOrder::Retry { job: self.job, round: row.round });
+        Ok(row.round)
+    }
+}
+
+impl Run<Jobs> for RemoveJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
+        let job = &jobs.row(self.job)?.job;
+        ensure(job.state != JobState::Running, JobRefusal::Is(job.state))?;
+
+        let name = job.name.clone();
+        // A task may have referred to a partition that is not the job's, which then has a part too.
+        for partition in txn.map().of_kind(PartitionKind::Work).collect::<Vec<_>>() {
+            txn.send(partition, &PartOrder::Remove(self.job));
+        }
+        jobs.rows.remove(&self.job);
+        jobs.by_name.remove(&name);
+        jobs.pins.drain_from(&(self.job, 0), |&(of, _)| of == self.job, |_, _| {});
+        jobs.reports.drain_from(&(self.job, PartitionId::default()), |&(of, _)| of == self.job, |_, _| {});
+        Ok(())
+    }
+}
+
+impl Handle<Jobs> for Progressed {
+    fn handle(self, jobs: &mut Jobs, txn: &mut Txn, from: Sender) {
+        let Progressed(job, report) = self;
+        if txn.has_lost_entries() && !jobs.rows.contains(&job) {
+            // Its opening may have been lost, and then nobody could ever stop it.
+            txn.send(from.partition, &PartOrder::Stop(job, JobState::Cancelled));
+            txn.send(from.partition, &PartOrder::Remove(job));
+        }
+        // The report may be late, or come from a partition that a task has only referred to.
+        let Some(row) = jobs.rows.get_mut(&job).filter(|row| row.job.partitions.contains(&from.partition))
+        else {
+            return;
+        };
+        if report.round > row.round {
+            // A retry has been lost here.
+            row.round = report.round;
+            row.job.state = JobState::Running;
+            row.job.settled = false;
+            row.cancel_after_loss(txn);
+            row.tell_parts(txn, PartOrder::Retry { job, round: row.round });
+        }
+        // A partition halts a running job's part on its own only after an unsafe recovery.
+        if report.halted && row.job.state == JobState::Running {
+            row.cancel_after_loss(txn);
+        }
+        jobs.reports.insert((job, from.partition), report);
+        jobs.review(txn, job);
+    }
+}
+
+impl Jobs {
+    /// Ends a job if its reports add up, and settles one that was stopped once all its parts have halted.
+    pub(crate) fn review(&mut self, txn: &mut Txn, id: JobId) {
+        let Some(mut row) = self.rows.get(&id).cloned().or_broken("a job that is reviewed has a row") else {
+            return;
+        };
+        let (mut done, mut ended, mut halted) = (0, 0, 0);
+        for report in self.reports_of(id).filter(|report| report.round == row.round) {
+            done += report.progress.done;
+            ended += report.progress.ended();
+            halted += usize::from(report.halted);
+        }
+        let is_over =
+            if row.job.grows { self.has_stopped_growing(&row) } else { row.job.sealed == Some(ended) };
+        if is_over && row.job.state == JobState::Running {
+            row.end(txn, if done == ended { JobState::Done } else { JobState::Failed });
+            row.job.sealed = Some(ended);
+        } else if halted < row.job.partitions.len() {
+            return;
+        }
+        row.job.settled = true;
+        self.rows.insert(id, row);
+    }
+
+    /// Whether a growing job has no task left, and can get no more.
+    fn has_stopped_growing(&self, JobRow { job, round, .. }: &JobRow) -> bool {
+        let idle = |&partition: &PartitionId| {
+            let report = self.reports.get(&(job.id, partition)).filter(|report| report.round == *round)?;
+            (report.progress.ended() == report.progress.tasks).then_some((partition, &report.tally))
+        };
+        let tallies: Option<Vec<_>> = job.partitions.iter().map(idle).collect();
+        tallies.is_some_and(|tallies| Tally::balances(&tallies))
+    }
+
+    pub(crate) fn cancel_all_after_loss(&mut self, txn: &mut Txn) {
+        self.newest_at_loss = self.newest;
+        let unsettled = self.rows.iter().filter(|(_, row)| !row.job.settled);
+        for (id, mut row) in unsettled.cloned().collect::<Vec<_>>() {
+            row.cancel_after_loss(txn);
+            self.rows.insert(id, row);
+        }
+    }
+}
+
+impl JobRow {
+    fn cancel_after_loss(&mut self, txn: &mut Txn) {
+        if self.job.state == JobState::Running {
+            self.end(txn, JobState::Cancelled);
+        }
+        // The job is announced again, since a partition that has forgotten it must still report that it has halted.
+        self.tell_parts(txn, PartOrder::Open(self.job.id, self.job.owner));
+        self.tell_parts(txn, PartOrder::Stop(self.job.id, self.job.state));
+        // Nor would its report count, if it has forgotten a retry.
+        if self.round > 0 {
+            self.tell_parts(txn, PartOrder::Retry { job: self.job.id, round: self.round });
+        }
+    }
+
+    fn end(&mut self, txn: &mut Txn, state: JobState) {
+        self.job.state = state;
+        self.job.finished_at = Some(txn.now());
+        txn.log_event("job_ended", self.job.name.clone(), state.to_string());
+    }
+}

@@ -1,0 +1,146 @@
+//! A job is open to new tasks until its file is sealed or, if it grows, until it is closed.
+
+use crate::engine::{Run, Txn};
+use crate::jobs::messages::PartOrder;
+use crate::jobs::tables::{JobRow, Jobs};
+use crate::protocol::cluster::PartitionKind;
+use crate::protocol::growing::{BeginJob, CloseJob, ValueAccess};
+use crate::protocol::ids::require_name;
+use crate::protocol::jobs::{
+    Advice, Job, JobMisuse, JobRefusal, JobState, OpenJob, Owner, PinBlocks, Progress, SealJob,
+};
+use crate::protocol::limits::{MAX_HOMES, PAGE_ROWS};
+use crate::protocol::{JobId, Name, PartitionId, Refusal, ensure};
+
+impl Run<Jobs> for OpenJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Job, Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        require_name(&self.name)?;
+        ensure(self.block_lines > 0, JobMisuse::EmptyBlocks)?;
+        if let Some(row) = jobs.named(&self.name) {
+            ensure(!row.job.grows, JobRefusal::Exists(self.name))?;
+            return Ok(jobs.report(row));
+        }
+
+        let partitions = txn.map().fit_for_new_work(PartitionKind::Work);
+        let row = jobs.add(txn, self.name, partitions, Some(self.block_lines))?;
+        row.tell_parts(txn, PartOrder::Open(row.job.id, row.job.owner));
+        Ok(row.job)
+    }
+}
+
+impl Run<Jobs> for PinBlocks {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Vec<Advice>, Refusal> {
+        let Jobs { rows, pins, .. } = jobs;
+        let row = rows.get_mut(&self.job).ok_or(JobRefusal::NoSuchJob)?;
+        ensure(!row.job.grows, JobMisuse::Grows)?;
+        ensure(self.hashes.len() <= PAGE_ROWS, JobMisuse::TooManyBlocks)?;
+        ensure(self.advice.spared.len() <= row.job.partitions.len(), JobMisuse::TooManySpared)?;
+        // Otherwise this call has overtaken the one for the blocks before it.
+        ensure(self.from <= row.blocks_pinned, Refusal::Busy)?;
+        let end = self.from + self.hashes.len() as u32;
+        let blocks = || (self.from..).map(|block| (self.job, block)).zip(self.hashes.iter().copied());
+        let differs = blocks().any(|(key, hash)| pins.get(&key).is_some_and(|(pinned, _)| *pinned != hash));
+        let is_longer = row.file_ended && end > row.blocks_pinned;
+        let is_shorter = self.last && end < row.blocks_pinned;
+        ensure(!(differs || is_longer || is_shorter), JobRefusal::DifferentFile(row.job.name.clone()))?;
+        ensure(
+            end <= row.blocks_pinned || row.job.state == JobState::Running,
+            JobRefusal::Is(row.job.state),
+        )?;
+        // Anybody may compare a file with the one that has been pinned whole.
+        if !row.file_ended {
+            row.job.owner.admit(txn.caller())?;
+        }
+
+        for (key, hash) in blocks().skip((row.blocks_pinned - self.from) as usize) {
+            pins.insert(key, (hash, self.advice.clone()));
+        }
+        // A resumed submission has a worse estimate than the first, until it has read as far.
+        if end >= row.blocks_pinned && !row.file_ended {
+            row.job.estimate = self.estimate.or(row.job.estimate);
+        }
+        row.blocks_pinned = row.blocks_pinned.max(end);
+        row.file_ended |= self.last;
+        Ok(blocks().filter_map(|(key, _)| Some(pins.get(&key)?.1.clone())).collect())
+    }
+}
+
+impl Run<Jobs> for SealJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
+        let row = jobs.row(self.job)?;
+        if let Some(tasks) = row.job.sealed {
+            return ensure(tasks == self.tasks, JobRefusal::DifferentFile(row.job.name.clone()));
+        }
+        ensure(row.job.state == JobState::Running, JobRefusal::Is(row.job.state))?;
+        ensure(row.file_ended, JobMisuse::SealedEarly)?;
+        row.job.owner.admit(txn.caller())?;
+
+        row.job.sealed = Some(self.tasks);
+        jobs.review(txn, self.job);
+        Ok(())
+    }
+}
+
+impl Run<Jobs> for BeginJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Job, Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        require_name(&self.name)?;
+        ensure(!jobs.by_name.contains(&self.name), JobRefusal::Exists(self.name.clone()))?;
+        let mut homes = txn.map().fit_for_new_work(PartitionKind::Work);
+        ensure(!homes.is_empty(), JobMisuse::NoWorkPartition)?;
+
+        let first = jobs.newest.0 as usize * MAX_HOMES % homes.len();
+        homes.rotate_left(first);
+        homes.truncate(MAX_HOMES);
+        let row = jobs.add(txn, self.name, homes.clone(), None)?;
+        row.tell_parts(
+            txn,
+            PartOrder::Begin(row.job.id, ValueAccess { homes, key: self.key }, row.job.owner),
+        );
+        Ok(row.job)
+    }
+}
+
+impl Run<Jobs> for CloseJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
+        let row = jobs.row(self.job)?;
+        ensure(row.job.grows, JobMisuse::FromFile)?;
+        row.tell_parts(txn, PartOrder::Close(self.job));
+        Ok(())
+    }
+}
+
+impl Jobs {
+    /// Adds a job, and returns a copy of its row. Without `block_lines`, it is a growing job.
+    fn add(
+        &mut self,
+        txn: &Txn,
+        name: Name,
+        partitions: Vec<PartitionId>,
+        block_lines: Option<u32>,
+    ) -> Result<JobRow, Refusal> {
+        let id = JobId(self.newest.0.checked_add(1).ok_or(JobMisuse::NumbersExhausted)?);
+        let job = Job {
+            id,
+            name: name.clone(),
+            state: JobState::Running,
+            flaw: None,
+            partitions,
+            grows: block_lines.is_none(),
+            block_lines: block_lines.unwrap_or(0),
+            sealed: None,
+            estimate: None,
+            settled: false,
+            submitted_at: txn.now(),
+            finished_at: None,
+            owner: Owner(txn.caller()),
+            progress: Progress::default(),
+        };
+        let row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0 };
+        self.newest = id;
+        self.by_name.insert(name, id);
+        self.rows.insert(id, row.clone());
+        Ok(row)
+    }
+}

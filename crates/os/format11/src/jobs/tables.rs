@@ -1,0 +1,77 @@
+//! The job service's tables.
+
+use crate::engine::Txn;
+use crate::jobs::messages::{PartOrder, PartReport};
+use crate::protocol::jobs::{Advice, BlockHash, Job, JobRefusal};
+use crate::protocol::{JobId, Name, PartitionId};
+use serde::{Deserialize, Serialize};
+use tablestack_tables::{FrozenTables, Tree};
+
+/// The job service's counter.
+#[derive(Clone, Default, FrozenTables)]
+pub struct Jobs {
+    /// The jobs, on partition 0. Their progress is 0 here: it is the sum of their `part_reports`.
+    #[table]
+    pub rows: Tree<JobId, JobRow>,
+    /// An index of the jobs by name.
+    #[table]
+    pub by_name: Tree<Name, JobId>,
+    /// The hash of each block of a job's file, and the advice by which its tasks were placed.
+    #[table]
+    pub(crate) pins: Tree<(JobId, u32), (BlockHash, Advice)>,
+    /// What each work partition last said of its part of each job.
+    #[table]
+    pub(crate) reports: Tree<(JobId, PartitionId), PartReport>,
+    /// The latest job's number.
+    pub(crate) newest: JobId,
+    /// For how many unsafe recoveries that number has skipped ahead.
+    pub(crate) skips: u32,
+    /// What the latest job's number was at any partition's last unsafe recovery. No job up to that one can be retried.
+    pub(crate) newest_at_loss: JobId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRow {
+    /// Its `progress` is left empty: `Jobs::report` adds that up.
+    pub job: Job,
+    /// How many blocks of its file have been pinned.
+    pub(crate) blocks_pinned: u32,
+    /// Whether the last block has been pinned.
+    pub(crate) file_ended: bool,
+    /// How often it has been retried.
+    pub(crate) round: u32,
+}
+
+impl JobRow {
+    pub(crate) fn tell_parts(&self, txn: &mut Txn, order: PartOrder) {
+        self.job.partitions.iter().for_each(|&partition| txn.send(partition, &order));
+    }
+}
+
+impl Jobs {
+    /// The job with its progress.
+    pub fn report(&self, row: &JobRow) -> Job {
+        let mut job = row.job.clone();
+        for report in self.reports_of(job.id) {
+            let before = (job.progress.failed, job.progress.skipped);
+            job.progress.add(&report.progress);
+            if report.round != row.round {
+                (job.progress.failed, job.progress.skipped) = before;
+            }
+        }
+        job
+    }
+
+    pub(crate) fn reports_of(&self, job: JobId) -> impl Iterator<Item = &PartReport> {
+        let rows = self.reports.iter_from(&(job, PartitionId::default()));
+        rows.map_while(move |((of, _), report)| (*of == job).then_some(report))
+    }
+
+    pub(crate) fn named(&self, name: &Name) -> Option<&JobRow> {
+        self.rows.get(self.by_name.get(name)?)
+    }
+
+    pub(crate) fn row(&mut self, job: JobId) -> Result<&mut JobRow, JobRefusal> {
+        self.rows.get_mut(&job).ok_or(JobRefusal::NoSuchJob)
+    }
+}

@@ -1,0 +1,207 @@
+//! How a worker and a partition talk.
+//!
+//! A worker *stays* at one work partition at a time, and lends it every slot that it has free. The
+//! row for that stay is a *session*. When the partition sends the worker on, the session drains: each of
+//! its slots is released as its task ends, and the worker lends it to its new partition.
+//!
+//! A worker may also ask for a *reserve*: leases that hold no slot yet. It starts those by itself as its slots come
+//! free, and returns any that has waited too long.
+//!
+//! The worker sends `Exchange` calls, and the partition pushes `Assignments`. All counters in both are
+//! cumulative within the session, so either may be lost, repeated or late.
+
+pub use crate::protocol::workers::{SetAside, Worker};
+
+use crate::protocol::files::FileOp;
+use crate::protocol::growing::Yield;
+use crate::protocol::limits::MAX_ERROR_BYTES;
+use crate::protocol::mail::Outgoing;
+use crate::protocol::programs::Log;
+use crate::protocol::{LeaseId, PartitionId, SessionId, Time, WorkerId};
+use crate::wire::content::NewContent;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tablestack_wire::refusals;
+
+/// Renews a session, lends it slots and records what has finished. Each exchange is followed by `Assignments`.
+///
+/// `SessionRefusal::Closed` means that the session has drained or expired: the
+/// worker stops whatever it still runs for it, and has all its slots back.
+///
+/// The answer is how often the session has been renewed, and the next exchange repeats it. A partition that
+/// counts fewer has been restored from a backup, and will give the lease ids that the worker knows to other
+/// tasks. It refuses with `SessionRefusal::Undone`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    pub session: SessionId,
+    /// Present until one exchange of this session has been answered.
+    pub opening: Option<Opening>,
+    /// All slots ever lent to this session.
+    pub lent: u64,
+    /// How many slots' worth of reservations the worker wants at present.
+    pub reserve: u32,
+    /// The worker wants no more tasks from this session, and its slots back.
+    pub leaving: bool,
+    /// This is not the worker's last session. So if it is `leaving`, that does not mean the cluster.
+    pub goes_on: bool,
+    /// The worker has missed assignments, and wants those from this lease id on again.
+    pub resend_from: Option<LeaseId>,
+    /// The latest answer for this session, or 0.
+    pub renewals: u64,
+    pub reports: Vec<Report>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub worker: Worker,
+    /// The cluster's time when the stay began. It lets the partition tell a very late repeat from a new stay.
+    pub at: Time,
+}
+
+/// What an attempt did. Large effects come in several reports, each sent once the one before has been
+/// answered; they stay unseen until the one that has the outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub lease_id: LeaseId,
+    /// Counts this attempt's reports, from 0.
+    pub part: u32,
+    pub effects: Effects,
+    pub outcome: Option<Outcome>,
+    /// Comes with the outcome, if the work was begun.
+    pub worked: Option<Worked>,
+}
+
+/// When an attempt's work began, and for how long it then held its slots, as its worker has measured.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Worked {
+    pub started_at: Time,
+    pub micros: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Effects<C = NewContent> {
+    pub files: Vec<FileOp<C>>,
+    pub sends: Vec<Outgoing<C>>,
+    /// The log comes with the outcome, and is kept even if the attempt fails.
+    pub log: Option<Box<Log<C>>>,
+    pub yields: Option<Box<Yield<C>>>,
+}
+
+impl<C> Default for Effects<C> {
+    fn default() -> Self {
+        Effects { files: Vec::new(), sends: Vec::new(), log: None, yields: None }
+    }
+}
+
+impl<C> Effects<C> {
+    /// All the content that these effects refer to.
+    pub fn contents(&self) -> impl Iterator<Item = &C> {
+        let files = self.files.iter().filter_map(FileOp::content);
+        let bodies = self.sends.iter().filter_map(|send| send.body.stored());
+        let logs = self.log.iter().flat_map(|log| log.contents());
+        let values = self.yields.iter().flat_map(|yields| yields.contents());
+        files.chain(bodies).chain(logs).chain(values)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Done {
+        result: [u8; 32],
+    },
+    /// A step that is not the last has consumed its messages, and leaves this state.
+    Stepped {
+        state: Bytes,
+    },
+    /// This uses a retry if the task is to blame, unless its inputs have changed meanwhile.
+    Failed {
+        error: String,
+        blame: Blame,
+    },
+    /// The worker stopped it, or could not go on. This uses no retry, and takes effect whatever its
+    /// `part`.
+    Abandoned,
+    /// The worker has not started it, and never will. This is no attempt at all.
+    Returned,
+    /// Like `Abandoned`, because a partition did not answer for something that the task reads.
+    CutOff(Unanswered),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unanswered {
+    pub partition: PartitionId,
+    /// Whether it was asked for bytes. A partition without a majority has no rows to give, but may still give those.
+    pub for_bytes: bool,
+    /// Whether a store said that it should have the bytes and lacks them. Then the worker's own links are not to blame.
+    pub is_stranded: bool,
+}
+
+/// Whose fault a failure is, as far as its worker can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Blame {
+    Task,
+    /// Another machine may have what this one lacks, such as the program.
+    Unclear,
+    /// No program could have run there.
+    Worker,
+}
+
+impl Outcome {
+    /// With no more of an error than is kept.
+    pub fn abridged(mut self) -> Outcome {
+        if let Outcome::Failed { error, .. } = &mut self {
+            error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+            error.shrink_to_fit();
+        }
+        self
+    }
+}
+
+/// Tells a worker, in its assignments, to finish its tasks and leave. It does nothing on a partition where
+/// the worker has no session, so it is repeated until the worker is seen to be leaving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainWorker {
+    pub worker: WorkerId,
+}
+
+/// The start of a poison task's attempt, which lasts well beyond the time after which its earlier workers died.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probation {
+    pub millis: u32,
+    /// Whether one more death fails it. A process then has no other task on probation beside it, and returns whichever
+    /// comes second, so that no task fails for the deaths that another causes. The task begins only once an empty part of
+    /// its effects has been saved, by which its partition tells it from one that was about to be returned.
+    pub is_last: bool,
+}
+
+refusals! {
+    pub enum SessionRefusal as Declined {
+        #[error("the session is closed")]
+        Closed,
+        #[error("the partition has gone back to an earlier state, and has forgotten what it told this worker")]
+        Undone,
+        #[error("only the worker that holds a session may speak for it")]
+        NotYours,
+        #[error("only a worker that holds a lease may read what its task is given")]
+        NoSuchLease,
+    }
+}
+
+refusals! {
+    pub enum WorkerMisuse as Malformed {
+        #[error("a worker cannot lend more slots than it has")]
+        TooManySlots,
+        #[error("a step's state is too large")]
+        StateTooLarge,
+        #[error("a log is too large")]
+        LogTooLarge,
+        #[error("a log comes with its outcome")]
+        EarlyLog,
+        #[error("a value comes with the outcome")]
+        EarlyValue,
+        #[error("a task's effects have no answers")]
+        EffectAnswers,
+        #[error("the task has no such section")]
+        NoSuchSection,
+    }
+}

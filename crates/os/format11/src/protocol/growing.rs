@@ -1,0 +1,156 @@
+//! Jobs that grow: programs and running tasks add tasks to them, and tasks return values.
+//!
+//! A job file has one submitter, who numbers its tasks. A growing job has many, so its tasks go by id.
+//! The hash of the id chooses the task's `home`, which numbers it, and takes a second task of that id
+//! for a repeat of the first. `Additions` are given to any one of the job's partitions, by a call or in
+//! a task's commit, and travel on from there by the streams. So they take effect whole, and once.
+//!
+//! The job ends when it has been closed to programs, and no task is left that could add to it.
+
+use crate::protocol::codec::Encoded;
+use crate::protocol::ids::{require_name, stable_hash};
+use crate::protocol::limits::MAX_NAMED_TASK_BYTES;
+use crate::protocol::mail::Body;
+use crate::protocol::path::Paths;
+use crate::protocol::tasks::{TaskMisuse, Work};
+use crate::protocol::{JobId, Name, PartitionId, Path, Refusal, ensure};
+use crate::wire::content::NewContent;
+use serde::{Deserialize, Serialize};
+
+/// Makes a growing job. It is refused if the name is taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginJob {
+    pub name: Name,
+    pub key: JobKey,
+}
+
+/// A growing job's secret, drawn at random. Only the workers that are given its tasks are told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobKey(pub u64);
+
+/// Adds to a growing job, on any of its partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grow {
+    pub job: JobId,
+    pub additions: Additions,
+}
+
+/// Skips those of a growing job's tasks that have not begun, and gives the others no further attempt. It goes to
+/// their `home`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withdraw {
+    pub job: JobId,
+    pub ids: Vec<Name>,
+}
+
+/// Says that only the job's own tasks will add to it from now on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseJob {
+    pub job: JobId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Additions<C = NewContent> {
+    /// Bytes that tasks share, or that are too large for a task's row. They last as long as the job.
+    pub constants: Vec<(ConstantId, Body<C>)>,
+    pub tasks: Vec<NamedTask>,
+}
+
+impl<C> Additions<C> {
+    pub fn contents(&self) -> impl Iterator<Item = &C> {
+        self.constants.iter().filter_map(|(_, body)| body.stored())
+    }
+}
+
+impl<C> Default for Additions<C> {
+    fn default() -> Self {
+        Additions { constants: Vec::new(), tasks: Vec::new() }
+    }
+}
+
+/// The hash of a constant's bytes, so that equal ones are kept once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ConstantId(pub [u8; 16]);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamedTask {
+    pub id: Name,
+    pub slots: u32,
+    pub priority: i8,
+    pub retries: u32,
+    pub after: Vec<Name>,
+    pub reads: Paths,
+    pub work: Encoded<Work>,
+}
+
+impl NamedTask {
+    pub fn check(&self) -> Result<(), Refusal> {
+        require_name(&self.id)?;
+        self.after.iter().try_for_each(require_name)?;
+        ensure(!self.after.contains(&self.id), TaskMisuse::AfterItself)?;
+        ensure(self.slots > 0, TaskMisuse::NoSlots)?;
+        ensure((-100..=100).contains(&self.priority), TaskMisuse::Priority)?;
+        ensure(self.bytes() <= MAX_NAMED_TASK_BYTES, TaskMisuse::TooLarge)?;
+        ensure(self.reads.iter().all(|path| Path::check(path).is_ok()), TaskMisuse::BadRead)
+    }
+
+    /// About the size of its encoding.
+    pub fn bytes(&self) -> usize {
+        let ids: usize = [&self.id].into_iter().chain(&self.after).map(|id| id.len() + 2).sum();
+        16 + ids + self.reads.bytes() + self.work.bytes().len()
+    }
+}
+
+/// The effects that only a task of a growing job may have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Yield<C = NewContent> {
+    /// What it returns. If the task fails for good, this is kept as the account of why.
+    pub value: Option<Body<C>>,
+    pub additions: Additions<C>,
+}
+
+impl<C> Yield<C> {
+    pub fn contents(&self) -> impl Iterator<Item = &C> {
+        self.value.iter().filter_map(Body::stored).chain(self.additions.contents())
+    }
+}
+
+impl<C> Default for Yield<C> {
+    fn default() -> Self {
+        Yield { value: None, additions: Additions::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ValueName {
+    Constant(ConstantId),
+    /// The value of the task with this id.
+    Task(Name),
+}
+
+impl ValueName {
+    /// Which of a job's `partitions` has it.
+    pub fn home(&self, partitions: &[PartitionId]) -> PartitionId {
+        match self {
+            ValueName::Constant(ConstantId(hash)) => pick(partitions, u128::from_le_bytes(*hash) as u64),
+            ValueName::Task(id) => home(partitions, id),
+        }
+    }
+}
+
+/// Which of a job's `partitions` has the task with this id.
+pub fn home(partitions: &[PartitionId], id: &str) -> PartitionId {
+    pick(partitions, stable_hash(id))
+}
+
+fn pick(partitions: &[PartitionId], hash: u64) -> PartitionId {
+    hash.checked_rem(partitions.len() as u64).map_or(PartitionId::MAP, |index| partitions[index as usize])
+}
+
+/// What a task needs to read its job's values. It comes with each lease, so a worker remembers nothing of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ValueAccess {
+    /// All the job's partitions.
+    pub homes: Vec<PartitionId>,
+    pub key: JobKey,
+}

@@ -1,0 +1,254 @@
+//! The calls that open, steer and end a job, on the map partition.
+//!
+//! A submitter opens the job, and cuts its file into blocks of up to `block_lines` lines. It pins each block's hash
+//! before it sends any of that block's tasks, so that a resumed submission is known to be the same file, and places its
+//! tasks as the first one did. When every chunk is saved and the graph is sound, it seals the job.
+
+use crate::protocol::histogram::Histogram;
+use crate::protocol::roles::{Credential, Right};
+use crate::protocol::{JobId, Name, PartitionId, Refusal, Time, ensure};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use tablestack_wire::refusals;
+
+/// Makes a job of this name, or returns the one that has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenJob {
+    pub name: Name,
+    pub block_lines: u32,
+}
+
+pub type BlockHash = [u8; 16];
+
+/// Partitions that are behind, and are spared their share of a block: positions in the job's list.
+pub type Spared = Vec<u16>;
+
+/// What a block's plan depends on, besides the file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advice {
+    pub spared: Spared,
+    /// Whether the block may wait for later lines. It may not if those come from a pipe, which can be silent for long.
+    pub may_wait: bool,
+}
+
+/// Pins the hashes of blocks `from..`, or checks them against those pinned before. The answer is the advice for each
+/// block, as given by whoever pinned that block first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinBlocks {
+    pub job: JobId,
+    pub from: u32,
+    pub hashes: Vec<BlockHash>,
+    pub advice: Advice,
+    /// Whether the file ends here.
+    pub last: bool,
+    /// How many tasks the whole file seems to have, judging by the blocks up to here.
+    pub estimate: Option<u64>,
+}
+
+/// Says that all of the job's tasks are saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealJob {
+    pub job: JobId,
+    pub tasks: u64,
+}
+
+/// Ends a running job as `invalid` if there is a `flaw`, and otherwise as `cancelled`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopJob {
+    pub job: JobId,
+    pub flaw: Option<String>,
+}
+
+/// Runs again what failed or was skipped in a failed job. The answer is the number of the round that this begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetryJob {
+    pub job: JobId,
+}
+
+/// Frees the rows of a job that has ended. Its files stay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveJob {
+    pub job: JobId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    Running,
+    Done,
+    Failed,
+    Invalid,
+    Cancelled,
+}
+
+impl fmt::Display for JobState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            JobState::Running => "running",
+            JobState::Done => "done",
+            JobState::Failed => "failed",
+            JobState::Invalid => "invalid",
+            JobState::Cancelled => "cancelled",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// Its number.
+    pub id: JobId,
+    /// Its name, which is free again once the job is removed.
+    pub name: Name,
+    /// Whether it runs, or how it ended.
+    pub state: JobState,
+    /// What makes it invalid.
+    pub flaw: Option<String>,
+    /// The work partitions that its tasks may be placed on.
+    pub partitions: Vec<PartitionId>,
+    /// Whether it is a growing job, rather than that of a file.
+    pub grows: bool,
+    /// How many lines of its file are in a block.
+    pub block_lines: u32,
+    /// How many tasks it has, once it is sealed. A growing job is sealed by its end.
+    pub sealed: Option<u64>,
+    /// The submitter's estimate of the number of tasks. It is only ever shown, and decides nothing.
+    pub estimate: Option<u64>,
+    /// Whether it has ended, and every partition has said that it will start nothing more.
+    pub settled: bool,
+    /// When it was opened.
+    pub submitted_at: Time,
+    /// When it ended.
+    pub finished_at: Option<Time>,
+    /// The credential that opened it. A job from before format 9 has none.
+    pub owner: Owner,
+    /// The sum of the partitions' latest reports. It lags a little until the job has settled.
+    pub progress: Progress,
+}
+
+/// The credential that opened a job. Whoever adds to a job decides its results, so no other submitter may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner(pub Option<Credential>);
+
+impl Owner {
+    /// Refuses a `caller` who may not add to the job. One without an owner is open to all.
+    pub fn admit(self, caller: Option<Credential>) -> Result<(), Refusal> {
+        let (Some(owner), Some(caller)) = (self.0, caller) else { return Ok(()) };
+        let may_add = caller == owner || caller.role.may(Right::Administer);
+        ensure(may_add, JobRefusal::NotYours(owner.to_string().into()))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Tasks saved so far.
+    pub tasks: u64,
+    /// Tasks that are done.
+    pub done: u64,
+    /// Tasks that have failed since the last retry.
+    pub failed: u64,
+    /// Tasks that were skipped since the last retry.
+    pub skipped: u64,
+    /// Attempts beyond each task's first.
+    pub reruns: u64,
+    /// Messages that its tasks have sent.
+    pub messages: u64,
+    /// Bytes of files that its tasks have written.
+    pub file_bytes: u64,
+    /// Messages whose receiver was on another partition.
+    pub remote_messages: u64,
+    /// Done tasks whose commit had to wait for a name from another partition.
+    pub remote_commits: u64,
+    /// Done tasks with any effect on another partition: a name, a message or a dependant.
+    pub remote_effects: u64,
+    /// The sum of the done tasks' hashes.
+    pub digest: Digest,
+    /// A histogram of the microseconds from ready to started.
+    pub waits: Histogram,
+}
+
+impl Progress {
+    pub fn ended(&self) -> u64 {
+        self.done + self.failed + self.skipped
+    }
+
+    pub fn add(&mut self, other: &Progress) {
+        self.tasks += other.tasks;
+        self.done += other.done;
+        self.failed += other.failed;
+        self.skipped += other.skipped;
+        self.reruns += other.reruns;
+        self.messages += other.messages;
+        self.file_bytes = self.file_bytes.saturating_add(other.file_bytes);
+        self.remote_messages += other.remote_messages;
+        self.remote_commits += other.remote_commits;
+        self.remote_effects += other.remote_effects;
+        self.digest.add(other.digest);
+        self.waits.add(&other.waits);
+    }
+}
+
+/// A sum of hashes modulo 2^256, little-endian: a job's digest, or a `collect` task's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// One task's share of its job's digest.
+    pub fn of_task(id: &str, result: &[u8; 32]) -> Digest {
+        Digest(blake3::Hasher::new().update(id.as_bytes()).update(&[0]).update(result).finalize().into())
+    }
+
+    pub fn add(&mut self, other: Digest) {
+        let mut carry = false;
+        for (sum, term) in self.0.as_chunks_mut::<8>().0.iter_mut().zip(other.0.as_chunks::<8>().0) {
+            let limb;
+            (limb, carry) = u64::from_le_bytes(*sum).carrying_add(u64::from_le_bytes(*term), carry);
+            *sum = limb.to_le_bytes();
+        }
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from_bytes(self.0).fmt(f)
+    }
+}
+
+refusals! {
+    pub enum JobRefusal as Declined {
+        #[error("no such job")]
+        NoSuchJob,
+        #[error("job {0} was submitted from a different file; choose another name, or remove that job")]
+        DifferentFile(Name),
+        #[error("the job is {0}")]
+        Is(JobState),
+        #[error("there is a job named {0} already; attach to it, remove it, or choose another name")]
+        Exists(Name),
+        #[error("the job has been closed, so only its own tasks can add to it")]
+        Closed,
+        #[error("the job belongs to {0}, and only that credential or an admin's can add to it; choose another name")]
+        NotYours(Name),
+        #[error("an unsafe recovery may have lost some of the job's tasks, so it cannot be retried; remove it, and submit it again")]
+        MayLackTasks,
+    }
+}
+
+refusals! {
+    pub enum JobMisuse as Malformed {
+        #[error("a block has at least one line")]
+        EmptyBlocks,
+        #[error("too many blocks are pinned at once")]
+        TooManyBlocks,
+        #[error("more partitions are spared than the job has")]
+        TooManySpared,
+        #[error("a job is sealed after its last block is pinned")]
+        SealedEarly,
+        #[error("a growing job takes no file")]
+        Grows,
+        #[error("the job came from a file, so it cannot grow or be closed, and has no values")]
+        FromFile,
+        #[error("this cluster has no work partition")]
+        NoWorkPartition,
+        #[error("job numbers have run out")]
+        NumbersExhausted,
+    }
+}

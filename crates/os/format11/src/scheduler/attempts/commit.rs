@@ -1,0 +1,172 @@
+//! How an attempt takes effect. Its result, messages and files take effect together, or not at all.
+//!
+//! This is optimistic validation (Kung and Robinson, 1981). A running task holds no locks. Its commit checks that each
+//! of the task's reads still names the file that it was given. So the task behaves as if it had run at that instant,
+//! and one that lost a race runs again at no cost, in turn if need be.
+
+use crate::engine::{OrBroken, System, invariant};
+use crate::files::{Attempt, Unapplied};
+use crate::protocol::exchange::{Effects, Outcome, Worked};
+use crate::protocol::mail::Body;
+use crate::protocol::{LeaseId, SessionId};
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
+use crate::wire::content::Content;
+use std::mem;
+use std::time::Duration;
+
+/// Whether an attempt's changes to files have been made and, if so, whether a changed name is at home elsewhere.
+type Applied = Result<bool, Unapplied>;
+
+impl Scheduler {
+    /// Acts on the last report of a live lease.
+    pub(crate) fn finish_attempt(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        lease_id: LeaseId,
+        effects: Effects<Content>,
+        outcome: Outcome,
+        mut worked: Option<Worked>,
+    ) {
+        // The worker may have had its time from a store whose clock was wrong. No work ends after it is reported.
+        if let Some(Worked { started_at, micros }) = &mut worked {
+            *started_at = cx.txn.now().before(Duration::from_micros(*micros)).min(*started_at);
+        }
+        let earlier = self.take_finished(session, lease_id).unwrap_or_default();
+        let finished = Finished { effects, outcome: Some(outcome.abridged()), worked, ..earlier };
+        if finished.has_succeeded() && !self.take_room_to_commit(cx.txn, &finished) {
+            self.put_back(session, lease_id, finished);
+            self.stop_attempt(cx, session, lease_id, Stopped::Postponed);
+        } else {
+            self.commit(cx, session, lease_id, finished);
+        }
+    }
+
+    /// Tries a commit again, now that the names that it missed have arrived.
+    pub(crate) fn resume_commit(&mut self, cx: &mut Context, session: SessionId, lease_id: LeaseId) {
+        let finished = self.take_finished(session, lease_id).or_broken("a parked commit lies in its lease");
+        if let Some(finished) = finished {
+            self.commit(cx, session, lease_id, finished);
+        }
+    }
+
+    /// If names are missing, the commit is parked, and its outcome goes back into its lease.
+    fn commit(&mut self, cx: &mut Context, session: SessionId, lease_id: LeaseId, mut finished: Finished) {
+        let Some(applied) = self.change_files(cx, session, lease_id, &finished) else { return };
+        if let Err(Unapplied::Parked(timestamp)) = applied {
+            finished.parked = Some(timestamp);
+            return self.put_back(session, lease_id, finished);
+        }
+        finished.effects = self.staged.take(session, lease_id, &mut finished);
+        if let Some((lease, mut part)) = self.end_lease(cx, session, lease_id) {
+            part.conclude(cx, &lease, applied, finished);
+        }
+    }
+
+    /// Validates the attempt's reads, and makes its changes to files if it has succeeded.
+    fn change_files(
+        &self,
+        cx: &mut Context,
+        session: SessionId,
+        lease_id: LeaseId,
+        finished: &Finished,
+    ) -> Option<Applied> {
+        let lease = self.lease(session, lease_id).or_broken("an attempt that commits has a lease")?;
+        let (part, _, pending) = self.leased_task(lease)?;
+        let is_done = matches!(finished.outcome, Some(Outcome::Done { .. }));
+        let attempt = Attempt {
+            job: lease.job,
+            task: lease.task,
+            session,
+            lease_id,
+            parked: finished.parked,
+            inputs: &lease.inputs,
+            dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
+        };
+        let staged = self.staged.of(session, lease_id, finished);
+        let has_succeeded = finished.has_succeeded();
+        let ops = staged.iter().flat_map(|part| &part.files).chain(&finished.effects.files);
+        let ops = ops.take_while(|_| has_succeeded);
+        if let Some(position) =
+            self.file_turns.out_of_turn(cx.txn, part, (lease.job, lease.task), ops.clone())
+        {
+            cx.files.unpark(cx.txn, finished.parked);
+            return Some(Err(Unapplied::InputChanged(position)));
+        }
+        Some(cx.files.commit(cx.txn, attempt, || part.reads(lease.task, pending), ops))
+    }
+
+    /// What the attempt has reported so far, if anything.
+    fn take_finished(&mut self, session: SessionId, lease_id: LeaseId) -> Option<Finished> {
+        let lease = self.lease_mut(session, lease_id).or_broken("an attempt that commits has a lease")?;
+        lease.finished.take().map(|finished| *finished)
+    }
+
+    fn put_back(&mut self, session: SessionId, lease_id: LeaseId, finished: Finished) {
+        if let Some(lease) =
+            self.lease_mut(session, lease_id).or_broken("an attempt that commits has a lease")
+        {
+            lease.finished = Some(Box::new(finished));
+        }
+    }
+}
+
+impl PartMut<'_> {
+    /// The job's waits count each task once: its first attempt, and of that the step with the last message.
+    fn record_times(&mut self, system: &System, lease: &Lease, mut worked: Worked) {
+        let task = self.tasks.edit(lease.task);
+        // Work that was timed by a fast clock may not fit between its lease and now.
+        worked.micros = worked.micros.min(system.now().since(task.leased_at).as_micros() as u64);
+        task.note_work(worked);
+        let is_last =
+            |pending: &Pending| pending.spec.messages.checked_sub(pending.consumed) == Some(lease.messages);
+        if task.attempts == 1 && task.pending().is_some_and(is_last) {
+            let wait = worked.started_at.since(task.ready_at);
+            self.progress.waits.record(wait);
+        }
+    }
+
+    /// Does the rest of what the outcome calls for, and frees the content that this leaves over.
+    fn conclude(&mut self, cx: &mut Context, lease: &Lease, applied: Applied, finished: Finished) {
+        let Finished { mut effects, outcome, worked, parked, .. } = finished;
+        let number = lease.task;
+        if let Some(worked) = worked {
+            self.record_times(cx.txn, lease, worked);
+        }
+        if let Some(log) = effects.log.take() {
+            self.keep_log(cx.txn, number, *log);
+        }
+        let value = effects.yields.as_mut().and_then(|yields| yields.value.take());
+        let value_counts = applied.is_ok() && !matches!(outcome, Some(Outcome::Stepped { .. }));
+        if !matches!(applied, Err(Unapplied::InputChanged(_))) {
+            self.file_turns.end(cx.txn, self.job, number);
+        }
+        match (applied, outcome) {
+            (Ok(changed_remote_name), Some(Outcome::Done { result })) => {
+                let sent_remote_mail = self.publish(cx, number, mem::take(&mut effects));
+                self.progress.remote_commits += u64::from(parked.is_some());
+                self.record_result(cx.txn, number, result, changed_remote_name || sent_remote_mail);
+            }
+            (Ok(_), Some(Outcome::Stepped { state })) => {
+                self.publish(cx, number, mem::take(&mut effects));
+                self.record_step(cx.txn, number, lease.messages, state);
+            }
+            (Ok(_), Some(Outcome::Failed { error, blame })) => self.on_failure(cx.txn, number, &error, blame),
+            (Err(Unapplied::InputChanged(position)), _) => {
+                self.lose_race(cx.txn, number, position, &effects.files)
+            }
+            (Err(Unapplied::Refused(error)), _) => self.fail_attempt(cx.txn, number, &error.to_string()),
+            (Err(Unapplied::Parked(_)), _)
+            | (Ok(_), Some(Outcome::Abandoned | Outcome::Returned | Outcome::CutOff(_)) | None) => {
+                invariant::report("a commit that ends has an outcome, and does not wait");
+                self.run_again(cx.txn, number);
+            }
+        }
+        match value {
+            Some(value) if value_counts => self.keep_value(cx.txn, number, value),
+            value => cx.txn.free(value.and_then(Body::into_stored)),
+        }
+        cx.txn.free(effects.contents());
+    }
+}

@@ -1,0 +1,114 @@
+//! Closing sessions that have drained or fallen silent, and forgetting their workers.
+//!
+//! Silence is counted in logged ticks, not on a clock. So the time that a failover takes does not count, and a failover
+//! reruns no task.
+//!
+//! A worker's row outlives its sessions, so that a late repeat of an opening is not taken for a new stay. Once the row
+//! is forgotten, one time, the *horizon*, guards against such repeats from all forgotten workers.
+
+use crate::engine::{OrBroken, System};
+use crate::protocol::limits::{GRACE_TICKS, MAX_WORKER_ROWS, TICK};
+use crate::protocol::{SessionId, Time};
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::{Lease, Presence, Scheduler, Session, WorkerRow};
+use crate::scheduler::tasks::Loss;
+use std::time::Duration;
+
+const FORGET_EVERY_TICKS: u64 = 100;
+const REMEMBER_WORKER_ROWS: Duration = Duration::from_secs(600);
+/// How long rows are remembered instead, once there are more than half of `MAX_WORKER_ROWS`.
+const REMEMBER_A_CROWD: Duration = Duration::from_secs(30);
+
+impl Scheduler {
+    /// Gives each worker time to find the new leader, but only once. If the last leader did not hear a worker either,
+    /// the time without a leader counts as that worker's silence. So repeated elections do not keep a dead worker's
+    /// session alive.
+    pub(crate) fn allow_for_election(&mut self, ticks: u64, last_term: u64, interregnum: u8) {
+        for id in self.sessions_where(|_| true) {
+            let Some(session) = self.open_session_mut(id) else { continue };
+            session.deadline = match session.heard_in == last_term {
+                true => session.deadline.max(ticks + GRACE_TICKS),
+                false => session.deadline.saturating_sub(interregnum.into()),
+            };
+        }
+    }
+
+    /// A drained session outlives the entry that drained it, so that its last assignments can be sent.
+    pub(crate) fn close_drained_sessions(&mut self, system: &System) {
+        let now = system.now();
+        for id in self.sessions_where(Session::is_drained) {
+            self.close(id, now);
+        }
+        if system.is_time_for(FORGET_EVERY_TICKS) {
+            self.forget_worker_rows(now);
+            self.forget_verdicts(now);
+        }
+    }
+
+    pub(crate) fn expire_sessions(&mut self, cx: &mut Context) {
+        for id in self.sessions_where(|session| session.deadline <= cx.txn.ticks()) {
+            self.expire(cx, id);
+        }
+    }
+
+    pub(crate) fn end_all_sessions(&mut self, cx: &mut Context) {
+        for id in self.sessions_where(|_| true) {
+            self.expire(cx, id);
+        }
+    }
+
+    fn expire(&mut self, cx: &mut Context, id: SessionId) {
+        let Some(session) = self.open_session_mut(id) else { return };
+        let lease_ids = session.lease_ids.clone();
+        let is_outage = session.heard_in != cx.txn.header().term;
+        let last_heard = cx.txn.now().before(TICK.saturating_mul((cx.txn.ticks() - session.heard) as u32));
+        for &lease_id in &lease_ids {
+            let has_reported = self.lease(id, lease_id).is_some_and(|lease| lease.finished.is_some());
+            let has_ended = self.lease(id, lease_id).is_some_and(Lease::is_committing);
+            let loss = Loss { last_heard, is_outage, has_reported };
+            match self.end_lease(cx, id, lease_id) {
+                Some((lease, mut part)) if lease.is_reserved => part.strand(cx.txn, lease.task),
+                // It was only waiting for names, so it is not what killed its worker.
+                Some((lease, mut part)) if has_ended => {
+                    part.repeat_attempt(cx.txn, lease.task, "its worker was lost while its commit waited")
+                }
+                Some((lease, mut part)) => part.lose_attempt(cx.txn, lease.task, loss),
+                None => {}
+            }
+        }
+        self.note_presence(id, Presence::Lost);
+        if let Some(WorkerRow { worker, .. }) = self.close(id, cx.txn.now()) {
+            cx.txn.log_event(
+                "worker_lost",
+                worker.name.clone(),
+                format!("{} leases expired", lease_ids.len()),
+            );
+        }
+    }
+
+    /// Removes a session without leases, and returns its worker's row.
+    fn close(&mut self, id: SessionId, now: Time) -> Option<&WorkerRow> {
+        self.sessions.remove(&id);
+        let row = self.worker_rows.get_mut(&id.worker).or_broken("a worker's row outlives its sessions")?;
+        row.seen_at = now;
+        Some(row)
+    }
+
+    pub(crate) fn forget_worker_rows(&mut self, now: Time) {
+        let remembered = if self.worker_rows.len() > MAX_WORKER_ROWS / 2 {
+            REMEMBER_A_CROWD
+        } else {
+            REMEMBER_WORKER_ROWS
+        };
+        let has_session = |worker| self.sessions_of(worker).next().is_some();
+        let gone = self
+            .worker_rows
+            .iter()
+            .filter(|(id, worker_row)| now.since(worker_row.seen_at) > remembered && !has_session(*id));
+        for (id, WorkerRow { worker, since, .. }) in gone.cloned().collect::<Vec<_>>() {
+            self.worker_rows.remove(&id);
+            self.worker_row_names.remove(&(worker.name, id));
+            self.worker_row_horizon = self.worker_row_horizon.max(since);
+        }
+    }
+}

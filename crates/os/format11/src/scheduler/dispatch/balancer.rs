@@ -1,0 +1,194 @@
+//! The balancer moves workers to the partitions that have a backlog. Tasks never move.
+//!
+//! A partition that has ready tasks and no slots for them tells some others what it wants, again at
+//! each tick. They send on workers that they have no use for. When all have a backlog, they send on
+//! workers to even out their shares, and so that each gets a turn even if there is only one worker.
+//! A worker is not sent on before it has started something, so moving never takes the place of work.
+//! Only urgent tasks get workers sooner.
+//!
+//! A move idles slots, and may cost a handshake. So the partitions that are asked take turns to even out shares: if all
+//! did at once, the asker would have too many workers, and the others would ask for them back.
+
+use super::pool::Shortage;
+use super::turns::Queue;
+use crate::engine::{System, Txn};
+use crate::protocol::cluster::PartitionKind;
+use crate::protocol::{PartitionId, SessionId};
+use crate::scheduler::messages::SchedulerMessage;
+use crate::scheduler::tables::{Balancer, Request, Scheduler, Session, WANT_TICKS, Want};
+use std::cmp::Reverse;
+use std::mem;
+use std::time::Duration;
+
+/// How many partitions are asked at a time. In a larger cluster they are asked in turn.
+const ASKED_AT_ONCE: usize = 16;
+/// How many of the asked partitions have their turn to even out shares at one time.
+const EVENING_AT_ONCE: usize = 2;
+/// What one partition is expected to spare.
+const SLOTS_FROM_EACH: u64 = 32;
+/// How long a worker stays at a partition that needs it, before another that needs it gets a turn.
+const TURN: Duration = Duration::from_millis(50);
+
+struct Movable {
+    id: SessionId,
+    capacity: u32,
+    idle: u32,
+    /// Whether this partition has nothing for the worker to do.
+    spare: bool,
+}
+
+impl Balancer {
+    /// `top_up` is how many slots this partition wants, if it already has workers that will do.
+    ///
+    /// Each partition that is asked may send a whole worker, and a worker that comes from afar needs a new connection.
+    /// So in a large cluster a new shortage goes to the nearest few, and only one that lasts goes round. But all must know
+    /// of a `priority` that is above another partition's, or they would give their next free slots away.
+    fn choose_whom_to_ask(
+        &mut self,
+        here: PartitionId,
+        mut others: Vec<PartitionId>,
+        top_up: Option<u64>,
+        priority: i8,
+    ) {
+        let is_urgent = self.requests.iter().any(|request| request.want.priority < priority);
+        if others.len() > ASKED_AT_ONCE && !is_urgent {
+            let is_new = self.asked.is_empty();
+            others.sort_by_key(|other| other.0.abs_diff(here.0));
+            self.next_to_ask = if is_new { 0 } else { (self.next_to_ask + self.asked.len()) % others.len() };
+            others.rotate_left(self.next_to_ask);
+            let enough = top_up.filter(|_| is_new).map(|slots| 1 + slots.div_ceil(SLOTS_FROM_EACH) as usize);
+            others.truncate(enough.unwrap_or(usize::MAX).min(ASKED_AT_ONCE));
+        }
+        self.asked = others;
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn balance_workers(&mut self, txn: &mut Txn, shortage: &Shortage) {
+        let mut wants = self.wants(txn, shortage);
+        let mut requests = mem::take(&mut self.balancer.requests);
+        if !requests.is_empty() {
+            let mut movable = self.movable_workers(txn, shortage);
+            let unmoved = movable.len();
+            let own = wants.iter().find(|want| want.has > 0);
+            requests.retain(|request| {
+                let may_wait = shortage.staging && request.want.has > 0;
+                request.is_live(txn.ticks()) && (may_wait || !self.serve(txn, request, own, &mut movable))
+            });
+            if movable.len() < unmoved {
+                wants = self.wants(txn, shortage);
+            }
+        }
+        self.balancer.requests = requests;
+        self.ask(txn, wants);
+    }
+
+    fn ask(&mut self, txn: &mut Txn, wants: Vec<Want>) {
+        let here = txn.here();
+        let balancer = &mut self.balancer;
+        let lacked = wants.iter().find(|want| want.has == 0).map(|want| want.width);
+        let told = if wants.is_empty() {
+            mem::take(&mut balancer.asked)
+        } else if balancer.asked.is_empty()
+            || txn.has_ticked()
+            || (lacked.is_some() && lacked != balancer.lacked)
+        {
+            let others = txn
+                .map()
+                .of_kind(PartitionKind::Work)
+                .filter(|&other| other != here && !txn.is_stalled(other));
+            let top_up = lacked.is_none().then(|| wants[0].slots);
+            let queued = wants.iter().filter(|want| want.search.is_none());
+            let priority = queued.map(|want| want.priority).max().unwrap_or(i8::MIN);
+            balancer.choose_whom_to_ask(here, others.collect(), top_up, priority);
+            balancer.asked.clone()
+        } else {
+            Vec::new()
+        };
+        balancer.lacked = lacked;
+        told.into_iter().for_each(|other| txn.send(other, &SchedulerMessage::Wants(wants.clone())));
+    }
+
+    /// The workers that could be sent on, emptiest first.
+    fn movable_workers(&self, system: &System, shortage: &Shortage) -> Vec<Movable> {
+        let now = system.now();
+        let narrowest = shortage.queues.iter().map(Queue::width).min();
+        let judge = |id: SessionId, session: &Session| {
+            let has_stayed = now.since(session.opened_at) >= TURN;
+            // A worker can have free slots despite a backlog, if all the waiting tasks are too wide for them and other
+            // workers are kept for those tasks.
+            let is_left_over = has_stayed && session.on_offer() > 0 && !shortage.keeps(id);
+            let is_sought = || shortage.searches.iter().any(|(_, need)| self.meets(id, need));
+            let is_of_no_use =
+                narrowest.is_none_or(|width| session.capacity < width) && session.reserved == 0;
+            let spare = is_left_over || is_of_no_use && !is_sought();
+            let has_had_turn = session.next_lease_id > 0 && has_stayed;
+            let is_kept = session.last_start < now && shortage.keeps(id);
+            let movable = if spare { session.busy < session.capacity } else { has_had_turn && !is_kept };
+            movable.then_some(Movable {
+                id,
+                capacity: session.capacity,
+                idle: session.capacity - session.busy,
+                spare,
+            })
+        };
+        let available =
+            self.available_sessions(system.ticks()).filter(|(id, _)| !shortage.holding.contains(id));
+        let mut movable: Vec<_> = available.filter_map(|(id, session)| judge(*id, session)).collect();
+        movable.sort_by_key(|worker| (!worker.spare, Reverse(worker.idle)));
+        movable
+    }
+
+    /// Sends workers to one asker, and returns whether it did. `own` is this partition's want.
+    fn serve(
+        &mut self,
+        txn: &mut Txn,
+        request @ &Request { from, ref want, .. }: &Request,
+        own: Option<&Want>,
+        movable: &mut Vec<Movable>,
+    ) -> bool {
+        // Several partitions answer at once, so each gives a fraction of what would do.
+        let idle: u64 =
+            movable.iter().filter(|worker| worker.spare).map(|worker| u64::from(worker.idle)).sum();
+        let spare_share = want.slots.div_ceil(4).min(idle.div_ceil(2));
+        let evens_out = self.has_turn_to_even_out(txn, from);
+        let fair_share = |worker: &Movable| match own {
+            // It is given the workers whose slots come free, as they do.
+            Some(own) if request.outranks(own.priority, false) => 0,
+            Some(own) if want.priority > own.priority => want.slots.div_ceil(4).min(own.has.div_ceil(4)),
+            Some(own) if want.priority < own.priority => 0,
+            Some(own)
+                if want.has == 0 || evens_out && own.has >= 2 * (want.has + u64::from(worker.capacity)) =>
+            {
+                want.slots.min(own.has - want.has).div_ceil(8)
+            }
+            _ => 0,
+        };
+        let suits = |worker: &Movable| match want.search() {
+            Some((_, need)) => self.meets(worker.id, need),
+            None => worker.capacity >= want.width,
+        };
+        let fitting =
+            movable.iter().filter(|worker| worker.spare && worker.idle >= want.width && suits(worker));
+        if fitting.map(|worker| u64::from(worker.idle)).sum::<u64>() >= want.slots.max(1) {
+            txn.send(from, &SchedulerMessage::HasIdleSlots);
+        }
+        let mut given = 0;
+        let chosen = movable.extract_if(.., |worker| {
+            let share = if worker.spare { spare_share } else { fair_share(worker) };
+            let is_chosen = given < share && suits(worker);
+            given +=
+                u64::from(is_chosen) * u64::from(if worker.spare { worker.idle } else { worker.capacity });
+            is_chosen
+        });
+        let chosen: Vec<_> = chosen.collect();
+        chosen.iter().for_each(|worker| self.send_on(worker.id, from));
+        !chosen.is_empty()
+    }
+
+    fn has_turn_to_even_out(&self, system: &System, asker: PartitionId) -> bool {
+        let asked = system.map().of_kind(PartitionKind::Work).skip(1).take(ASKED_AT_ONCE).count();
+        let turn = system.ticks() / WANT_TICKS + u64::from(system.here().0) + u64::from(asker.0);
+        turn.is_multiple_of(asked.div_ceil(EVENING_AT_ONCE) as u64)
+    }
+}

@@ -1,0 +1,149 @@
+//! Keeping its turn for a task that cannot start at once.
+//!
+//! A wide task fits only when enough of one worker's slots have come free. So when its turn comes its queue makes a
+//! *claim*, and goes first from then on, however the jobs' shares change. The emptiest worker is kept for it.
+//!
+//! That worker may run a task of an hour, while another would be empty in a second, and nothing tells the two apart. So
+//! the task is *overdue* in the last quarter before its wait reaches 4 s, 8 s, 16 s and so on, and 2, 4, 8 and so on more
+//! workers are then kept for it. Its wait is thus a few times what the quickest of those needs to empty. And where all tasks are long, few
+//! slots come free in a spell that is so much shorter, so few idle.
+//!
+//! A task that must fetch the names of its inputs gives up its turn, and the names may have gone again by the next. So
+//! its slots are *held* meanwhile, and it comes back with a claim.
+
+use super::pool::{Dispatch, Shortage};
+use super::turns::{Queue, Turns};
+use crate::engine::{System, Txn};
+use crate::protocol::{JobId, TaskNumber};
+use crate::scheduler::tables::{Hold, QueueKey, Scheduler};
+
+/// A wide task is first overdue before it has waited for this long.
+const FIRST_SPELL_ENDS_TICKS: u64 = 40;
+/// For how long slots are held for a task's inputs. Longer than that, a partition is probably down.
+const HOLD_TICKS: u64 = 20;
+
+/// How many workers are to be kept for a task of this width, whose turn came at the tick `since`.
+pub(super) fn workers_to_keep(width: u32, since: Option<u64>, ticks: u64) -> usize {
+    let waited = since.filter(|_| width > 1).map_or(0, |since| ticks - since);
+    let spell = (2 * waited / FIRST_SPELL_ENDS_TICKS).checked_ilog2().unwrap_or(0);
+    let is_overdue = 4 * waited >= 3 * (FIRST_SPELL_ENDS_TICKS << spell);
+    if is_overdue { 1 + (2 << spell) } else { 1 }
+}
+
+impl Shortage {
+    /// How many more workers should be kept for a queue's first task, if that is overdue.
+    pub(super) fn workers_lacking(&self, queue: &Queue, ticks: u64) -> usize {
+        match workers_to_keep(queue.width(), queue.claimed_at, ticks) {
+            1 => 0,
+            wanted => {
+                let kept = self.kept.iter().map(|kept| (kept.priority, kept.width));
+                wanted.saturating_sub(kept.filter(|&it| it == (queue.priority(), queue.width())).count())
+            }
+        }
+    }
+}
+
+impl Scheduler {
+    /// Drops the claims of empty queues, and the holds of jobs that have been stopped.
+    pub(super) fn drop_void_claims(&mut self) {
+        let places = self
+            .claims
+            .queues
+            .iter()
+            .map(|&((job, priority, slots), _)| (job, QueueKey::new(priority, slots, 0)));
+        let is_void = |(job, first): &(JobId, QueueKey)| {
+            let head = self.parts.get(job).and_then(|part| part.first_ready_from(*first));
+            !head.is_some_and(|head| head.is_in_queue_of(first))
+        };
+        for (job, place) in places.filter(is_void).collect::<Vec<_>>() {
+            self.claims.end(job, place);
+        }
+        let holds = self.claims.holds.iter().map(|&(key, _)| key);
+        for key in holds.filter(|&(job, _)| !self.is_open(job)).collect::<Vec<_>>() {
+            self.claims.holds.remove(&key);
+        }
+    }
+
+    /// Keeps the emptiest workers for a wide task whose turn has come.
+    pub(super) fn keep_workers(&mut self, txn: &Txn, dispatch: &mut Dispatch, queue: Queue) {
+        for _ in 0..workers_to_keep(queue.width(), queue.claimed_at, txn.ticks()) {
+            let emptiest = dispatch.pool.iter().position(|offer| offer.capacity >= queue.width());
+            let Some(emptiest) = emptiest else { break };
+            dispatch.keep(emptiest, queue.priority(), queue.width());
+        }
+        self.claims.make(queue.job, queue.head, txn.ticks());
+    }
+
+    /// No slot is left. If the next task is wide, it makes its claim now, since the workers here may all stay busy for long.
+    pub(super) fn claim_next_turn(&mut self, txn: &Txn, dispatch: &mut Dispatch, turns: &mut Turns) {
+        if turns.first().is_none_or(|queue| queue.width() == 1) {
+            return;
+        }
+        let Some(widest) = self.widest_worker(txn) else { return };
+        while let Some(queue) = turns.first().filter(|queue| queue.width() > widest) {
+            dispatch.shortage.queues.push(queue);
+            turns.leave_out();
+        }
+        if let Some(queue) = turns.first().filter(|queue| queue.width() > 1) {
+            self.claims.make(queue.job, queue.head, txn.ticks());
+        }
+    }
+
+    /// Whether a queue's first task is overdue, would fit a worker here, and has too few kept for it.
+    pub(super) fn is_short_of_workers(&self, system: &System, shortage: &Shortage, queue: &Queue) -> bool {
+        shortage.workers_lacking(queue, system.ticks()) > 0
+            && Some(queue.width()) <= self.widest_worker(system)
+    }
+
+    pub(super) fn widest_worker(&self, system: &System) -> Option<u32> {
+        self.available_sessions(system.ticks()).map(|(_, session)| session.capacity).max()
+    }
+
+    /// Holds slots of the `chosen` offer for a task that has begun to fetch names, and returns whether it did. It does not
+    /// if the next slot will do as well, which lets many tasks fetch at once. Nor does it while a fetch is stuck, unless that
+    /// is another job's, and this task has shown that it can get its names.
+    pub(super) fn hold_slots(
+        &mut self,
+        txn: &Txn,
+        dispatch: &mut Dispatch,
+        chosen: usize,
+        job: JobId,
+        QueueKey { priority, slots, number }: QueueKey,
+    ) -> bool {
+        let has_fetched =
+            self.task(job, number).and_then(|task| task.pending()).is_some_and(|it| it.has_fetched);
+        let is_worth_it = slots > 1 || priority.0 > dispatch.lowest_priority || has_fetched;
+        let is_stuck = || {
+            let mut stuck = self.claims.holds.iter().filter(|(_, hold)| hold.until <= txn.ticks());
+            stuck.any(|&((of, _), _)| of == job || !has_fetched)
+        };
+        if !is_worth_it || is_stuck() {
+            return false;
+        }
+        let (session, until) = (dispatch.pool[chosen].session, txn.ticks() + HOLD_TICKS);
+        self.claims.holds.insert((job, number), Hold { session, priority: priority.0, slots, until });
+        self.claims.end(job, QueueKey { priority, slots, number });
+        dispatch.hold(chosen, slots);
+        true
+    }
+
+    /// Takes out of a new pool the slots that earlier entries have held.
+    pub(super) fn withhold_slots(&self, ticks: u64, dispatch: &mut Dispatch) {
+        for (_, hold) in self.claims.holds.iter().filter(|(_, hold)| ticks < hold.until) {
+            if let Some(position) = dispatch.pool.iter().position(|offer| offer.session == hold.session) {
+                dispatch.hold(position, hold.slots);
+            }
+        }
+    }
+
+    /// A task has stopped fetching names. If slots are held for it, it goes first.
+    pub(super) fn end_hold(&mut self, ticks: u64, job: JobId, number: TaskNumber) {
+        let Some(&Hold { priority, slots, until, .. }) = self.claims.holds.get(&(job, number)) else {
+            return;
+        };
+        self.claims.holds.remove(&(job, number));
+        if ticks < until {
+            self.claims.make(job, QueueKey::new(priority, slots, number), ticks);
+        }
+    }
+}

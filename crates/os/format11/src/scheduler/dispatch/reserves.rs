@@ -1,0 +1,108 @@
+//! Leasing tasks ahead of their slots, so that a slot never waits for a commit.
+//!
+//! When a task ends, its worker at once starts the next of its *reserve*. The rows follow: the entry that records the
+//! result also *promotes* the first reservation. A worker that runs ahead may even report a task that is still reserved.
+//!
+//! The worker says how large its reserve should be, and returns what waits too long. So nothing is taken from a worker
+//! without its consent. Reserves are filled only while no slot is free here, and other partitions have been asked for
+//! idle workers in vain.
+
+use super::pool::{Dispatch, TASKS_AN_ENTRY};
+use super::start::Start;
+use super::turns::{Queue, Turns};
+use crate::engine::{OrBroken, Txn};
+use crate::protocol::SessionId;
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::{Balancer, Lease, Scheduler, Session, Task};
+
+/// A partition asks for workers at each tick, and so hears within this many whether another has idle slots.
+const ANSWER_TICKS: u64 = 2;
+/// A shortage that returns within this many ticks is still the same one.
+const SHORTAGE_TICKS: u64 = 10;
+
+impl Balancer {
+    pub(crate) fn put_off_reserving(&mut self, ticks: u64) {
+        self.reserves_from = ticks + ANSWER_TICKS;
+    }
+
+    /// Notes that no slot is free for a ready task. Returns whether the task may go into a reserve.
+    fn note_shortage(&mut self, ticks: u64) -> bool {
+        if self.short_at.replace(ticks).is_none_or(|before| ticks - before > SHORTAGE_TICKS) {
+            self.put_off_reserving(ticks);
+        }
+        ticks >= self.reserves_from
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn promote_reservations(&mut self, txn: &mut Txn) {
+        for id in self.sessions_where(Session::can_promote) {
+            self.promote_at(txn, id);
+        }
+    }
+
+    fn promote_at(&mut self, txn: &mut Txn, id: SessionId) -> Option<()> {
+        let session = self.sessions.get_mut(&id).or_broken("a session that can promote is open")?;
+        while let Some(&Lease { job, task, slots, .. }) = session.promote() {
+            let part = self.parts.get_mut(&job).or_broken("a part outlives its leases")?;
+            part.uncount_lease(slots, true);
+            part.count_lease(slots, false);
+            part.tasks.edit(task).take_slots(txn.now());
+        }
+        Some(())
+    }
+
+    /// Goes on with the `turns` that found no free slot. Each task goes to the reserve with the most room.
+    ///
+    /// A reserve takes every slot that comes free on its worker. So none is filled while a task waits that needs a free
+    /// slot: one that is referred to another node, that has been stranded before, or that is overdue.
+    pub(super) fn fill_reserves(&mut self, cx: &mut Context, dispatch: &mut Dispatch, turns: &mut Turns) {
+        if turns.is_empty() || !self.balancer.note_shortage(cx.txn.ticks()) || !self.referrals.is_empty() {
+            return;
+        }
+        let Dispatch { shortage, .. } = dispatch;
+        if shortage.queues.iter().any(|queue| self.is_short_of_workers(cx.txn, shortage, queue)) {
+            return;
+        }
+        let mut pooled_for = None;
+        let mut staging_limit = 0;
+        for _ in 0..TASKS_AN_ENTRY {
+            let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
+            if pooled_for.replace(queue.priority()) != Some(queue.priority()) {
+                self.pool_reserves(cx.txn, dispatch, queue);
+                staging_limit = dispatch.staging_limit();
+            }
+            if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
+                break;
+            }
+            if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
+                dispatch.shortage.queues.push(queue);
+                turns.leave_out();
+                continue;
+            }
+            let Some(roomiest) = dispatch.pool.iter().position(|offer| offer.capacity >= head.slots) else {
+                dispatch.shortage.queues.push(queue);
+                turns.leave_out();
+                continue;
+            };
+            if !self.task(job, head.number).is_some_and(Task::may_be_reserved) {
+                break;
+            }
+            let session = dispatch.pool[roomiest].session;
+            let is_reserved =
+                self.start(cx, job, head, session, true, &dispatch.congested) == Some(Start::Leased);
+            if is_reserved {
+                dispatch.take_slots(roomiest, head.slots);
+            }
+            turns.advance(self, is_reserved);
+        }
+        dispatch.pool.clear();
+    }
+
+    fn pool_reserves(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
+        dispatch.pool = self.pool(txn.ticks(), |session| session.room_in_reserve(queue.priority()));
+        dispatch.pool.retain(|offer| !offer.is_trial && !dispatch.shortage.keeps(offer.session));
+        dispatch.yielded_above = None;
+        self.yield_to_urgent(txn, dispatch, queue);
+    }
+}

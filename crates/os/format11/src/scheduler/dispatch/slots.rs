@@ -1,0 +1,204 @@
+//! Giving free slots to ready tasks, at the end of every entry.
+//!
+//! Tasks take turns. Each goes to the fullest worker that it fits, so that reports arrive in batches
+//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, it makes a claim.
+//! Tasks that have failed and are referred elsewhere go before others of their priority. When no slot is left, tasks
+//! go on into reserves.
+
+use super::claims::workers_to_keep;
+use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
+use super::start::Start;
+use super::turns::{Queue, Turns};
+use crate::engine::{System, Txn};
+use crate::protocol::{JobId, PartitionId, TaskNumber};
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::{Need, QueueKey, Scheduler, SearchId, Session, Until};
+
+/// How many tasks one entry takes from each search that it looks at.
+const TASKS_A_SEARCH: usize = 256;
+/// For how many searches the other partitions are asked for workers.
+const SEARCHES_ASKED_FOR: usize = 4;
+
+impl Scheduler {
+    pub(crate) fn dispatch(&mut self, cx: &mut Context) -> Shortage {
+        self.end_outages(cx.txn);
+        self.release_deferred(cx.txn);
+        if cx.txn.has_ticked() {
+            self.staging = 0;
+            self.count_fetching_jobs(cx.txn);
+        }
+        let congested = cx.txn.streams.congested();
+        self.hold_back_growth(cx, &congested);
+        self.drop_void_claims();
+        let turns = Turns::new(self, cx.txn.ticks());
+        if turns.is_empty() && self.referrals.is_empty() && self.claims.holds.is_empty()
+            || cx.txn.header().held
+        {
+            return Shortage::default();
+        }
+
+        let wanted = self.balancer.requests.iter().map(|request| request.want.priority);
+        let lowest_priority = turns.priorities().chain(wanted).min().unwrap_or(i8::MAX);
+        let mut dispatch =
+            Dispatch::new(self.pool(cx.txn.ticks(), Session::on_offer), congested, lowest_priority);
+        self.withhold_slots(cx.txn.ticks(), &mut dispatch);
+        let top_priority = turns.first().map_or(i8::MIN, |queue| queue.priority());
+        let searches = self.referrals.in_turn().into_iter();
+        let (before, after): (Vec<_>, Vec<_>) = searches.partition(|(_, need)| need.priority >= top_priority);
+        before.iter().for_each(|search| self.dispatch_search(cx, &mut dispatch, search));
+        self.dispatch_queues(cx, &mut dispatch, turns);
+        after.iter().for_each(|search| self.dispatch_search(cx, &mut dispatch, search));
+        self.review_searches(cx.txn, &mut dispatch.shortage);
+        dispatch.shortage
+    }
+
+    fn dispatch_queues(&mut self, cx: &mut Context, dispatch: &mut Dispatch, mut turns: Turns) {
+        let staging_limit = dispatch.staging_limit();
+        // A queue that fits no worker uses no turn, or enough of them would use all.
+        let mut turns_left = TASKS_AN_ENTRY;
+        while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
+            let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
+            self.yield_to_urgent(cx.txn, dispatch, queue);
+            if dispatch.pool.is_empty() {
+                break;
+            } else if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
+                dispatch.shortage.staging = true;
+                turns.leave_out();
+            } else if let Some(fullest) = dispatch.pool.iter().rposition(|offer| offer.free >= head.slots) {
+                let chosen = self.choose_offer(cx.txn, job, head.number, fullest);
+                let has_slots = self.start_on(cx, dispatch, chosen, job, head);
+                turns.advance(self, has_slots);
+                turns_left -= 1;
+            } else if dispatch.pool.iter().any(|offer| offer.capacity >= head.slots) {
+                self.keep_workers(cx.txn, dispatch, queue);
+                dispatch.shortage.queues.push(queue);
+                turns.advance(self, true);
+            } else {
+                dispatch.shortage.queues.push(queue);
+                turns.leave_out();
+            }
+        }
+        if dispatch.pool.is_empty() {
+            dispatch.shortage.staging = false;
+            self.claim_next_turn(cx.txn, dispatch, &mut turns);
+            self.fill_reserves(cx, dispatch, &mut turns);
+            dispatch.shortage.queues.extend(turns.into_queues());
+        } else {
+            dispatch.shortage.staging |= turns.first().is_some();
+        }
+    }
+
+    fn dispatch_search(&mut self, cx: &mut Context, dispatch: &mut Dispatch, (id, need): &(SearchId, Need)) {
+        for _ in 0..TASKS_A_SEARCH {
+            let Some((job, number)) = self.first_open_task(*id) else { break };
+            let suits = |offer: &Offer| self.meets(offer.session, need);
+            let fits = |offer: &Offer| offer.free >= need.slots && suits(offer);
+            let Some(fullest) = dispatch.pool.iter().rposition(fits) else {
+                let since = self.referrals.searches.get(id).and_then(|search| search.since);
+                for _ in 0..workers_to_keep(need.slots, since, cx.txn.ticks()) {
+                    let Some(emptiest) = dispatch.pool.iter().position(suits) else { break };
+                    dispatch.keep(emptiest, need.priority, need.slots);
+                }
+                break;
+            };
+            self.referrals.remove_task(*id, job, number);
+            self.start_on(cx, dispatch, fullest, job, QueueKey::new(need.priority, need.slots, number));
+            self.referrals.note_start(*id, cx.txn.ticks());
+        }
+    }
+
+    /// Starts a task with the slots of the `chosen` offer. Returns whether it has taken them, or they are held for it.
+    fn start_on(
+        &mut self,
+        cx: &mut Context,
+        dispatch: &mut Dispatch,
+        chosen: usize,
+        job: JobId,
+        place: QueueKey,
+    ) -> bool {
+        let Offer { session, is_trial, .. } = dispatch.pool[chosen];
+        let start = self.start(cx, job, place, session, false, &dispatch.congested);
+        if start == Some(Start::Fetching) {
+            return !is_trial && self.hold_slots(cx.txn, dispatch, chosen, job, place);
+        }
+        let has_started = start.is_some();
+        if has_started && is_trial {
+            dispatch.pool.remove(chosen);
+            let runs_earlier = self.sessions.get(&session).is_some_and(|session| session.leases.len() > 1);
+            self.health.begin_trial(session.worker, runs_earlier, cx.txn.ticks());
+        } else if has_started {
+            dispatch.take_slots(chosen, place.slots);
+        }
+        has_started
+    }
+
+    /// Ends the searches that are in vain, and notes some of the others for the balancer.
+    fn review_searches(&mut self, txn: &mut Txn, shortage: &mut Shortage) {
+        for (id, need) in self.referrals.in_turn() {
+            self.review_search(txn, id, &need);
+        }
+        shortage.searches = self.referrals.in_turn();
+        shortage.searches.truncate(SEARCHES_ASKED_FOR);
+        if let Some(&(last, _)) = shortage.searches.last().filter(|_| txn.has_ticked()) {
+            self.referrals.pass_turn(last);
+        }
+    }
+
+    /// Poison tasks are spread over all the offers that fit them, so that one which kills its worker takes few with it.
+    /// Any other task takes the `fullest`.
+    fn choose_offer(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> usize {
+        match self.task(job, number) {
+            Some(task) if task.is_poison() => {
+                (u64::from(number) + task.draw(system)) as usize % (fullest + 1)
+            }
+            _ => fullest,
+        }
+    }
+
+    fn release_deferred(&mut self, system: &System) {
+        let mut from = Until::Tick(0);
+        let mut released = 0;
+        while released < TASKS_AN_ENTRY
+            && let Some(&(key @ (until, job, number), ())) =
+                { self.deferred.iter_from(&(from, JobId(0), 0)).next() }
+        {
+            match until {
+                Until::Tick(tick) if tick > system.ticks() => from = Until::Room(PartitionId(0)),
+                Until::Room(to) if system.streams.is_congested(to) => {
+                    from = Until::Room(PartitionId(to.0 + 1))
+                }
+                Until::Back(silent) if self.outages.contains(&silent) => {
+                    from = Until::Back(PartitionId(silent.0 + 1))
+                }
+                Until::Mended(keeper) if self.stranded.contains(&keeper) => {
+                    from = Until::Mended(PartitionId(keeper.0 + 1))
+                }
+                _ => {
+                    self.deferred.remove(&key);
+                    if let Some(mut part) = self.part_if_open(job) {
+                        part.requeue(number);
+                    }
+                    released += 1;
+                }
+            }
+        }
+    }
+
+    /// Decides for each active growing job whether its tasks may start. They do not name their receivers, so the job
+    /// starts nothing while any of its partitions is congested, or while the last jammed mailbox that it sent to stays
+    /// jammed.
+    fn hold_back_growth(&mut self, cx: &Context, congested: &[PartitionId]) {
+        for job in &self.active {
+            // A job that was removed in this entry stays listed until the entry ends.
+            let Some(part) = self.parts.get_mut(job) else { continue };
+            let is_jammed =
+                part.growth.jammed.as_ref().is_some_and(|mailbox| cx.mail.is_jammed(cx.txn, mailbox));
+            let held_back =
+                is_jammed || congested.iter().any(|partition| part.growth.homes.contains(partition));
+            // A write would copy a part that a snapshot shares.
+            if held_back != part.growth.held_back {
+                part.growth.held_back = held_back;
+            }
+        }
+    }
+}

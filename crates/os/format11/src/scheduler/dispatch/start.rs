@@ -1,0 +1,241 @@
+//! Starting one task: finding the files that it reads, and granting its lease.
+
+use crate::engine::{OrBroken, Txn};
+use crate::files::{Input, Inputs, TxnTimestamp, Unapplied};
+use crate::protocol::procedures::directories_of_paths;
+use crate::protocol::tasks::TaskState;
+use crate::protocol::{JobId, PartitionId, SessionId, TaskNumber, WorkerId};
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
+
+/// How many tasks may be fetching their inputs, however many slots are free.
+const MAX_FETCHING: u64 = 512;
+/// A path is borrowed a directory at a time, and each time its task is planned anew. So fewer tasks fetch if they have more
+/// than so many directories to pass in all, but never fewer than `MIN_FETCHING`.
+const DIRECTORIES_FETCHED: u64 = 2048;
+const MIN_FETCHING: u64 = 64;
+
+/// What has come of the search for a task's inputs.
+enum Found {
+    Inputs(Inputs),
+    /// The task waits for names.
+    Parked,
+    /// The task has failed an attempt.
+    Refused,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Start {
+    Leased,
+    /// The task waits for the names of its inputs.
+    Fetching,
+}
+
+impl Scheduler {
+    /// Takes a task from its queue. `None` means that it has been put aside.
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context,
+        job: JobId,
+        place: QueueKey,
+        id: SessionId,
+        is_reserved: bool,
+        congested: &[PartitionId],
+    ) -> Option<Start> {
+        self.pack_if_swollen(cx);
+        let number = place.number;
+        let serial = self.leases_granted + 1;
+        let mut part = self.edit_part(job).or_broken("a queued task has a part")?;
+        part.ready.remove(&place);
+        if part.put_aside(cx.txn, number, congested)? {
+            return None;
+        }
+        let inputs = match part.find_inputs(cx, None, number)? {
+            Found::Inputs(inputs) => inputs,
+            Found::Parked => {
+                part.count_fetch(cx.txn, 1);
+                self.staging += 1;
+                return Some(Start::Fetching);
+            }
+            Found::Refused => return None,
+        };
+        if let Some(partition) = part.silent_keeper(number, &inputs) {
+            part.deferred.insert((Until::Back(partition), job, number), ());
+            return None;
+        }
+        if let Some(keeper) = part.stranded_keeper(number, &inputs) {
+            part.deferred.insert((Until::Mended(keeper), job, number), ());
+            return None;
+        }
+        let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
+        part.count_lease(place.slots, is_reserved);
+        part.last_lease = serial;
+        self.leases_granted = serial;
+        self.claims.end(job, place);
+
+        let session = self.open_session_mut(id)?;
+        let lease_id = session.next_lease_id;
+        let lease = Lease {
+            lease_id,
+            job,
+            task: number,
+            slots: place.slots,
+            is_reserved,
+            is_stuck: false,
+            inputs,
+            messages,
+            finished: None,
+        };
+        session.add_lease(lease, place.priority.0, cx.txn.now());
+        Some(Start::Leased)
+    }
+
+    /// Goes on with a task whose awaited inputs have arrived. If it is still `parked`, it may need more.
+    pub(crate) fn resume_start(
+        &mut self,
+        cx: &mut Context,
+        parked: Option<TxnTimestamp>,
+        job: JobId,
+        number: TaskNumber,
+    ) {
+        self.staging = self.staging.saturating_sub(1);
+        let is_open = self.is_open(job);
+        let Some(mut part) = is_open.then(|| self.edit_part(job)).flatten() else {
+            return cx.files.unpark(cx.txn, parked);
+        };
+        part.count_fetch(cx.txn, -1);
+        if let Some(pending) = part.tasks.edit(number).pending_mut() {
+            pending.has_fetched = true;
+        }
+        if parked.is_none() {
+            part.requeue(number);
+            return self.end_hold(cx.txn.ticks(), job, number);
+        }
+        match part.find_inputs(cx, parked, number) {
+            Some(Found::Inputs(_)) => part.requeue(number),
+            Some(Found::Parked) => {
+                part.count_fetch(cx.txn, 1);
+                self.staging += 1;
+                return;
+            }
+            Some(Found::Refused) | None => {}
+        }
+        self.end_hold(cx.txn.ticks(), job, number);
+    }
+
+    /// Whether a job has so many tasks fetching their inputs that no more may begin to. They hold no slots, so without
+    /// this its whole backlog would borrow names at once. The `next` task stands for them all. Jobs that fetch share the
+    /// bounds equally, and each may have one such task.
+    pub(super) fn fetches_enough(&self, txn: &Txn, job: JobId, next: TaskNumber, limit: u64) -> bool {
+        let Some(part) = self.parts.get(&job) else { return false };
+        let fetching = u64::from(part.fetching(txn.ticks())) * u64::from(self.fetching_jobs.max(1));
+        fetching >= limit.min(MAX_FETCHING)
+            || fetching >= MIN_FETCHING && fetching * part.directories_to_pass(next) >= DIRECTORIES_FETCHED
+    }
+
+    pub(super) fn count_fetching_jobs(&mut self, txn: &Txn) {
+        let parts = self.active.iter().filter_map(|job| self.parts.get(job));
+        self.fetching_jobs = parts.filter(|part| part.fetching(txn.ticks()) > 0).count() as u32;
+    }
+}
+
+impl PartMut<'_> {
+    /// Skips a withdrawn task, and defers one that sends to a congested partition. Returns whether it did either.
+    fn put_aside(&mut self, txn: &mut Txn, number: TaskNumber, congested: &[PartitionId]) -> Option<bool> {
+        let (task, pending) = self.unfinished(number)?;
+        let blocked = pending.spec.receivers.iter().map(|to| to.partition).find(|to| congested.contains(to));
+        if task.is_withdrawn() {
+            self.skip_withdrawn(txn, number);
+        } else if let Some(to) = blocked {
+            self.deferred.insert((Until::Room(to), self.job, number), ());
+        } else {
+            return Some(false);
+        }
+        Some(true)
+    }
+
+    fn find_inputs(
+        &mut self,
+        cx: &mut Context,
+        parked: Option<TxnTimestamp>,
+        number: TaskNumber,
+    ) -> Option<Found> {
+        let (_, pending) = self.unfinished(number)?;
+        match cx.files.find_inputs(cx.txn, (self.job, number), parked, || self.reads(number, pending)) {
+            Ok(inputs) => Some(Found::Inputs(inputs)),
+            Err(Unapplied::Parked(_)) => Some(Found::Parked),
+            Err(Unapplied::Refused(error)) => {
+                self.count_attempt(number);
+                self.fail_attempt(cx.txn, number, &error.to_string());
+                Some(Found::Refused)
+            }
+            Err(Unapplied::InputChanged(_)) => None.or_broken("only a commit finds an input changed"),
+        }
+    }
+
+    /// Marks the task as given to `worker`. Returns how many messages its lease consumes.
+    fn begin_attempt(
+        &mut self,
+        cx: &mut Context,
+        number: TaskNumber,
+        worker: WorkerId,
+        is_reserved: bool,
+    ) -> Option<u32> {
+        let (_, pending) = self.unfinished(number)?;
+        let reads = self.reads(number, pending).map(|(path, _)| path);
+        cx.files.expect_outputs(cx.txn, reads, pending.dependants().map(|task| task.partition));
+        let messages =
+            if pending.spec.in_steps { self.set_aside_for_step(number)? } else { pending.unread() };
+        self.count_attempt(number);
+
+        let now = cx.txn.now();
+        let worker_rows = self.worker_rows;
+        let describe = || {
+            let row = worker_rows.get(&worker).or_broken("a worker's row outlives its sessions")?;
+            Some(row.worker.clone())
+        };
+        let part: &mut Part = self;
+        let task = part.tasks.edit(number);
+        part.workers.assign((number, task), worker, now, describe);
+        if is_reserved {
+            task.state = TaskState::Reserved;
+        } else {
+            task.take_slots(now);
+        }
+        Some(messages)
+    }
+}
+
+impl Part {
+    /// About how many directories lie on the way to a task's first inputs.
+    fn directories_to_pass(&self, number: TaskNumber) -> u64 {
+        let Some((_, pending)) = self.unfinished(number) else { return 0 };
+        let paths = self.reads(number, pending).map(|(path, _)| path).take(MIN_FETCHING as usize);
+        directories_of_paths(paths) as u64
+    }
+
+    /// The lease after a step belongs to the same attempt.
+    fn count_attempt(&mut self, number: TaskNumber) {
+        let task = self.tasks.edit(number);
+        if task.history().is_some_and(|history| history.stepped)
+            && let Some(history) = task.history_mut()
+        {
+            history.stepped = false;
+        } else {
+            self.progress.reruns += u64::from(task.attempts > 0);
+            task.attempts = task.attempts.saturating_add(1);
+        }
+    }
+
+    /// Keeps what a parked task has learnt of the read at `position`.
+    pub(crate) fn learn_input(&mut self, number: TaskNumber, position: u32, input: Input) -> Option<()> {
+        let (_, pending) = self.unfinished(number)?;
+        let reads = pending.inputs.is_empty().then(|| self.reads(number, pending).count());
+        let pending = self.tasks.edit(number).pending_mut().or_broken("a parked task is not done")?;
+        if let Some(reads) = reads {
+            pending.inputs = vec![Input::Unknown; reads].into();
+        }
+        *pending.inputs.get_mut(position as usize).or_broken("a task looks up only its own reads")? = input;
+        Some(())
+    }
+}

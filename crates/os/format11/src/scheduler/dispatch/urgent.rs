@@ -1,0 +1,53 @@
+//! Priority across partitions.
+//!
+//! Before a task here takes a slot, the wants of a higher priority that other partitions have sent go first. The worker
+//! that has the slot is sent on to the asker, however briefly it has stayed. So an urgent task gets whichever fitting slot
+//! comes free first, anywhere. Room in a reserve counts like a free slot, since that worker's tasks end often.
+//!
+//! A wide task needs several slots of one worker, and those seldom come free together. So a worker is also sent on if it
+//! has more free slots than the asker has gathered so far. The asker keeps it until the task fits.
+//! One that is overdue gets more workers, and also goes before the tasks of its own priority.
+
+use super::pool::{Dispatch, Offer};
+use super::turns::Queue;
+use crate::engine::Txn;
+use crate::protocol::{PartitionId, SessionId};
+use crate::scheduler::tables::{Request, Scheduler};
+use std::mem;
+
+impl Scheduler {
+    /// Takes out of the pool the workers that are wanted elsewhere for tasks that go before this `queue`.
+    pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
+        let rank @ (priority, has_claim) = (queue.priority(), queue.claimed_at.is_some());
+        if dispatch.yielded_above.replace(rank) == Some(rank) {
+            return;
+        }
+        let mut requests = mem::take(&mut self.balancer.requests);
+        requests.retain_mut(|request| {
+            if request.outranks(priority, has_claim) && request.is_live(txn.ticks()) {
+                self.yield_to(dispatch, request);
+            }
+            request.want.slots > 0
+        });
+        self.balancer.requests = requests;
+    }
+
+    fn yield_to(&mut self, dispatch: &mut Dispatch, Request { from, want, .. }: &mut Request) {
+        while want.slots > 0 {
+            let helps =
+                |offer: &Offer| offer.capacity >= want.width && offer.free > want.gathered && !offer.is_trial;
+            let Some(emptiest) = dispatch.pool.iter().position(helps) else { break };
+            let offer = dispatch.pool.remove(emptiest);
+            want.slots = want.slots.saturating_sub(offer.free.max(want.width).into());
+            self.send_on(offer.session, *from);
+        }
+    }
+
+    pub(super) fn send_on(&mut self, id: SessionId, to: PartitionId) {
+        if let Some(session) = self.open_session_mut(id) {
+            session.draining = true;
+            session.move_to = Some(to);
+            session.release_free_slots();
+        }
+    }
+}

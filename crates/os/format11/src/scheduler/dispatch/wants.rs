@@ -1,0 +1,106 @@
+//! What a partition asks the others for, when its dispatch has left tasks without slots.
+
+use super::pool::Shortage;
+use super::turns::Queue;
+use crate::engine::System;
+use crate::scheduler::tables::{Need, QueueKey, Scheduler, SearchId, Want};
+use std::cmp::Reverse;
+
+/// So many priorities get wants of their own. The last of them stands for all lower ones too.
+const PRIORITIES_ASKED_FOR: usize = 4;
+/// The tasks of a priority that is not the lowest are counted only this far.
+const URGENT_TASKS_COUNTED: usize = 256;
+
+impl Scheduler {
+    pub(super) fn wants(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
+        let mut wants = self.wants_of_queues(system, shortage);
+        if wants.is_empty() {
+            wants.extend(self.want_of_reserves(system));
+        }
+        wants.extend(shortage.searches.iter().filter_map(|search| self.want_of_search(system, search)));
+        wants.extend(self.want_of_overdue(system, shortage));
+        wants
+    }
+
+    /// Asks for more workers to keep for the first of the tasks that are overdue.
+    fn want_of_overdue(&self, system: &System, shortage: &Shortage) -> Option<Want> {
+        let overdue =
+            shortage.queues.iter().filter(|queue| self.is_short_of_workers(system, shortage, queue));
+        let first = overdue.min_by_key(|queue| (Reverse(queue.priority()), queue.claimed_at))?;
+        let slots = shortage.workers_lacking(first, system.ticks()) as u64 * u64::from(first.width());
+        Some(Want { is_overdue: true, ..self.want(system, first.width(), slots, first.priority()) })
+    }
+
+    fn want_of_search(&self, system: &System, search @ (id, need): &(SearchId, Need)) -> Option<Want> {
+        let suitable = self.available_sessions(system.ticks()).filter(|(id, _)| self.meets(*id, need));
+        Some(Want {
+            width: need.slots,
+            slots: self.referrals.wanted_slots(*id)?,
+            has: suitable.map(|(_, session)| u64::from(session.capacity)).sum(),
+            priority: need.priority,
+            gathered: 0,
+            is_overdue: false,
+            search: Some(Box::new(search.clone())),
+            question: self.referrals.question(*id).cloned().map(Box::new),
+        })
+    }
+
+    /// Reserves may have taken the whole backlog. Those tasks still lack slots, so idle workers should come.
+    fn want_of_reserves(&self, system: &System) -> Option<Want> {
+        let sessions = || self.available_sessions(system.ticks()).map(|(_, session)| session);
+        let lasts = sessions().filter_map(|session| session.last_reservation());
+        let (width, priority) = lasts.min_by_key(|&(width, priority)| (priority, width))?;
+        let reserved: u64 = sessions().map(|session| u64::from(session.reserved)).sum();
+        let free: u64 = sessions().map(|session| u64::from(session.free())).sum();
+        (reserved > free).then(|| self.want(system, width, reserved - free, priority))
+    }
+
+    /// Wants for more workers like those here, and then wants for the tasks that fit none of them.
+    fn wants_of_queues(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
+        let mut wants = Vec::new();
+        if shortage.queues.is_empty() {
+            return wants;
+        }
+        let widest = self.widest_worker(system);
+        for fits in [true, false] {
+            let queues = shortage.queues.iter().filter(|queue| (Some(queue.width()) <= widest) == fits);
+            self.add_wants(system, shortage, queues.copied().collect(), &mut wants);
+        }
+        wants
+    }
+
+    /// Adds a want for each priority of these queues, highest first.
+    fn add_wants(&self, system: &System, shortage: &Shortage, mut queues: Vec<Queue>, wants: &mut Vec<Want>) {
+        for level in 1..=PRIORITIES_ASKED_FOR {
+            let Some(priority) = queues.iter().map(Queue::priority).max() else { break };
+            let is_last = level == PRIORITIES_ASKED_FOR;
+            let own: Vec<_> =
+                queues.extract_if(.., |queue| is_last || queue.priority() == priority).collect();
+            let width = own.iter().map(Queue::width).min().unwrap_or(1);
+            let tasks = if queues.is_empty() { self.count_queued() } else { self.count_urgent(priority) };
+            let kept = || shortage.kept.iter().filter(|kept| kept.priority == priority && kept.free < width);
+            let is_each_kept_for = || kept().count() as u64 >= self.count_urgent(priority);
+            let gathered = kept().map(|kept| kept.free).min().filter(|_| is_each_kept_for()).unwrap_or(0);
+            wants.push(Want { gathered, ..self.want(system, width, tasks * u64::from(width), priority) });
+        }
+    }
+
+    fn want(&self, system: &System, width: u32, slots: u64, priority: i8) -> Want {
+        let capacities = self.available_sessions(system.ticks()).map(|(_, session)| session.capacity);
+        let has = capacities.filter(|&capacity| capacity >= width).map(u64::from).sum();
+        Want { width, slots, has, priority, gathered: 0, is_overdue: false, search: None, question: None }
+    }
+
+    fn count_queued(&self) -> u64 {
+        self.active.iter().filter_map(|job| self.parts.get(job)).map(|part| part.queued() as u64).sum()
+    }
+
+    fn count_urgent(&self, priority: i8) -> u64 {
+        let first = QueueKey::new(priority, 0, 0);
+        let parts = self.active.iter().filter_map(|job| self.parts.get(job));
+        let tasks = parts.flat_map(|part| {
+            part.ready.iter_from(&first).take_while(|(place, ())| place.priority == first.priority)
+        });
+        tasks.take(URGENT_TASKS_COUNTED).count() as u64
+    }
+}

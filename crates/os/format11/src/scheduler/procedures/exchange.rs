@@ -1,0 +1,179 @@
+//! The exchange: a worker's call that renews its session, lends slots and reports on attempts.
+
+use super::adoption::adopt_effects;
+use super::guards::require_task_ref;
+use crate::engine::{Run, System};
+use crate::protocol::cluster::PartitionKind;
+use crate::protocol::exchange::{
+    Blame, Effects, Exchange, Opening, Outcome, Report, SessionRefusal, WorkerMisuse,
+};
+use crate::protocol::files::FileOp;
+use crate::protocol::growing::NamedTask;
+use crate::protocol::ids::require_name;
+use crate::protocol::limits::{MAX_STATE_BYTES, MAX_WORKER_ROWS};
+use crate::protocol::mail::Receiver;
+use crate::protocol::{JobId, Refusal, SessionId, Time, WorkerId, ensure};
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::{Lease, Presence, Scheduler, Session, Stopped, WorkerRow};
+
+impl Run<Scheduler> for Exchange {
+    fn run(self, scheduler: &mut Scheduler, mut cx: Context) -> Result<u64, Refusal> {
+        let id = self.session;
+        ensure(!scheduler.has_forgotten(id, self.renewals), SessionRefusal::Undone)?;
+        if let Some(opening) = self.opening.filter(|_| !scheduler.sessions.contains(&id)) {
+            scheduler.open_session(cx.txn, id, opening, self.lent)?;
+        }
+        let session = scheduler.sessions.get_mut(&id).ok_or(SessionRefusal::Closed)?;
+        ensure(
+            self.lent.saturating_sub(session.released) <= session.capacity.into(),
+            WorkerMisuse::TooManySlots,
+        )?;
+
+        session.renew(cx.txn.ticks(), cx.txn.header().term);
+        session.lent = session.lent.max(self.lent);
+        session.reserve = self.reserve;
+        session.draining |= self.leaving;
+        session.release_free_slots();
+        let renewals = session.renewals;
+        if self.leaving {
+            scheduler.note_presence(id, if self.goes_on { Presence::WentOn } else { Presence::Left });
+        }
+        for report in self.reports {
+            scheduler.on_report(&mut cx, id, report);
+        }
+        Ok(renewals)
+    }
+}
+
+impl Scheduler {
+    /// Whether a worker has been told of more `renewals` than happened here. Answers follow commits, so only
+    /// a restored backup or an unsafe recovery does that. Such a session is never renewed again, and so expires.
+    pub(crate) fn has_forgotten(&self, id: SessionId, renewals: u64) -> bool {
+        match self.sessions.get(&id) {
+            Some(session) => session.renewals < renewals,
+            None => {
+                renewals > 0
+                    && self.worker_rows.get(&id.worker).is_none_or(|worker_row| worker_row.stay < id.stay)
+            }
+        }
+    }
+
+    fn open_session(
+        &mut self,
+        system: &System,
+        id: SessionId,
+        Opening { worker, at }: Opening,
+        lent: u64,
+    ) -> Result<(), Refusal> {
+        system.require_kind(PartitionKind::Work)?;
+        require_name(&worker.name)?;
+        require_name(&worker.node)?;
+        ensure(self.has_room_for(system, id.worker), Refusal::Busy)?;
+        ensure(!self.has_seen(id, at), SessionRefusal::Closed)?;
+        ensure(lent <= worker.slots.into(), WorkerMisuse::TooManySlots)?;
+
+        let now = system.now();
+        let mut session = Session::new(worker.slots, now);
+        session.renew(system.ticks(), system.header().term);
+        self.sessions.insert(id, session);
+        let row =
+            WorkerRow { worker, stay: id.stay, since: at.min(now), presence: Presence::Active, seen_at: now };
+        self.welcome(id.worker, row);
+        Ok(())
+    }
+
+    /// Bounds the worker rows and the sessions. Otherwise one credential could pose as any number of workers, each with
+    /// any number of sessions.
+    fn has_room_for(&self, system: &System, worker: WorkerId) -> bool {
+        let most = system.allowed(MAX_WORKER_ROWS);
+        self.sessions.len() < most && (self.worker_rows.len() < most || self.worker_rows.contains(&worker))
+    }
+
+    /// Whether a stay that began `at` that time may have been opened here before.
+    pub(crate) fn has_seen(&self, id: SessionId, at: Time) -> bool {
+        match self.worker_rows.get(&id.worker) {
+            Some(worker_row) => id.stay <= worker_row.stay,
+            None => at < self.worker_row_horizon || (at == self.worker_row_horizon && at.0 > 0),
+        }
+    }
+
+    pub(crate) fn welcome(&mut self, id: WorkerId, worker_row: WorkerRow) {
+        let name = worker_row.worker.name.clone();
+        let earlier = self.worker_rows.insert(id, worker_row).map(|earlier| earlier.worker.name);
+        if earlier.as_ref() != Some(&name) {
+            if let Some(earlier) = earlier {
+                self.worker_row_names.remove(&(earlier, id));
+            }
+            self.worker_row_names.insert((name, id), ());
+        }
+    }
+
+    fn on_report(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        Report { lease_id, part, effects, outcome, worked }: Report,
+    ) {
+        let Some(session) = self.open_session_mut(id) else { return };
+        let is_cancelled = session.cancelled.contains(&lease_id);
+        // A report without a running lease is a repeat, or comes from an attempt that has been fenced off.
+        let Some(lease) = session.lease_mut(lease_id).filter(|lease| !lease.is_committing()) else { return };
+        if matches!(outcome, Some(Outcome::Returned)) {
+            return self.on_return(cx, id, lease_id);
+        }
+        if matches!(outcome, Some(Outcome::Abandoned)) || (is_cancelled && outcome.is_some()) {
+            return self.take_back(cx, id, lease_id);
+        }
+        if let Some(Outcome::CutOff(unanswered)) = outcome {
+            return self.wait_out_outage(cx, id, lease_id, unanswered);
+        }
+        let is_next = part == lease.finished.as_ref().map_or(0, |finished| finished.parts);
+        if is_cancelled || !is_next {
+            return;
+        }
+
+        let Lease { job, lease_id, .. } = *lease;
+        let checked = self.check_effects(cx.txn, job, &effects, outcome.as_ref());
+        let adopted = checked.and_then(|()| cx.txn.adopt(|adoption| adopt_effects(adoption, effects)));
+        match (adopted, outcome) {
+            (Ok(effects), None) => self.stage(cx, id, lease_id, effects),
+            (Ok(effects), Some(outcome)) => self.finish_attempt(cx, id, lease_id, effects, outcome, worked),
+            (Err(Refusal::UploadExpired), None) => _ = self.stop_attempt(cx, id, lease_id, Stopped::Expired),
+            (Err(refusal), None) => _ = self.stop_attempt(cx, id, lease_id, refusal.into()),
+            (Err(Refusal::UploadExpired), Some(_)) => {
+                self.abandon(cx, id, lease_id, "an upload of its had expired")
+            }
+            (Err(refusal), Some(_)) => {
+                let failed = Outcome::Failed { error: refusal.to_string(), blame: Blame::Task };
+                self.finish_attempt(cx, id, lease_id, Effects::default(), failed, worked);
+            }
+        }
+    }
+
+    /// A refusal here fails the attempt, and not the exchange.
+    fn check_effects(
+        &self,
+        system: &System,
+        job: JobId,
+        effects: &Effects,
+        outcome: Option<&Outcome>,
+    ) -> Result<(), Refusal> {
+        if let Some(Outcome::Stepped { state }) = outcome {
+            ensure(state.len() <= MAX_STATE_BYTES, WorkerMisuse::StateTooLarge)?;
+        }
+        ensure(effects.log.is_none() || outcome.is_some(), WorkerMisuse::EarlyLog)?;
+        ensure(!effects.files.iter().any(FileOp::answers), WorkerMisuse::EffectAnswers)?;
+        for send in &effects.sends {
+            match &send.to {
+                Receiver::Task(task) => require_task_ref(system, *task)?,
+                Receiver::Mailbox(name) => require_name(name)?,
+            }
+        }
+        if let Some(yields) = &effects.yields {
+            self.growing_part(job)?;
+            ensure(yields.value.is_none() || outcome.is_some(), WorkerMisuse::EarlyValue)?;
+            yields.additions.tasks.iter().try_for_each(NamedTask::check)?;
+        }
+        Ok(())
+    }
+}

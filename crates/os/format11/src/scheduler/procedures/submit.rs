@@ -1,0 +1,75 @@
+//! Saving a chunk of a job.
+
+use super::guards::{require_not_stopped, require_task_ref};
+use crate::engine::{OrBroken, Run, System};
+use crate::protocol::cluster::PartitionKind;
+use crate::protocol::ids::require_name;
+use crate::protocol::jobs::{JobMisuse, JobRefusal};
+use crate::protocol::limits::MAX_TASK_NUMBER;
+use crate::protocol::tasks::{Backlog, NewTask, Section, Submit, TaskMisuse};
+use crate::protocol::{JobId, Path, Refusal, ensure};
+use crate::scheduler::context::Context;
+use crate::scheduler::tables::Scheduler;
+
+/// A backlog counts no more jobs than this, so that a crowd of them does not slow each call.
+const JOBS_COUNTED: usize = 64;
+
+impl Run<Scheduler> for Submit {
+    fn run(self, scheduler: &mut Scheduler, mut cx: Context) -> Result<Backlog, Refusal> {
+        cx.txn.require_kind(PartitionKind::Work)?;
+        self.tasks.iter().try_for_each(|task| check_task(cx.txn, task))?;
+        for &(earlier, later) in &self.edges {
+            ensure(earlier < MAX_TASK_NUMBER, TaskMisuse::Number)?;
+            require_task_ref(cx.txn, later)?;
+        }
+        let (jobs, unfinished) = scheduler.backlog(self.job);
+        let mut part = scheduler.part_unless_removed(self.job).ok_or(JobRefusal::NoSuchJob)?;
+        ensure(!part.growth.is_in_use(), JobMisuse::Grows)?;
+        let ready = part.ready.len() as u32;
+        let backlog = Backlog { ready, running: part.leases, ended: part.progress.ended(), jobs, unfinished };
+        if part.chunks.contains(&self.chunk) {
+            return Ok(backlog);
+        }
+        require_not_stopped(&part)?;
+        part.owner.admit(cx.txn.caller())?;
+
+        part.chunks.insert(self.chunk, ());
+        scheduler.save_chunk(&mut cx, self);
+        Ok(backlog)
+    }
+}
+
+fn check_task(system: &System, NewTask { number, id, slots, spec }: &NewTask) -> Result<(), Refusal> {
+    require_name(id)?;
+    ensure(*number < MAX_TASK_NUMBER, TaskMisuse::Number)?;
+    ensure(*slots > 0, TaskMisuse::NoSlots)?;
+    if let Some(Section { index, count }) = spec.section {
+        ensure(index < count, TaskMisuse::SectionNumber)?;
+        ensure(!spec.needs_sections(), TaskMisuse::SectionTooLarge)?;
+    }
+    ensure(spec.reads.iter().all(|path| Path::check(path).is_ok()), TaskMisuse::BadRead)?;
+    spec.receivers.iter().try_for_each(|&receiver| require_task_ref(system, receiver))
+}
+
+impl Scheduler {
+    fn save_chunk(&mut self, cx: &mut Context, Submit { job, tasks, edges, .. }: Submit) -> Option<()> {
+        const HAS_PART: &str = "a chunk that is saved has a part";
+        // Edges may name rows all over the part.
+        for (earlier, later) in edges {
+            self.pack_if_swollen(cx);
+            self.edit_part(job).or_broken(HAS_PART)?.add_follower(cx.txn, earlier, later);
+        }
+        let mut part = self.edit_part(job).or_broken(HAS_PART)?;
+        tasks.into_iter().for_each(|task| part.define(cx.txn, task));
+        Some(())
+    }
+
+    /// Counts the active jobs, and their tasks that have not ended. The job that `asks` always counts, even if it is no
+    /// longer active because all its tasks are running.
+    fn backlog(&self, asks: JobId) -> (u32, u64) {
+        let others = self.active.iter().take(JOBS_COUNTED).filter(|&&job| job != asks);
+        let parts = others.chain([&asks]).filter_map(|job| self.parts.get(job));
+        let unfinished = parts.map(|part| part.progress.tasks.saturating_sub(part.progress.ended()));
+        unfinished.fold((0, 0), |(jobs, tasks), more| (jobs + 1, tasks + more))
+    }
+}

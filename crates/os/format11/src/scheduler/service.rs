@@ -1,0 +1,194 @@
+//! The scheduler as the database sees it: its procedures, its messages, and what it does in every entry.
+
+use crate::engine::streams::RawMessage;
+use crate::engine::{self as engine, Handle, Occasion, OrBroken, Sender, Service, Stored};
+use crate::files::Woken;
+use crate::jobs::PartOrder;
+use crate::protocol::exchange::{DrainWorker, Exchange};
+use crate::protocol::growing::{Grow, Withdraw};
+use crate::protocol::jobs::JobState;
+use crate::protocol::procedure::ServiceId;
+use crate::protocol::procedures::SCHEDULER;
+use crate::protocol::tasks::Submit;
+use crate::protocol::{JobId, PartitionId};
+use crate::scheduler::context::Context;
+use crate::scheduler::messages::{ArrivedMail, SchedulerMessage, TaskMail, TurnMessage};
+use crate::scheduler::tables::{PartMut, Scheduler};
+use crate::scheduler::tasks::OutOfNumbers;
+
+impl Service for Scheduler {
+    const ID: ServiceId = SCHEDULER;
+    const PROCEDURES: &[Stored<Scheduler>] = &[
+        Stored::call::<Exchange>(),
+        Stored::call::<Submit>(),
+        Stored::call::<Grow>(),
+        Stored::call::<Withdraw>(),
+        Stored::call::<DrainWorker>(),
+        Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
+        Stored::message::<SchedulerMessage>(),
+        Stored::message::<PartOrder>(),
+        Stored::message::<TurnMessage>(),
+    ];
+    type Context<'a> = Context<'a>;
+
+    fn on(&mut self, mut cx: Context, occasion: Occasion) {
+        let cx = &mut cx;
+        match occasion {
+            Occasion::Elected { last_term } => {
+                self.allow_for_election(cx.txn.ticks(), last_term, cx.txn.header().interregnum);
+                self.expire_sessions(cx);
+            }
+            Occasion::Loss => {
+                self.end_all_sessions(cx);
+                self.stop_unfinished_parts(cx);
+                self.forget_turns(cx.txn, |_| true);
+            }
+            Occasion::PeerLoss(peer) => {
+                self.forget_turns(cx.txn, |partition| partition == peer);
+                if peer == PartitionId::MAP {
+                    self.report_all_again();
+                }
+            }
+            Occasion::Begin if cx.txn.has_ticked() => self.close_drained_sessions(cx.txn),
+            Occasion::Begin => {}
+            Occasion::Tick => {
+                self.expire_sessions(cx);
+                self.free_slots_of_stuck_commits(cx.txn);
+                self.review_turns(cx.txn);
+                self.review_stranded(cx.txn);
+                self.review_outages(cx.txn);
+                self.continue_rechecks();
+                self.activity.note(cx.txn.now(), self.parts.values());
+            }
+            Occasion::Resume => self.resume(cx),
+            Occasion::Finish => {
+                self.promote_reservations(cx.txn);
+                let shortage = self.dispatch(cx);
+                self.balance_workers(cx.txn, &shortage);
+                self.report_progress(cx.txn);
+            }
+        }
+    }
+}
+
+fn on_task_mail(scheduler: &mut Scheduler, Context { txn, .. }: Context, from: Sender, raw: RawMessage) {
+    let Some(mail) = ArrivedMail::decode(raw).or_broken("a partition message can be decoded") else {
+        return;
+    };
+    if let Some(mut part) = scheduler.part_unless_removed(mail.job)
+        && part.receive(mail.task, &mail.message, from.at)
+    {
+        part.reconsider(txn, mail.task);
+    } else {
+        txn.free(mail.message.stored);
+    }
+}
+
+impl Handle<Scheduler> for SchedulerMessage {
+    fn handle(self, scheduler: &mut Scheduler, mut cx: Context, Sender { partition: from, at }: Sender) {
+        match self {
+            Self::Satisfied { job, task } => scheduler.if_open(job, |part| part.satisfy(cx.txn, task, at)),
+            Self::Doomed { job, task, round, cause } => scheduler.if_open(job, |part| {
+                // The sender may have heard of a retry before this partition has, or after.
+                part.begin_round(cx.txn, round);
+                if part.round == round {
+                    part.doom(cx.txn, task, cause);
+                }
+            }),
+            // The tasks were saved, so a job that has been stopped since still gets their rows.
+            Self::Added(job, share) => match scheduler.part_unless_removed(job) {
+                Some(mut part) => {
+                    let taken = part.take_share(cx.txn, *share);
+                    scheduler.cancel_if_exhausted(&mut cx, job, taken);
+                }
+                None => cx.txn.free(share.additions.contents()),
+            },
+            Self::Follow { job, earlier, later } => {
+                let followed =
+                    scheduler.part_unless_removed(job).map(|mut part| part.follow(cx.txn, &earlier, later));
+                scheduler.cancel_if_exhausted(&mut cx, job, followed.unwrap_or(Ok(())));
+            }
+            Self::Wants(wants) => {
+                scheduler.answer_searches(cx.txn, from, &wants);
+                scheduler.balancer.note(from, wants, cx.txn.ticks());
+            }
+            Self::HasIdleSlots => scheduler.balancer.put_off_reserving(cx.txn.ticks()),
+            Self::Searched { search, knows_one } => scheduler.referrals.on_answer(from, search, knows_one),
+            Self::Evidence(search, evidence) => scheduler.referrals.on_evidence(from, search, &evidence),
+            Self::Verdict(worker, verdict) => scheduler.health.note(worker, *verdict, cx.txn.ticks()),
+            Self::ContinueRetry { job, from } => {
+                // The counts have been reset, so the rows must follow even if the job has been stopped since.
+                if let Some(mut part) = scheduler.part_unless_removed(job) {
+                    part.continue_retry(cx.txn, from);
+                }
+            }
+            Self::ContinueRemoval(job) => scheduler.continue_removal(cx.txn, job),
+            Self::Probe => {}
+            Self::SeemsDown(silent) => scheduler.note_outage(cx.txn, silent, true),
+        }
+    }
+}
+
+impl Handle<Scheduler> for TurnMessage {
+    fn handle(self, scheduler: &mut Scheduler, Context { txn, .. }: Context, from: Sender) {
+        scheduler.on_turn_message(txn, from.partition, self);
+    }
+}
+
+impl Handle<Scheduler> for PartOrder {
+    fn handle(self, scheduler: &mut Scheduler, mut cx: Context, _: Sender) {
+        match self {
+            PartOrder::Open(job, owner) => scheduler.open_part(job, owner),
+            PartOrder::Begin(job, access, owner) => {
+                scheduler.open_part(job, owner);
+                scheduler.unless_freed(job, |part| part.growth.begin(access));
+            }
+            PartOrder::Close(job) => scheduler.unless_freed(job, |part| part.growth.tally.closed = true),
+            PartOrder::Stop(job, state) => scheduler.stop_part(&mut cx, job, state),
+            PartOrder::Retry { job, round } => {
+                scheduler.unless_freed(job, |part| part.begin_round(cx.txn, round))
+            }
+            PartOrder::Remove(job) => {
+                // Even if the job was never announced here, no late partition message may make a part for it.
+                scheduler.newest_job = scheduler.newest_job.max(job);
+                cx.files.unpark_starts(cx.txn, job);
+                scheduler.unless_freed(job, |part| part.remove(cx.txn));
+            }
+        }
+    }
+}
+
+impl Scheduler {
+    /// Goes on with the starts and commits whose wait for names has ended.
+    fn resume(&mut self, cx: &mut Context) {
+        for woken in cx.files.take_woken() {
+            match woken {
+                Woken::Learned { job, task, position, input } => {
+                    self.if_open(job, |part| _ = part.learn_input(task, position, input))
+                }
+                Woken::Start { job, task, parked } => self.resume_start(cx, parked, job, task),
+                Woken::Commit { session, lease_id } => self.resume_commit(cx, session, lease_id),
+            }
+        }
+    }
+
+    /// Acts on news for a job. News that comes after the job was stopped or removed is dropped.
+    fn if_open(&mut self, job: JobId, act: impl FnOnce(&mut PartMut)) {
+        if let Some(mut part) = self.part_if_open(job) {
+            act(&mut part);
+        }
+    }
+
+    /// Acts on an order for a job. An order that comes after the job's rows were freed is dropped.
+    fn unless_freed(&mut self, job: JobId, act: impl FnOnce(&mut PartMut)) {
+        if let Some(mut part) = self.edit_part(job) {
+            act(&mut part);
+        }
+    }
+
+    fn cancel_if_exhausted(&mut self, cx: &mut Context, job: JobId, numbered: Result<(), OutOfNumbers>) {
+        if let Err(OutOfNumbers) = numbered {
+            self.stop_part(cx, job, JobState::Cancelled);
+        }
+    }
+}

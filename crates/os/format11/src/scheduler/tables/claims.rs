@@ -1,0 +1,56 @@
+//! The turns that have come to tasks which could not start at once. They are remembered from one entry to the next.
+
+use super::queue::QueueKey;
+use crate::protocol::{JobId, SessionId, TaskNumber};
+use serde::{Deserialize, Serialize};
+use tablestack_tables::{FrozenTables, Tree};
+
+#[derive(Clone, Default, FrozenTables)]
+pub struct Claims {
+    /// The queues whose turn has come, and at which tick. Each goes first within its priority until it has started a task.
+    #[table]
+    pub(crate) queues: Tree<(JobId, i8, u32), u64>,
+    /// The free slots that wait for a task while it fetches the names of its inputs.
+    #[table]
+    pub(crate) holds: Tree<(JobId, TaskNumber), Hold>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    /// The session that has the slots.
+    pub session: SessionId,
+    /// The task's priority.
+    pub priority: i8,
+    /// How many slots it needs.
+    pub slots: u32,
+    /// The tick at which they are given up.
+    pub until: u64,
+}
+
+fn key(job: JobId, place: QueueKey) -> (JobId, i8, u32) {
+    (job, place.priority.0, place.slots)
+}
+
+impl Claims {
+    /// The tick since which this place's queue has had a claim.
+    pub(crate) fn since(&self, job: JobId, place: QueueKey) -> Option<u64> {
+        self.queues.get(&key(job, place)).copied()
+    }
+
+    pub(crate) fn make(&mut self, job: JobId, place: QueueKey, ticks: u64) {
+        if self.since(job, place).is_none() {
+            self.queues.insert(key(job, place), ticks);
+        }
+    }
+
+    pub(crate) fn end(&mut self, job: JobId, place: QueueKey) {
+        if self.since(job, place).is_some() {
+            self.queues.remove(&key(job, place));
+        }
+    }
+
+    pub(crate) fn slots_held_for(&self, job: JobId, ticks: u64) -> u64 {
+        let holds = self.holds.iter_from(&(job, 0)).map_while(|((of, _), hold)| (*of == job).then_some(hold));
+        holds.filter(|hold| ticks < hold.until).map(|hold| u64::from(hold.slots)).sum()
+    }
+}

@@ -1,0 +1,44 @@
+//! Jobs that have no tasks here.
+//!
+//! A job is announced to all its partitions, and a small one uses few of them. So until a partition gets a row
+//! of the job, it keeps only an `EmptyPart`, which is one small row. Whatever changes the job there makes a
+//! whole `Part` of that, which shrinks again if it is still empty once it has reported.
+
+use super::growth::Growth;
+use super::part::Part;
+use crate::jobs::Tally;
+use crate::protocol::PartitionId;
+use crate::protocol::growing::JobKey;
+use crate::protocol::jobs::{JobState, Owner};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct EmptyPart {
+    /// How the job ended, if it was stopped.
+    stopped: Option<JobState>,
+    /// How many retries of the job the partition has heard of.
+    round: u32,
+    /// A growing job's partitions, its masked key, and its tally of additions.
+    growth: Option<Box<(Vec<PartitionId>, JobKey, Tally)>>,
+    /// The credential that opened the job.
+    pub(crate) owner: Owner,
+}
+
+impl From<EmptyPart> for Part {
+    fn from(EmptyPart { stopped, round, growth, owner }: EmptyPart) -> Part {
+        let mut part = Part { stopped, round, owner, ..Part::default() };
+        if let Some((homes, key, tally)) = growth.map(|growth| *growth) {
+            part.growth = Growth { homes, key, tally, ..Growth::default() };
+        }
+        part
+    }
+}
+
+impl EmptyPart {
+    pub(crate) fn of(&Part { stopped, round, owner, ref growth, .. }: &Part) -> EmptyPart {
+        // The other fields matter only where the job has tasks.
+        let Growth { homes, key, tally, jammed: _, held_back: _, numbers: _, values: _, endings: _ } = growth;
+        let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
+        EmptyPart { stopped, round, growth, owner }
+    }
+}

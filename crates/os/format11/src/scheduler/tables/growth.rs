@@ -1,0 +1,83 @@
+//! What a part of a growing job keeps besides its tasks.
+
+use crate::jobs::Tally;
+use crate::protocol::growing::{ConstantId, JobKey, ValueAccess};
+use crate::protocol::limits::MAX_TASK_NUMBER;
+use crate::protocol::mail::Body;
+use crate::protocol::{Name, PartitionId, TaskNumber};
+use crate::wire::content::Content;
+use serde::{Deserialize, Serialize};
+use tablestack_tables::{FrozenTables, Tree};
+
+/// What a part of a growing job keeps besides its tasks. It is empty if the job came from a file.
+#[derive(Clone, Default, FrozenTables)]
+pub struct Growth {
+    /// All the job's partitions.
+    pub(crate) homes: Vec<PartitionId>,
+    /// The secret that a worker shows to read the job's values.
+    pub(crate) key: JobKey,
+    pub(crate) tally: Tally,
+    /// The last mailbox that was jammed when one of its tasks sent to it.
+    pub(crate) jammed: Option<Name>,
+    /// Whether the part starts no task, because one of the job's partitions is congested or that mailbox is jammed.
+    pub(crate) held_back: bool,
+    /// The number of each task of a growing job, given when the task was first mentioned.
+    #[table]
+    pub(crate) numbers: Tree<Name, TaskNumber>,
+    /// What a growing job's tasks have returned, and its constants.
+    #[table]
+    pub(crate) values: Tree<Kept, Body>,
+    /// A growing job's tasks, in the order that they ended.
+    #[table]
+    pub(crate) endings: Tree<u64, TaskNumber>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Kept {
+    Task(TaskNumber),
+    Constant(ConstantId),
+}
+
+impl Growth {
+    pub(crate) fn is_in_use(&self) -> bool {
+        !self.homes.is_empty()
+    }
+
+    pub(crate) fn is_open_to_programs(&self) -> bool {
+        self.is_in_use() && !self.tally.closed
+    }
+
+    pub(crate) fn access(&self) -> ValueAccess {
+        ValueAccess { homes: self.homes.clone(), key: self.key }
+    }
+
+    pub(crate) fn begin(&mut self, access: ValueAccess) {
+        self.homes = access.homes;
+        self.key = access.key;
+    }
+
+    /// Lists a task as ended, and returns the value of an earlier end, which must be freed.
+    pub(crate) fn announce(&mut self, number: TaskNumber) -> Option<Body> {
+        if !self.is_in_use() {
+            return None;
+        }
+        self.list_as_ended(number);
+        self.values.remove(&Kept::Task(number))
+    }
+
+    pub(crate) fn list_as_ended(&mut self, number: TaskNumber) {
+        self.endings.insert(self.endings.len() as u64, number);
+    }
+
+    /// Drops up to `rows` values, and adds their content to what must be freed.
+    pub(crate) fn drop_values(&mut self, mut rows: usize, contents: &mut Vec<Content>) {
+        let in_this_step = |_: &_| rows.checked_sub(1).inspect(|&left| rows = left).is_some();
+        self.values.drain_from(&Kept::Task(0), in_this_step, |_, body| contents.extend(body.into_stored()));
+    }
+
+    /// A task is numbered when it is first mentioned. `None` means that the numbers have run out.
+    pub(crate) fn number(&mut self, id: &Name) -> Option<TaskNumber> {
+        let next = self.numbers.len() as TaskNumber;
+        Some(*self.numbers.get_or_insert_with(id, || next)).filter(|&number| number < MAX_TASK_NUMBER)
+    }
+}

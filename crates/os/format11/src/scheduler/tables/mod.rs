@@ -1,0 +1,61 @@
+//! The scheduler's tables, and the changes that each can make by itself. Nothing here sends or logs anything.
+//!
+//! From the bottom up:
+//!
+//! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
+//! - With `queue`, `sections`, `roster` and `growth`, they make a job's `part`. `mailbags` and `lookups` read across a
+//!   part's tables, and an `empty_part` stands in for a part without rows.
+//! - `weight`, `session`, `staged`, `stranded`, `worker_rows` and `health` are about workers and their attempts.
+//! - `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
+//! - `scheduler` gathers them all.
+
+mod activity;
+mod bag;
+mod balancer;
+mod claims;
+mod empty_part;
+mod failures;
+mod file_turns;
+mod growth;
+mod health;
+mod lapse;
+mod lookups;
+mod mailbags;
+mod part;
+mod queue;
+mod referrals;
+mod roster;
+mod scheduler;
+mod sections;
+mod session;
+mod staged;
+mod stranded;
+mod task;
+mod task_rows;
+mod weight;
+mod worker_rows;
+
+pub(crate) use bag::EncodedMessage;
+pub use balancer::Want;
+pub(crate) use balancer::{Balancer, Request, WANT_TICKS};
+pub(crate) use claims::Hold;
+pub use empty_part::EmptyPart;
+pub(crate) use failures::Failure;
+pub use failures::Failures;
+pub use file_turns::FileTurns;
+pub(crate) use file_turns::{Contender, Turn};
+pub(crate) use growth::Kept;
+pub(crate) use health::Standing;
+pub use health::Verdict;
+pub use part::Part;
+pub(crate) use queue::QueueKey;
+pub use referrals::{Evidence, Question, SearchId};
+pub(crate) use referrals::{Inquiry, Need};
+pub(crate) use scheduler::PartMut;
+pub use scheduler::{Scheduler, Until};
+pub(crate) use session::Stopped;
+pub use session::{Finished, Lease, Session};
+pub(crate) use stranded::Stranded;
+pub use task::{Fate, History, Pending, Task};
+pub use weight::Weight;
+pub use worker_rows::{Presence, WorkerRow};

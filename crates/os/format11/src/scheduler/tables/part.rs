@@ -1,0 +1,189 @@
+//! A job's part on one partition.
+
+use super::bag::Bag;
+use super::growth::Growth;
+use super::queue::QueueKey;
+use super::roster::Roster;
+use super::sections::Sections;
+use super::task::{History, Pending, Task};
+use super::task_rows::TaskRows;
+use crate::engine::{OrBroken, System};
+use crate::protocol::TaskNumber;
+use crate::protocol::jobs::{JobState, Owner, Progress};
+use crate::protocol::programs::Log;
+use crate::protocol::tasks::TaskState;
+use tablestack_tables::{Fold, FrozenTables, Tree};
+
+/// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.
+const MAX_FOLDED_TASKS: TaskNumber = 64;
+/// Slots do not bound a job's stuck commits, so this does.
+const MAX_STUCK_COMMITS: u32 = 4096;
+/// Nor do they bound its tasks that wait for inputs that do not come.
+const MAX_PARKED_STARTS: u32 = 64 << 10;
+/// If none of a job's parked tasks has got an input for so many ticks, they all seem stuck.
+const FETCH_TICKS: u64 = 30;
+
+/// Each job's part on the partition: its progress, and the slots that it holds.
+#[derive(Clone, Default, FrozenTables)]
+pub struct Part {
+    #[table]
+    pub tasks: TaskRows,
+    /// The full bags of tasks' unconsumed messages. The bag that is being filled is in its task's row.
+    #[table]
+    pub(crate) bags: Tree<(TaskNumber, u32), Bag>,
+    /// How many messages have arrived, and have not been consumed.
+    pub unconsumed: u64,
+    #[table]
+    pub sections: Sections,
+    /// The log of each program's last attempt.
+    #[table]
+    pub logs: Tree<TaskNumber, Log>,
+    /// The command line of each program that is done. Other tasks pay nothing for it.
+    #[table]
+    pub(crate) commands: Tree<TaskNumber, String>,
+    #[table]
+    pub workers: Roster,
+    /// An index of the tasks by id. An entry packs the hash of the id with the task's number.
+    #[table]
+    pub(crate) ids: Tree<u64, ()>,
+    /// The ready tasks that are queued for slots.
+    #[table]
+    pub(crate) ready: Tree<QueueKey, ()>,
+    /// The chunks of the job's file that have been saved.
+    #[table]
+    pub(crate) chunks: Tree<u32, ()>,
+    #[table]
+    pub(crate) growth: Growth,
+    pub progress: Progress,
+    /// The slots that its running tasks hold.
+    pub busy_slots: u64,
+    /// The slots that its reserved tasks will hold.
+    pub reserved_slots: u64,
+    /// How many of its tasks are running or reserved.
+    pub leases: u32,
+    /// How many of those are reserved.
+    pub reservations: u32,
+    /// How many of them are stuck commits, which wait for names and have given up their slots.
+    pub(crate) stuck_commits: u32,
+    /// How many of its tasks are parked for their inputs, not counting those that seem stuck.
+    pub(crate) fetching: u32,
+    /// The same, counting those too.
+    pub(crate) parked_starts: u32,
+    /// The tick at which one of its tasks was last parked for its inputs, or got some.
+    pub(crate) fetched_at: u64,
+    /// The credential that opened the job, once the job has been announced.
+    pub(crate) owner: Owner,
+    /// How the job ended, if it was stopped.
+    pub stopped: Option<JobState>,
+    /// Whether the job has been removed, and its rows are being freed.
+    pub removed: bool,
+    /// How many retries of the job the partition has heard of.
+    pub(crate) round: u32,
+    /// The serial number of its latest lease, so that jobs take turns.
+    pub(crate) last_lease: u64,
+    /// Whether one of its tasks was done at its first attempt.
+    pub(crate) has_passed_at_once: bool,
+    /// Whether it has changed since its last report to partition 0.
+    pub(crate) unreported: bool,
+}
+
+impl Fold for Part {
+    type Summary = Progress;
+
+    fn summary(&self) -> &Progress {
+        &self.progress
+    }
+}
+
+impl Part {
+    /// How many of its tasks are queued for slots.
+    pub fn queued(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub(crate) fn count_lease(&mut self, slots: u32, is_reserved: bool) {
+        self.leases += 1;
+        self.reservations += u32::from(is_reserved);
+        *self.slots_mut(is_reserved) += u64::from(slots);
+    }
+
+    pub(crate) fn uncount_lease(&mut self, slots: u32, is_reserved: bool) {
+        self.leases -= 1;
+        self.reservations -= u32::from(is_reserved);
+        *self.slots_mut(is_reserved) -= u64::from(slots);
+    }
+
+    /// Whether it starts no task until some of its commits have ended, or some of its tasks have their inputs.
+    pub(crate) fn has_too_many_stuck(&self) -> bool {
+        self.stuck_commits >= MAX_STUCK_COMMITS || self.parked_starts >= MAX_PARKED_STARTS
+    }
+
+    /// How many of its tasks are fetching their inputs. Those that seem stuck must not hold up the others.
+    pub(crate) fn fetching(&self, ticks: u64) -> u32 {
+        if ticks < self.fetched_at + FETCH_TICKS { self.fetching } else { 0 }
+    }
+
+    /// Notes that a task has been parked for its inputs (1), or has been woken (-1).
+    pub(crate) fn count_fetch(&mut self, system: &System, change: i32) {
+        let ticks = system.ticks();
+        self.parked_starts = self.parked_starts.saturating_add_signed(change);
+        let before = if change > 0 { self.fetching(ticks) } else { self.fetching };
+        self.fetching = before.saturating_add_signed(change);
+        self.fetched_at = ticks;
+    }
+
+    fn slots_mut(&mut self, is_reserved: bool) -> &mut u64 {
+        if is_reserved { &mut self.reserved_slots } else { &mut self.busy_slots }
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.stopped.is_none() && !self.removed
+    }
+
+    /// Whether a task failed or was skipped before the latest retry, which has yet to revive it.
+    pub(crate) fn will_revive(&self, task: &Task) -> bool {
+        task.given_up_in().is_some_and(|round| round < self.round)
+    }
+
+    pub(crate) fn is_halted(&self) -> bool {
+        self.stopped.is_some() && self.leases == 0
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.tasks.end() == 0 && self.chunks.is_empty() && self.growth.values.is_empty()
+    }
+
+    /// Whether the part is small, and will hardly change again. Code that adds up leases, queues or messages relies on
+    /// a folded part having none.
+    pub(crate) fn is_worth_folding(&self) -> bool {
+        let has_ended = self.progress.ended() == self.progress.tasks && !self.growth.is_open_to_programs();
+        let is_idle = self.leases == 0 && self.ready.is_empty() && self.unconsumed == 0;
+        let is_small = self.progress.tasks > 0 && self.tasks.end() <= MAX_FOLDED_TASKS;
+        (has_ended || self.stopped.is_some()) && is_idle && is_small
+    }
+
+    /// The row of a task that is queued, parked or leased.
+    #[track_caller]
+    pub(crate) fn unfinished(&self, number: TaskNumber) -> Option<(&Task, &Pending)> {
+        let row = self.tasks.get(number).and_then(|task| Some((task, task.pending()?)));
+        row.or_broken("a task that is queued, parked or leased is not done")
+    }
+
+    /// The history of a task that is queued, parked or leased, or was until this step.
+    #[track_caller]
+    pub(crate) fn history_mut(&mut self, number: TaskNumber) -> Option<&mut History> {
+        self.tasks.edit(number).history_mut().or_broken("a task that is queued, parked or leased is not done")
+    }
+
+    pub(crate) fn enqueue(&mut self, number: TaskNumber) {
+        let task = self.tasks.edit(number);
+        if let Some(pending) = task.pending().or_broken("a task that becomes ready is not done") {
+            self.ready.insert(QueueKey::new(pending.spec.priority, task.slots, number), ());
+            task.state = TaskState::Ready;
+        }
+    }
+
+    pub(crate) fn first_ready_from(&self, from: QueueKey) -> Option<QueueKey> {
+        self.ready.iter_from(&from).next().map(|&(place, ())| place)
+    }
+}

@@ -1,0 +1,231 @@
+//! All the scheduler's tables, and the ways to find a job's part or a worker's session in them.
+
+use super::activity::Activity;
+use super::balancer::Balancer;
+use super::claims::Claims;
+use super::empty_part::EmptyPart;
+use super::file_turns::FileTurns;
+use super::health::Health;
+use super::part::Part;
+use super::referrals::{Need, Referrals};
+use super::roster::WorkerNames;
+use super::session::{Lease, Session};
+use super::staged::Staged;
+use super::stranded::Stranded;
+use super::task::{Pending, Task};
+use super::worker_rows::{Presence, WorkerRow};
+use crate::engine::OrBroken;
+use crate::protocol::jobs::{JobMisuse, JobRefusal};
+use crate::protocol::{JobId, LeaseId, PartitionId, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::borrow::Cow;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use tablestack_tables::{FrozenTables, Shared, Tree};
+
+/// The scheduler's counters, and the state of its balancer.
+#[derive(Clone, Default, FrozenTables)]
+pub struct Scheduler {
+    #[table]
+    pub parts: BTreeMap<JobId, Shared<Part>>,
+    /// The jobs that have been announced to the partition, and have no rows on it.
+    #[table]
+    pub empty_parts: Tree<JobId, EmptyPart, 170>,
+    /// Each stay of a worker at the partition, with its slots and its leases.
+    #[table]
+    pub sessions: Tree<SessionId, Session>,
+    #[table]
+    pub staged: Staged,
+    /// The workers that are at the partition, or were lately.
+    #[table]
+    pub worker_rows: Tree<WorkerId, WorkerRow>,
+    /// An index of `workers` by name.
+    #[table]
+    pub(crate) worker_row_names: WorkerNames,
+    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until a partition is back or has their bytes again.
+    #[table]
+    pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
+    /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
+    #[table]
+    pub(crate) outages: Tree<PartitionId, (Time, bool)>,
+    /// The partitions whose stores told a worker that they lack bytes which another store may have.
+    #[table]
+    pub(crate) stranded: Tree<PartitionId, Stranded, 73>,
+    /// How far the deferred tasks that wait for a partition's bytes have been queued again, to see whether their inputs have been replaced.
+    #[table]
+    pub(crate) rechecks: Tree<Until, (JobId, TaskNumber)>,
+    #[table]
+    pub claims: Claims,
+    #[table]
+    pub referrals: Referrals,
+    #[table]
+    pub file_turns: FileTurns,
+    #[table]
+    pub health: Health,
+    #[table]
+    pub activity: Activity,
+    pub(crate) balancer: Balancer,
+    /// The newest job that the map partition has announced or removed. An older one without a part was removed.
+    pub(crate) newest_job: JobId,
+    /// The jobs that may have ready tasks, or news for the map partition.
+    pub(crate) active: BTreeSet<JobId>,
+    /// A worker's stay that began no later than this may have had a session here, and been forgotten since.
+    pub(crate) worker_row_horizon: Time,
+    /// How many tasks were parked for their inputs in this tick, and still are.
+    pub(crate) staging: u32,
+    /// How many jobs had tasks that were fetching their inputs, at the latest tick.
+    pub(crate) fetching_jobs: u32,
+    /// How many leases the partition has granted.
+    pub(crate) leases_granted: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Until {
+    Tick(u64),
+    /// Until the outbox to this partition has room.
+    Room(PartitionId),
+    /// Until this partition's outage is over.
+    Back(PartitionId),
+    /// Until this partition seems to have its stranded bytes again.
+    Mended(PartitionId),
+}
+
+/// A job's part for changing, with the other tables that the fate of its tasks can touch. Passing this down saves each
+/// step from looking the part up again.
+pub(crate) struct PartMut<'a> {
+    pub job: JobId,
+    part: &'a mut Part,
+    pub deferred: &'a mut Tree<(Until, JobId, TaskNumber), ()>,
+    pub referrals: &'a mut Referrals,
+    pub file_turns: &'a mut FileTurns,
+    pub health: &'a mut Health,
+    pub outages: &'a Tree<PartitionId, (Time, bool)>,
+    pub stranded: &'a Tree<PartitionId, Stranded, 73>,
+    pub worker_rows: &'a Tree<WorkerId, WorkerRow>,
+}
+
+impl std::ops::Deref for PartMut<'_> {
+    type Target = Part;
+
+    fn deref(&self) -> &Part {
+        self.part
+    }
+}
+
+impl std::ops::DerefMut for PartMut<'_> {
+    fn deref_mut(&mut self) -> &mut Part {
+        self.part
+    }
+}
+
+impl Scheduler {
+    /// A job's part for changing. Its tasks can get here before its announcement does. `None` means that the job has
+    /// been removed, and its rows freed.
+    pub(crate) fn edit_part(&mut self, job: JobId) -> Option<PartMut<'_>> {
+        let Scheduler {
+            parts, deferred, referrals, file_turns, health, outages, stranded, worker_rows, ..
+        } = self;
+        let part: &mut Part = match parts.entry(job) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let unannounced = || (job > self.newest_job).then(EmptyPart::default);
+                entry.insert(Part::from(self.empty_parts.remove(&job).or_else(unannounced)?).into())
+            }
+        };
+        if !part.unreported {
+            part.unreported = true;
+            self.active.insert(job);
+        }
+        Some(PartMut { job, part, deferred, referrals, file_turns, health, outages, stranded, worker_rows })
+    }
+
+    /// `None` means that the job has been stopped or removed, so whatever has come for it is late.
+    pub(crate) fn part_if_open(&mut self, job: JobId) -> Option<PartMut<'_>> {
+        self.edit_part(job).filter(|part| part.is_open())
+    }
+
+    /// `None` means that the job has been removed, so whatever has come for it is late.
+    pub(crate) fn part_unless_removed(&mut self, job: JobId) -> Option<PartMut<'_>> {
+        self.edit_part(job).filter(|part| !part.removed)
+    }
+
+    /// A job's part for reading, unless the job has been removed.
+    pub fn readable_part(&self, job: JobId) -> Option<Cow<'_, Part>> {
+        match self.parts.get(&job) {
+            Some(part) => (!part.removed).then_some(Cow::Borrowed(part)),
+            None => Some(Cow::Owned(self.empty_parts.get(&job)?.clone().into())),
+        }
+    }
+
+    pub(crate) fn is_open(&self, job: JobId) -> bool {
+        self.parts.get(&job).is_some_and(|part| part.is_open())
+    }
+
+    /// A growing job's part for reading.
+    pub(crate) fn growing_part(&self, job: JobId) -> Result<Cow<'_, Part>, Refusal> {
+        let part = self.readable_part(job);
+        let grows = part.as_ref().is_some_and(|part| part.growth.is_in_use());
+        ensure(grows || job <= self.newest_job, Refusal::NotYet)?;
+        let part = part.ok_or(JobRefusal::NoSuchJob)?;
+        ensure(grows, JobMisuse::FromFile)?;
+        Ok(part)
+    }
+
+    pub fn task(&self, job: JobId, number: TaskNumber) -> Option<&Task> {
+        self.parts.get(&job)?.tasks.get(number)
+    }
+
+    /// The rows of a lease's task.
+    pub(crate) fn leased_task(&self, lease: &Lease) -> Option<(&Part, &Task, &Pending)> {
+        let part = self.parts.get(&lease.job).or_broken("a part outlives its leases")?;
+        let (task, pending) = part.unfinished(lease.task)?;
+        Some((part, task, pending))
+    }
+
+    /// `None` means that the lease has ended.
+    pub fn lease(&self, id: SessionId, lease_id: LeaseId) -> Option<&Lease> {
+        let session = self.sessions.get(&id)?;
+        session.position(lease_id).map(|position| &session.leases[position])
+    }
+
+    /// Likewise.
+    pub(crate) fn lease_mut(&mut self, id: SessionId, lease_id: LeaseId) -> Option<&mut Lease> {
+        self.sessions.get_mut(&id)?.lease_mut(lease_id)
+    }
+
+    /// A session that this entry has found, or in which it has found a lease.
+    #[track_caller]
+    pub(crate) fn open_session_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.sessions.get_mut(&id).or_broken("a session is not closed while a procedure works on it")
+    }
+
+    pub(crate) fn sessions_where(&self, wanted: impl Fn(&Session) -> bool) -> SmallVec<[SessionId; 8]> {
+        self.sessions.iter().filter(|(_, session)| wanted(session)).map(|&(id, _)| id).collect()
+    }
+
+    pub fn sessions_of(&self, worker: WorkerId) -> impl Iterator<Item = &Session> {
+        let sessions = self.sessions.iter_from(&SessionId { worker, stay: 0 });
+        sessions.map_while(move |(id, session)| (id.worker == worker).then_some(session))
+    }
+
+    /// The sessions that may be given tasks, or sent on.
+    pub(crate) fn available_sessions(&self, ticks: u64) -> impl Iterator<Item = &(SessionId, Session)> {
+        let listening = self.sessions.iter().filter(move |(_, session)| session.is_listening(ticks));
+        listening.filter(move |(id, _)| !self.health.awaits_trial(id.worker, ticks))
+    }
+
+    pub(crate) fn meets(&self, session: SessionId, need: &Need) -> bool {
+        self.worker_rows.get(&session.worker).is_some_and(|worker_row| need.is_met_by(&worker_row.worker))
+            && !self.health.is_set_aside(session.worker)
+    }
+
+    /// Notes how a stay has ended, unless the worker has begun a later stay here.
+    pub(crate) fn note_presence(&mut self, id: SessionId, presence: Presence) {
+        if let Some(worker_row) =
+            self.worker_rows.get_mut(&id.worker).filter(|worker_row| worker_row.stay == id.stay)
+        {
+            worker_row.presence = presence;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Whether a task or its worker is to blame for a failed attempt, and so whether that uses a retry.
+//!
+//! A worker says what it can tell. But a program that is missing may be missing everywhere, so where it cannot
+//! tell, the task gets a *second opinion*: it is referred to another node at no cost. The task is
+//! to blame when no other node is left to ask, or none comes free. If another node finishes the
+//! task, that counts against the first worker's health.
+
+use crate::engine::{OrBroken, Txn};
+use crate::protocol::exchange::Blame;
+use crate::protocol::limits::abridge;
+use crate::protocol::mail::Body;
+use crate::protocol::{Name, TaskNumber};
+use crate::scheduler::tables::{Failure, Failures, History, Kept, PartMut};
+use smol_str::format_smolstr;
+
+/// How much of each failure's error is kept, to say why its worker is set aside.
+const QUOTED_BYTES: usize = 300;
+
+impl PartMut<'_> {
+    /// The task's worker has reported that its attempt failed.
+    pub(crate) fn on_failure(&mut self, txn: &mut Txn, number: TaskNumber, error: &str, blame: Blame) {
+        let Some((task, _)) = self.unfinished(number) else { return };
+        let worker = task.worker;
+        let started_at = task.started_at().unwrap_or(task.leased_at);
+        let on_roster = self.workers.get(&worker).or_broken("a task's worker is on its part's roster");
+        let node = on_roster.map(|worker| worker.node.clone()).unwrap_or_default();
+        let quoted = Name::new(&error[..error.floor_char_boundary(QUOTED_BYTES)]);
+        let blame = self.weigh_blame(txn, worker, started_at, blame, &quoted);
+        txn.free(self.take_account(number).and_then(Body::into_stored));
+
+        let at = txn.now();
+        let took = at.since(started_at);
+        let failure = Failure { worker, node: node.clone(), at, took, blame, error: quoted.clone() };
+        let Some(history) = self.history_mut(number) else { return };
+        if history.failed.add(failure) == Blame::Task {
+            return self.fail_attempt(txn, number, error);
+        }
+        history.error = Some(abridge(error).into());
+        self.log_event(txn, "attempt_repeated", number, format_smolstr!("{node} may be to blame: {quoted}"));
+        self.run_again(txn, number);
+    }
+
+    /// No node is left to give a second opinion, so the task's last attempt uses a retry after all.
+    pub(crate) fn blame_task(&mut self, txn: &mut Txn, number: TaskNumber) {
+        let Some(history) = self.history_mut(number) else { return };
+        history.failed = Failures { is_own_fault: true, ..Failures::default() };
+        let error = history.error.clone().unwrap_or_default();
+        let account = self.take_account(number);
+        self.fail_attempt(txn, number, &error);
+        if let Some(account) = account {
+            self.keep_value(txn, number, account);
+        }
+    }
+
+    /// Blames the task because the nodes that could give a second opinion stay busy. The error says so, since the
+    /// worker may be at fault after all.
+    pub(crate) fn blame_task_unheard(&mut self, txn: &mut Txn, number: TaskNumber) {
+        let Some(History { failed, error, .. }) = self.history_mut(number) else { return };
+        let last = failed.on_nodes.last().zip(error.as_mut()).or_broken("a referred task has failed");
+        if let Some((Failure { node, .. }, error)) = last {
+            *error = format!("on {node}, and no other worker was free to try it: {error}").into();
+        }
+        self.blame_task(txn, number);
+    }
+
+    /// Removes and returns the value that a function's last attempt left, which says why it failed.
+    fn take_account(&mut self, number: TaskNumber) -> Option<Body> {
+        self.growth.values.remove(&Kept::Task(number))
+    }
+}

@@ -1,0 +1,119 @@
+//! How tasks wait for each other: by counting.
+//!
+//! A task knows only how many tasks and messages it waits for. A task that ends tells those that wait for it by a
+//! partition message, whether they are on this partition or another.
+
+use crate::engine::{OrBroken, Txn};
+use crate::protocol::mail::Body;
+use crate::protocol::tasks::{NewTask, TaskState};
+use crate::protocol::{Name, TaskNumber, TaskRef, Time};
+use crate::scheduler::messages::SchedulerMessage;
+use crate::scheduler::tables::{PartMut, Pending, Task};
+use smol_str::format_smolstr;
+
+impl PartMut<'_> {
+    /// Saves a task's row, unless it has one or some of its sections have yet to come.
+    pub(crate) fn define(&mut self, txn: &mut Txn, new: NewTask) {
+        if self.tasks.get(new.number).is_some_and(Task::is_defined) {
+            return;
+        }
+        let Some(spec) = self.sections.keep(new.number, new.spec) else { return };
+        self.index(&new.id, new.number);
+        self.progress.tasks += 1;
+        let task = self.tasks.edit(new.number);
+        task.id = new.id;
+        task.slots = new.slots;
+        task.ready_at = txn.now();
+        if let Some(pending) = task.pending_mut().or_broken("a task is defined before it is done") {
+            pending.spec = spec;
+        }
+        self.reconsider(txn, new.number);
+    }
+
+    /// Makes `later` wait for `earlier`, which may have ended already, or not have been defined yet.
+    pub(crate) fn add_follower(&mut self, txn: &mut Txn, earlier: TaskNumber, later: TaskRef) {
+        let job = self.job;
+        let task = self.tasks.edit(earlier);
+        match task.pending_mut() {
+            Some(pending) => pending.followers.push(later),
+            None => txn.send(later.partition, &SchedulerMessage::Satisfied { job, task: later.number }),
+        }
+        // The task may have failed in an earlier round, since a retry revives tasks only gradually.
+        if let Some(round) = task.given_up_in() {
+            let doomed = SchedulerMessage::Doomed { job, task: later.number, round, cause: task.culprit() };
+            txn.send(later.partition, &doomed);
+        }
+    }
+
+    /// One of the task's prerequisites was done `at` that time.
+    pub(crate) fn satisfy(&mut self, txn: &mut Txn, number: TaskNumber, at: Time) {
+        let task = self.tasks.edit(number);
+        // In an invalid job, a task may be done before all that claim to precede it.
+        let Some(pending) = task.pending_mut() else { return };
+        pending.satisfied = pending.satisfied.saturating_add(1);
+        task.ready_at = task.ready_at.max(at);
+        self.reconsider(txn, number);
+    }
+
+    /// The task can never start in this round, because task `cause` has failed.
+    pub(crate) fn doom(&mut self, txn: &mut Txn, number: TaskNumber, cause: Name) {
+        let round = self.round;
+        // A task may be done without the message that `cause` was to send it.
+        let Some(history) = self.tasks.edit(number).history_mut() else { return };
+        if history.doomed.as_ref().is_none_or(|(earlier, _)| *earlier < round) {
+            history.doomed = Some((round, cause));
+            self.reconsider(txn, number);
+        }
+    }
+
+    /// Makes a waiting task ready, or skips it, if the time has come.
+    pub(crate) fn reconsider(&mut self, txn: &mut Txn, number: TaskNumber) {
+        let is_waiting =
+            |task: &&Task| self.is_open() && task.is_defined() && task.state == TaskState::Waiting;
+        let Some(task) = self.tasks.get(number).filter(is_waiting) else { return };
+        let doomed = task.history().and_then(|history| history.doomed.as_ref());
+        if let Some((_, cause)) = doomed.filter(|(round, _)| *round == self.round) {
+            let error = format_smolstr!("it needs task {cause}, which failed");
+            self.give_up(txn, number, TaskState::Skipped, error);
+        } else if task.is_withdrawn() {
+            self.skip_withdrawn(txn, number);
+        } else if task.pending().is_some_and(Pending::can_start) {
+            self.enqueue(number);
+        }
+    }
+
+    /// The task must be in no queue, and have no lease.
+    pub(crate) fn skip_withdrawn(&mut self, txn: &mut Txn, number: TaskNumber) {
+        self.give_up(txn, number, TaskState::Skipped, Name::new_static("it was withdrawn"));
+    }
+
+    /// Ends a task as failed or skipped, and dooms all that wait for it. It keeps its specification and its messages,
+    /// for a retry.
+    pub(crate) fn give_up(&mut self, txn: &mut Txn, number: TaskNumber, state: TaskState, error: Name) {
+        let job = self.job;
+        let round = self.round;
+        let Some(history) = self.history_mut(number) else { return };
+        history.error = Some(error);
+        history.ended_in = round;
+        match state {
+            TaskState::Failed => self.progress.failed += 1,
+            _ => self.progress.skipped += 1,
+        }
+        self.announce_end(txn, number);
+
+        let task = self.tasks.edit(number);
+        task.state = state;
+        task.finished_at = txn.now();
+        let mut dependants: Vec<_> = task.pending().into_iter().flat_map(Pending::dependants).collect();
+        dependants.dedup();
+        for later in dependants {
+            let doomed = SchedulerMessage::Doomed { job, task: later.number, round, cause: task.culprit() };
+            txn.send(later.partition, &doomed);
+        }
+    }
+
+    /// Lists a task of a growing job as ended, and frees the value of its earlier end.
+    pub(crate) fn announce_end(&mut self, txn: &mut Txn, number: TaskNumber) {
+        txn.free(self.growth.announce(number).and_then(Body::into_stored));
+    }
+}

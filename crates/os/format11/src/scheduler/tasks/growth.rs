@@ -1,0 +1,128 @@
+//! A part of a growing job: sending additions to their homes, taking in tasks, and
+//! keeping their values. Each part counts the shares that it sends and receives in its `Tally`.
+//!
+//! [`Tally`]: crate::jobs::Tally
+
+use crate::engine::Txn;
+use crate::protocol::growing::{Additions, NamedTask, ValueName, home};
+use crate::protocol::limits::MAX_PARTITION_MESSAGE_BYTES;
+use crate::protocol::mail::Body;
+use crate::protocol::tasks::{NewTask, Spec};
+use crate::protocol::{Name, PartitionId, TaskNumber, TaskRef};
+use crate::scheduler::messages::{SchedulerMessage, Share};
+use crate::scheduler::tables::{Kept, PartMut, Task};
+use crate::wire::content::Content;
+use std::collections::BTreeMap;
+
+/// A share is cut at this size, so that it fits in one partition message, which its receiver takes in at little cost.
+const SHARE_BYTES: usize = MAX_PARTITION_MESSAGE_BYTES / 2;
+/// About what a constant adds to a share: its id, and the address or length of its bytes.
+const CONSTANT_BYTES: usize = 64;
+
+/// The additions for each partition, in order, and each with its size.
+#[derive(Default)]
+struct Shares(BTreeMap<PartitionId, Vec<(usize, Additions<Content>)>>);
+
+impl Shares {
+    /// The last share for this partition, with room for `bytes` more.
+    fn room(&mut self, to: PartitionId, bytes: usize) -> &mut Additions<Content> {
+        let shares = self.0.entry(to).or_default();
+        if shares.last().is_none_or(|(size, _)| size + bytes > SHARE_BYTES) {
+            shares.push(Default::default());
+        }
+        let (size, additions) = shares.last_mut().expect("one has just been added if there was none");
+        *size += bytes;
+        additions
+    }
+}
+
+/// The partition has no more task numbers for a job.
+pub(crate) struct OutOfNumbers;
+
+impl PartMut<'_> {
+    /// Sends each of the additions to its home.
+    pub(crate) fn send_additions(&mut self, txn: &mut Txn, additions: Additions<Content>) {
+        let access = self.growth.access();
+        let mut shares = Shares::default();
+        for (id, body) in additions.constants {
+            let bytes = CONSTANT_BYTES + body.inline_bytes();
+            shares.room(ValueName::Constant(id).home(&access.homes), bytes).constants.push((id, body));
+        }
+        for task in additions.tasks {
+            shares.room(home(&access.homes, &task.id), task.bytes()).tasks.push(task);
+        }
+        for (to, shares) in shares.0 {
+            *self.growth.tally.sent.entry(to).or_default() += shares.len() as u64;
+            for (_, additions) in shares {
+                let share = Box::new(Share { access: access.clone(), additions });
+                txn.send(to, &SchedulerMessage::Added(self.job, share));
+            }
+        }
+    }
+
+    pub(crate) fn take_share(
+        &mut self,
+        txn: &mut Txn,
+        Share { access, additions }: Share,
+    ) -> Result<(), OutOfNumbers> {
+        self.growth.begin(access);
+        self.growth.tally.received += 1;
+        txn.spend(additions.tasks.len());
+        for (id, body) in additions.constants {
+            self.keep(txn, Kept::Constant(id), body);
+        }
+        additions.tasks.into_iter().try_for_each(|task| self.define_named(txn, task))
+    }
+
+    fn define_named(&mut self, txn: &mut Txn, task: NamedTask) -> Result<(), OutOfNumbers> {
+        let NamedTask { id, slots, priority, retries, mut after, reads, work } = task;
+        let number = self.growth.number(&id).ok_or(OutOfNumbers)?;
+        if let Some(first) = self.tasks.get(number).filter(|first| first.is_defined()) {
+            // Whoever added the task again is waiting to hear of its end, so the end is listed again.
+            if first.has_ended() {
+                self.growth.list_as_ended(number);
+            }
+            return Ok(());
+        }
+
+        after.sort_unstable();
+        after.dedup();
+        let spec = Spec { priority, retries, after: after.len() as u32, reads, work, ..Spec::default() };
+        let later = TaskRef { partition: txn.here(), number };
+        for earlier in after {
+            let to = home(&self.growth.homes, &earlier);
+            txn.send(to, &SchedulerMessage::Follow { job: self.job, earlier, later });
+        }
+        self.define(txn, NewTask { number, id, slots, spec });
+        Ok(())
+    }
+
+    pub(crate) fn follow(
+        &mut self,
+        txn: &mut Txn,
+        earlier: &Name,
+        later: TaskRef,
+    ) -> Result<(), OutOfNumbers> {
+        let earlier = self.growth.number(earlier).ok_or(OutOfNumbers)?;
+        self.add_follower(txn, earlier, later);
+        Ok(())
+    }
+
+    /// Keeps the value of a task that has just ended, or that will end unless it gets a second opinion. The value of a
+    /// task that will run again is freed.
+    pub(crate) fn keep_value(&mut self, txn: &mut Txn, number: TaskNumber, value: Body) {
+        let may_end =
+            |task: &Task| task.has_ended() || task.history().is_some_and(|it| it.failed.awaits_opinion());
+        match self.tasks.get(number).is_some_and(may_end) {
+            true => self.keep(txn, Kept::Task(number), value),
+            false => txn.free(value.stored()),
+        }
+    }
+
+    fn keep(&mut self, txn: &mut Txn, key: Kept, value: Body) {
+        match self.removed || self.growth.values.contains(&key) {
+            true => txn.free(value.stored()),
+            false => _ = self.growth.values.insert(key, value),
+        }
+    }
+}

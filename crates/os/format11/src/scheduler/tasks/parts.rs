@@ -1,0 +1,160 @@
+//! A job's part as a whole: its announcement, its retries, its reports and its removal.
+
+use crate::engine::{OrBroken, Txn};
+use crate::jobs::{PartReport, Progressed};
+use crate::protocol::jobs::Owner;
+use crate::protocol::tasks::TaskState;
+use crate::protocol::{JobId, PartitionId, TaskNumber, Time};
+use crate::scheduler::messages::SchedulerMessage;
+use crate::scheduler::tables::{EmptyPart, Failures, Part, PartMut, Scheduler};
+use crate::wire::content::Content;
+use tablestack_tables::Tree;
+
+const ROWS_A_STEP: usize = 4096;
+const BAGS_A_STEP: usize = 256;
+const REPORT_EVERY_TICKS: u64 = 2;
+
+impl PartMut<'_> {
+    /// Begins a retry, unless the part has heard of it before.
+    pub(crate) fn begin_round(&mut self, txn: &mut Txn, round: u32) {
+        if self.round < round {
+            self.round = round;
+            self.progress.failed = 0;
+            self.progress.skipped = 0;
+            txn.send(txn.here(), &SchedulerMessage::ContinueRetry { job: self.job, from: 0 });
+        }
+    }
+
+    /// Revives some of the tasks that failed or were skipped in an earlier round.
+    pub(crate) fn continue_retry(&mut self, txn: &mut Txn, from: TaskNumber) {
+        let mut rows = self.tasks.iter_from(from);
+        let stale = rows.by_ref().take(ROWS_A_STEP).filter(|(_, task)| self.will_revive(task));
+        let stale: Vec<_> = stale.map(|(number, _)| number).collect();
+        let next = rows.map(|(number, _)| number).next();
+        for &number in &stale {
+            self.revive(number, txn.now());
+        }
+        for number in stale {
+            self.reconsider(txn, number);
+        }
+        txn.spend(ROWS_A_STEP);
+        if let Some(from) = next {
+            txn.send(txn.here(), &SchedulerMessage::ContinueRetry { job: self.job, from });
+        }
+    }
+
+    fn revive(&mut self, number: TaskNumber, now: Time) {
+        let task = self.tasks.edit(number);
+        task.state = TaskState::Waiting;
+        task.ready_at = now;
+        task.finished_at = Time::default();
+        if let Some(history) = task.history_mut().or_broken("a task that is revived is not done") {
+            history.failures = 0;
+            history.failed = Failures::default();
+            history.losses = 0;
+            history.longest_lost_ms = 0;
+            history.outages = 0;
+            history.error = None;
+            history.withdrawn = false;
+        }
+    }
+
+    /// Marks the part as removed. Leases refer to task rows, so the rows are freed only after the last lease has ended.
+    pub(crate) fn remove(&mut self, txn: &mut Txn) {
+        self.removed = true;
+        self.ready = Tree::default();
+        self.free_if_abandoned(txn);
+    }
+
+    /// Begins to free the rows, if the part has been removed and has no lease left.
+    pub(crate) fn free_if_abandoned(&self, txn: &mut Txn) {
+        if self.removed && self.leases == 0 {
+            txn.send(txn.here(), &SchedulerMessage::ContinueRemoval(self.job));
+        }
+    }
+}
+
+impl Part {
+    /// Drops a step's worth of rows, and returns the content that they referred to.
+    fn drop_some_rows(&mut self) -> Vec<Content> {
+        let mut contents = Vec::new();
+        let mut bags = 0..BAGS_A_STEP;
+        self.bags.drain_from(&(0, 0), |_| bags.next().is_some(), |_, bag| contents.extend(bag.contents()));
+        let end = self.tasks.end().saturating_sub(ROWS_A_STEP as u32);
+        let last = self.tasks.iter_from(end).filter_map(|(_, task)| task.pending());
+        contents.extend(last.flat_map(|pending| pending.bag.contents()));
+        self.logs.drain_from(&end, |_| true, |_, log| contents.extend(log.contents().cloned()));
+        self.commands.drain_from(&end, |_| true, |_, _| {});
+        self.tasks.truncate(end);
+        self.growth.drop_values(ROWS_A_STEP, &mut contents);
+        contents
+    }
+
+    fn standing(&self) -> PartReport {
+        PartReport {
+            round: self.round,
+            halted: self.is_halted(),
+            progress: self.progress.clone(),
+            tally: self.growth.tally.clone(),
+        }
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn open_part(&mut self, job: JobId, owner: Owner) {
+        match self.parts.get_mut(&job) {
+            None => self.empty_parts.get_or_insert_with(&job, EmptyPart::default).owner = owner,
+            // A write would unfold a part that is folded.
+            Some(part) if owner != Owner::default() => part.owner = owner,
+            Some(_) => {}
+        }
+        self.newest_job = self.newest_job.max(job);
+    }
+
+    /// The map partition has had an unsafe recovery, and may have forgotten reports, retries or whole jobs.
+    pub(crate) fn report_all_again(&mut self) {
+        let empty = self.empty_parts.iter().map(|&(job, _)| job);
+        for job in self.parts.keys().copied().chain(empty).collect::<Vec<_>>() {
+            self.edit_part(job);
+        }
+    }
+
+    pub(crate) fn continue_removal(&mut self, txn: &mut Txn, job: JobId) {
+        // A part may be told twice to go, and then the other chain of steps may have freed it.
+        let Some(part) = self.parts.get_mut(&job) else { return };
+        let contents = part.drop_some_rows();
+        if part.bags.is_empty() && part.growth.values.is_empty() && part.tasks.end() == 0 {
+            self.activity.retired.add(&part.progress);
+            self.parts.remove(&job);
+        } else {
+            txn.send(txn.here(), &SchedulerMessage::ContinueRemoval(job));
+        }
+        txn.spend(ROWS_A_STEP);
+        txn.free(contents);
+    }
+
+    /// Reports each changed part to the map partition: every few ticks, and at once when the job may have ended.
+    pub(crate) fn report_progress(&mut self, txn: &mut Txn) {
+        let is_due = txn.is_time_for(REPORT_EVERY_TICKS);
+        let is_heard = !txn.is_stalled(PartitionId::MAP);
+        self.active.retain(|&job| {
+            // A job that has been removed has nobody to report to.
+            let Some(part) = self.parts.get_mut(&job).filter(|part| !part.removed) else { return false };
+            let is_quiet = part.progress.ended() == part.progress.tasks || part.is_halted();
+            if part.unreported && is_heard && (is_due || is_quiet) {
+                part.unreported = false;
+                txn.send(PartitionId::MAP, &Progressed(job, part.standing()));
+            }
+            if part.unreported || !part.ready.is_empty() {
+                return true;
+            }
+            if part.is_empty() {
+                self.empty_parts.insert(job, EmptyPart::of(part));
+                self.parts.remove(&job);
+            } else if part.is_worth_folding() {
+                part.fold();
+            }
+            false
+        });
+    }
+}

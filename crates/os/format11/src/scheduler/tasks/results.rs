@@ -1,0 +1,125 @@
+//! What an attempt that has succeeded leaves behind, besides its files.
+
+use crate::engine::{Txn, invariant};
+use crate::protocol::TaskNumber;
+use crate::protocol::command_line::command_line;
+use crate::protocol::exchange::Effects;
+use crate::protocol::files::FileOp;
+use crate::protocol::jobs::Digest;
+use crate::protocol::mail::{Message, Outgoing, Receiver};
+use crate::protocol::programs::Log;
+use crate::protocol::tasks::TaskState;
+use crate::scheduler::context::Context;
+use crate::scheduler::messages::{SchedulerMessage, TaskMail};
+use crate::scheduler::tables::{Failures, Fate, Part, PartMut};
+use crate::wire::content::Content;
+use bytes::Bytes;
+use std::mem;
+
+impl PartMut<'_> {
+    /// Sends the attempt's messages, and what it adds to a growing job. Returns whether any message leaves this
+    /// partition.
+    pub(crate) fn publish(
+        &mut self,
+        cx: &mut Context,
+        number: TaskNumber,
+        effects: Effects<Content>,
+    ) -> bool {
+        for op in &effects.files {
+            if let FileOp::Write { content, .. } = op {
+                self.progress.file_bytes = self.progress.file_bytes.saturating_add(content.size());
+            }
+        }
+        let remote = self.send_mail(cx, number, effects.sends);
+        if let Some(yields) = effects.yields {
+            self.send_additions(cx.txn, yields.additions);
+        }
+        remote > 0
+    }
+
+    /// Returns how many of the messages leave this partition.
+    fn send_mail(&mut self, cx: &mut Context, number: TaskNumber, sends: Vec<Outgoing<Content>>) -> u64 {
+        let jammed = sends.iter().find_map(|send| match &send.to {
+            Receiver::Mailbox(name) if cx.mail.is_jammed(cx.txn, name) => Some(name.clone()),
+            _ => None,
+        });
+        if jammed.is_some() {
+            self.growth.jammed = jammed;
+        }
+        self.progress.messages += sends.len() as u64;
+        let sender = self.tasks.edit(number).id.clone();
+        let mut remote = 0;
+        for (seq, Outgoing { to, body }) in (0..).zip(sends) {
+            let message = Message { sender: sender.clone(), seq, body };
+            match to {
+                Receiver::Task(to) => {
+                    remote += u64::from(to.partition != cx.txn.here());
+                    cx.txn.send(to.partition, &TaskMail { job: self.job, task: to.number, message });
+                }
+                Receiver::Mailbox(name) => {
+                    remote += u64::from(cx.txn.map().home_of(&name) != cx.txn.here());
+                    cx.mail.send(cx.txn, name, message);
+                }
+            }
+        }
+        self.progress.remote_messages += remote;
+        remote
+    }
+
+    /// Ends a task as done, and tells its followers. `is_remote` says whether it has had an effect elsewhere so far.
+    pub(crate) fn record_result(
+        &mut self,
+        txn: &mut Txn,
+        number: TaskNumber,
+        result: [u8; 32],
+        is_remote: bool,
+    ) {
+        let part: &mut Part = self;
+        let task = part.tasks.edit(number);
+        let done = Fate::Done { result, priority: task.priority(), retries: task.retries() };
+        let Fate::Pending(pending) = mem::replace(&mut task.fate, done) else {
+            return invariant::report("a task is done only once");
+        };
+        task.state = TaskState::Done;
+        task.finished_at = txn.now();
+        let worker = task.worker;
+        let is_followed_elsewhere = pending.followers.iter().any(|later| later.partition != txn.here());
+        part.has_passed_at_once |= task.attempts == 1;
+        part.progress.done += 1;
+        part.progress.digest.add(Digest::of_task(&task.id, &result));
+        part.progress.remote_effects += u64::from(is_remote || is_followed_elsewhere);
+
+        if let Some(command) = command_line(&pending.spec.work) {
+            self.commands.insert(number, command);
+        }
+        if pending.spec.section.is_some() {
+            self.sections.remove(number);
+        }
+        self.announce_end(txn, number);
+        // A task that is done keeps no messages, even if its worker ended it at an early step.
+        txn.free(self.consume_all_mail(number, &pending));
+        for later in &pending.followers {
+            txn.send(later.partition, &SchedulerMessage::Satisfied { job: self.job, task: later.number });
+        }
+        self.weigh_success(txn, worker, &pending);
+    }
+
+    /// A step has consumed so many `messages`, and leaves this `state`.
+    pub(crate) fn record_step(&mut self, txn: &mut Txn, number: TaskNumber, messages: u32, state: Bytes) {
+        txn.free(self.consume_mail(number, messages));
+        let Some(history) = self.history_mut(number) else { return };
+        history.step_state = state;
+        history.stepped = true;
+        history.losses = 0;
+        history.outages = 0;
+        history.failed = Failures::default();
+        self.tasks.edit(number).state = TaskState::Waiting;
+        self.reconsider(txn, number);
+    }
+
+    /// Keeps an attempt's log, whatever its outcome, in place of the log of the attempt before.
+    pub(crate) fn keep_log(&mut self, txn: &mut Txn, number: TaskNumber, log: Log) {
+        let dropped = if self.removed { Some(log) } else { self.logs.insert(number, log) };
+        txn.free(dropped.iter().flat_map(Log::contents));
+    }
+}
