@@ -50,7 +50,7 @@ class Judge:
         self.ops, self.all = ops, group(ops, lambda op: op.f)
         self.ok = group((op for op in ops if op.res == "ok"), lambda op: op.f)
         self.complaints, self.figures, self.judged = [], {}, Counter()
-        self.expected = []  # (check, known issue, text) of each failure that is just what the README describes.
+        self.expected = []  # (check, known issue, text) of each failure that a known issue describes.
         self.exercises = {check for op in self.all["scenario"] for check in op.exercises}
         self.changes = defaultdict(list)  # counter -> [(value after it, op)]
         self.claims = defaultdict(list)  # counter -> [(value, op)]
@@ -83,7 +83,7 @@ class Judge:
             check()
 
     def demand(self, holds, check, what, *ops, issue=None):
-        """`issue` is the known issue that this very case meets. It counts only while the README lists it."""
+        """`issue` is the known issue that this very case meets. It counts only while it is listed."""
         self.judged[check] += 1
         if not holds and issue in KNOWN_ISSUES:
             self.expected.append((check, issue, what))

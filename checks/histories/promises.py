@@ -1,10 +1,11 @@
 """Each check, the ids of PROMISES.md that it tests, and what it demands."""
 
-import re
 from pathlib import Path
 
-README = Path(__file__).resolve().parents[2] / "README.md"
-KNOWN_ISSUES = re.findall(r"(?m)^\| `([\w-]+)` \|", README.read_text().partition("## Known issues")[2])
+# known_issues.py sees to it that these scripts are exactly the issues that the documents list.
+KNOWN_ISSUES = [
+    path.stem for path in (Path(__file__).resolve().parents[1] / "known").iterdir() if path.is_file()
+]
 
 CHECKS = {
     "mail-saved": ("B2 B13 N1 N3", "every acknowledged letter, and every letter of a step, arrives"),
