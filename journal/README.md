@@ -3,7 +3,7 @@
 Why Tablestack is as it is. Each file is one decision: the problem and how we knew of it, the options with their numbers, the choice, what failed, and which guesses were wrong.
 [The architecture](../docs/architecture.md) says how it all works today, and its [glossary](../docs/architecture.md#glossary) explains the words used here.
 
-- A file's figures are of the code of its time. Where a later decision has changed it, a note at its top says so. [The benchmarks](../docs/benchmarks.md) have those of today.
+- A file's figures are of the code of its time. Where a later decision has changed it, a note at its top says so. [The benchmarks](../docs/benchmarks.md) have those of today, and [`runs/`](runs) has the earlier runs in full.
 - Many choices rest on reasoning alone, and say so. The last column tells them apart: **rivals** means that several designs were built and run, **measured** that only the chosen one
   was, or what it replaced, and **reasoning** that no figure decided it. Where a commit is named for a loser, `git show` has its code.
 - *A load of 100* is the load average that other work put on the same 32 cores. Times from such a machine are rough. *Store µs* are CPU time for a task, on all three replicas together.

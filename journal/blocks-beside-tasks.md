@@ -36,7 +36,7 @@ Priority needs privileges or such a call too, and cannot overtake what the devic
 but the bytes run leaves few wholly dead.
 
 **What would move the curve** is fewer requests for a commit: one log for all of a store's work shards, or a file system that does not write the inode at every sync.
-Stores with a disk each have a third of these pieces ahead of them. None of that was measured. [The figures](../docs/shapes.md#the-bytes-run) have the chosen design too.
+Stores with a disk each have a third of these pieces ahead of them. None of that was measured. [The figures](runs/shapes.md#the-bytes-run) have the chosen design too.
 
 **The chosen design on a busy machine**, in alternation with the old: `bench/bytes /tmp 4500` at a load of 110 to 170, with other work on the same disk.
 

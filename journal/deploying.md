@@ -23,4 +23,4 @@ operator: a replaced machine, given `--found`, while a partition has no leader. 
 **Checked by hand**, on six such containers: the guide's commands, with `scp` and `ssh` replaced by `cp` and `nsenter`. Then, under a night that verified:
 `kill -9` of a store, stopping a worker, rebooting a store and a worker, installing again with `--found` with and without the store's data, and joining a fourth store.
 After it: a program under the worker's unit, `kill -9` of a worker together with its keepers (no process was left), `--run-as`, removing a store (it is not restarted),
-and rebooting all stores at once. The Slurm script ran [on one node](../docs/separate-machines.md#deploying).
+and rebooting all stores at once. The Slurm script ran [on one node](runs/separate-machines.md#deploying).

@@ -1,6 +1,6 @@
 # The directories above a new file travel ahead too
 
-**Problem.** On [sixteen stores](../docs/separate-machines.md) at 150,000 tasks a second, ready to started was 74 to 86 ms at p99, against a target of 50.
+**Problem.** On [sixteen stores](runs/separate-machines.md) at 150,000 tasks a second, ready to started was 74 to 86 ms at p99, against a target of 50.
 We asked the `tasks` table who waited. Of the 1.9% that took over 50 ms, seven in eight were of one stage: tasks that one writer wakes on many partitions, and that read its file.
 Those that were woken together on one partition all started in the same entry, so they lacked a name and not a slot. And their waits fell into steps of about 15 ms, which is one *hop* there: a commit, and the way to the next partition.
 
@@ -26,9 +26,9 @@ while the writer's partition still had the only copy: ask the home, recall, retu
 | 4 and 5 | 29 to 43 | 3,192 | 24% |
 
 One store's host withheld a quarter to a half of its time in all five, so 5 rests as much on the count of hops, which [a test](../crates/os/kernel/tests/scenarios/directories_ahead.rs) pins down, as on these.
-The 98 was another stage, whose tasks all wait for news from one partition. That machine was replaced for [the final runs](../docs/separate-machines.md#faults-at-150000-tasks-a-second).
+The 98 was another stage, whose tasks all wait for news from one partition. That machine was replaced for [the final runs](runs/separate-machines.md#faults-at-150000-tasks-a-second).
 
 **The price.** A partition that is lent a directory in vain keeps it for 30 s, and a rename must recall it. Each partition remembers what it has offered to whom, so the top of the tree is not offered with every file.
-With that round's other changes the kernel runs 7% more instructions in a night, and [some shapes that cross much](../docs/shapes.md#shapes-since-directories-are-lent-ahead) lost 8 to 14% of their rate; this change's part in that was not timed apart.
+With that round's other changes the kernel runs 7% more instructions in a night, and [some shapes that cross much](runs/shapes.md#shapes-since-directories-are-lent-ahead) lost 8 to 14% of their rate; this change's part in that was not timed apart.
 
 **Wrong guesses.** On one machine we had put the whole wait down to the disk, because it vanished on `tmpfs`. But that only made the five hops short. And we expected the burst of thousands of tasks to be short of workers; every partition had about sixty throughout.

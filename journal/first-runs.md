@@ -2,7 +2,7 @@
 
 > This is a record, not a decision. Its power cuts found a bug that lost acknowledged files, and led to [a stricter rule for rejoining](rejoining.md).
 
-[The present figures](../docs/separate-machines.md) replace these. They had eight virtual machines of 8 cores and 32 GB, on busy hosts, and ran `586a26a`.
+[The present figures](runs/separate-machines.md) replace these. They had eight virtual machines of 8 cores and 32 GB, on busy hosts, and ran `586a26a`.
 All but the failed power cuts were verified.
 
 | run | outcome |

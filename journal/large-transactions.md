@@ -14,4 +14,4 @@ fell idle while it ran, so its commit did it all again. On a busy machine each s
 **A commit of a million writes** is still one piece. Its plan finds rows by hash, and it copies its effects once. With 300,000 writes and as many
 messages, the longest entry went from 535 to 244 ms in one pair of runs, and from 382 to 243 in another. To bound it, its rows would have to be
 put in place over many entries and hidden until the last, from listings and snapshots too. That was not built,
-and `scatter-all` [misses its bound](../docs/shapes.md#shapes).
+and `scatter-all` [misses its bound](runs/shapes.md#shapes).

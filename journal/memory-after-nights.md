@@ -33,4 +33,4 @@ falling rates; smaller batches are the likely cause, and that has not been shown
 A log at rest now keeps three files at most. Of a store's memory, 520 MB stayed after a night of 400,000 tasks, and 360 once its idle threads
 tidied up too. Forcing a collection from one thread gave back nothing.
 
-[The figures](../docs/shapes.md#three-nights-in-a-row) have what is left today.
+[The figures](runs/shapes.md#three-nights-in-a-row) have what is left today.

@@ -6,7 +6,7 @@ This is a record of what a set of hostile jobs found. Each larger decision has a
 So `bench/jobs` got sixteen more, written apart from it, and later another six.
 
 **The slow ones**, in tasks a second: `bench/shapes --seed 811`, 1M tasks on 32 cores, one run each. The later column is `7c8702e` with `bbbf2c6`, and also gains from
-[patches](patches.md). `bench/results/earlier/` has all their lines, and [the figures](../docs/shapes.md#shapes) those of today.
+[patches](patches.md). `bench/results/earlier/` has all their lines, and [the figures](runs/shapes.md#shapes) those of today.
 
 | shape | `da106b5` | later | what was changed |
 | --- | --- | --- | --- |

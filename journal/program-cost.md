@@ -24,7 +24,7 @@ the one before. But `xargs` starts its programs one after another, and gets no f
 | Open the folder and start the program in one request | Not built. It would save a part of the 0.65 ms, which cannot reach the target |
 | Several exchanges in flight | Not built. It does nothing for one slot, and would make the night's batches smaller |
 
-[Benchmarks](../docs/benchmarks.md#programs) has all the figures. The night runs none of this code. Nights of 1.5M tasks between those runs gave 157,820, 198,367 and 190,010 tasks a second
+[Benchmarks](runs/one-machine.md#programs) has all the figures. The night runs none of this code. Nights of 1.5M tasks between those runs gave 157,820, 198,367 and 190,010 tasks a second
 before, and 183,503, 173,781 and 171,309 after, with 35 to 36 µs of the workers' CPU a task in all six.
 
 **A wrong guess.** We took the whole excess for the commit. Removing an empty folder, which looked free, was a tenth of a task on a quiet disk, and on a busy one took as long as a sync.

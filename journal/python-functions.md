@@ -6,7 +6,7 @@
 
 **Measured** by `bench/peers --scale 0.4 --only tablestack-functions ray-functions ray-actor-functions dask-functions`, three times, on seven cores.
 **The machine was very busy** (a load of 80 to 130 on 32 cores), and no contender got even four of the seven. So the rates are low.
-On [a quiet one](../docs/benchmarks.md#python-functions) the ratio was 9.7 to 10.8.
+On [a quiet one](runs/one-machine.md#python-functions) the ratio was 9.7 to 10.8.
 
 | | calls a second | µs of CPU a call | one call at a time, ms |
 | --- | --- | --- | --- |

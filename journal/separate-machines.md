@@ -35,7 +35,7 @@ half of that for the shards, and the tunnel 0.4. Queues there stretch a slot's t
 Twice the workers raised the plateau only to 500,000. The hosts' figure alone proves little, since smaller batches keep it above 80% at 150,000 a second too; but the rate follows the number of stores.
 The goal needs a turn of 122 ms, so stores that are far from full: by arithmetic, well over 40 of these.
 
-**7. With twice the cores, it is the time that a commit takes.** Later, stores of 8 cores [gave 422,000 to 477,000](../docs/separate-machines.md#toward-the-goal), with a third of their time idle, and a store's busiest shard under half busy on the mean. A slot's turn was still 249 ms.
+**7. With twice the cores, it is the time that a commit takes.** Later, stores of 8 cores [gave 422,000 to 477,000](runs/separate-machines.md#toward-the-goal), with a third of their time idle, and a store's busiest shard under half busy on the mean. A slot's turn was still 249 ms.
 Under that load a bare round trip between two machines took 9 to 40 ms on the mean, where it takes 2 when idle, and a turn has several. We had expected cores to be enough.
 A worker that was given its next task ahead of time would not wait for them. That was not built: capacity would no longer match the assigned tasks, which is a promise.
 
@@ -53,7 +53,7 @@ A worker that was given its next task ahead of time would not wait for them. Tha
 **A rebuild sent three partitions twice,** and the old logs show why. Their leader, busy with sending, handed them over for slowness just as they arrived. Only a leader kept the log for a replica that
 was catching up, and the heir had dropped it after 30 s. Now a leader tells its followers what to keep (`adf629b`).
 
-**Still open.** A copy of a replica goes at a fixed rate, and on a weak link it [seems to crowd out commits](../docs/separate-machines.md#growing-and-shrinking); it should yield to them. Three saturated stores handed partitions over 50 to 75 times in 70 s, and twelve 7 to 19 times; on other machines, at `718dd48`, they did not at all. One of the first runs had a tail of 17 s; its logs show one task that took 9 s on a store whose host withheld
+**Still open.** A copy of a replica goes at a fixed rate, and on a weak link it [seems to crowd out commits](runs/separate-machines.md#growing-and-shrinking); it should yield to them. Three saturated stores handed partitions over 50 to 75 times in 70 s, and twelve 7 to 19 times; on other machines, at `718dd48`, they did not at all. One of the first runs had a tail of 17 s; its logs show one task that took 9 s on a store whose host withheld
 a third, and no more.
 
 **Found later:** why [the bytes run](bytes-across-stores.md) got a third of the link on 12 stores, why [ready tasks waited](directories-ahead.md) over 50 ms, and why [starts took ever longer](start-time.md).

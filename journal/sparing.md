@@ -21,7 +21,7 @@ It works only while the submitter stays just ahead of the workers, as `run` does
 **The price.** Tasks are placed on the submitter's main thread, where they had one of their own; what that costs a single large job was not measured. A fast store ends up holding more. A file that is
 submitted all at once, as by `submit`, gains nothing.
 
-**What failed.** A paced submitter heard a backlog only in the answer to a chunk, so a spared partition could stay spared: in two nights on sixteen stores, healthy partitions recorded nothing for 3.4, 3.9 and 25.6 s. It now asks those (`404d8b5`), and in [two such nights since](../docs/separate-machines.md#faults-at-150000-tasks-a-second) no healthy partition was idle for 0.6 s.
+**What failed.** A paced submitter heard a backlog only in the answer to a chunk, so a spared partition could stay spared: in two nights on sixteen stores, healthy partitions recorded nothing for 3.4, 3.9 and 25.6 s. It now asks those (`404d8b5`), and in [two such nights since](runs/separate-machines.md#faults-at-150000-tasks-a-second) no healthy partition was idle for 0.6 s.
 In the simulator, three paced jobs of independent tasks ran on eight partitions, through one power cut, twice each way. Without the asking, the partition that did least had done 1,022 and 1,037 tasks after 29 s,
 where the mean was 1,730; with it, 1,610 and 1,671. Small nights told nothing: one whole group keeps a partition from its next for seconds, spared or not.
 

@@ -46,7 +46,7 @@ are saturated, and [the snapshot is why](snapshots.md#where-a-query-waits).
 
 What a query each second costs a night could not be told from the noise. At load averages over 100, nights of
 2 million tasks took 96 and 107 µs of store CPU a task with it, and 97 and 103 without, while their rates
-ranged from 38,000 to 103,000 a second. [On an idle machine](../docs/benchmarks.md#queries) it was later at most 4 to 6%. `bench` prints all these figures, under `sql`:
+ranged from 38,000 to 103,000 a second. [On an idle machine](runs/one-machine.md#queries) it was later at most 4 to 6%. `bench` prints all these figures, under `sql`:
 
 ```sh
 tablestack bench --tasks 10000000 --workers 2000 --worker-processes 4   # and again with --no-operator-query

@@ -24,7 +24,7 @@ And a leader that is still looking for the end of a follower's log now ignores a
 | after; side by side with that | 5.8, 8.4, 8.4, 7.9 and 7.7 s | 3.7, 6.6, 6.9, 5.2 and 4.3 s | 0 |
 
 All three nights were verified. The first row falls after the third cut, when checkpoints had at last been taken; in the second they were taken after the first.
-On separate machines the waits were then [5.3 to 6.0 s](../docs/separate-machines.md#power-cuts).
+On separate machines the waits were then [5.3 to 6.0 s](runs/separate-machines.md#power-cuts).
 What remains is to read the log's files through, and to run up to 25 s of it. A full night still leaves up to 128 MB a partition.
 
 **The price.** The log behind a checkpoint is kept for 30 s for a replica that is down. So at a moderate load a store that is away for a minute is now sent

@@ -11,7 +11,7 @@ because each of those locked every partition.
 
 What *can* be refused, a name, was to go by two-phase commit on the same streams. It is [borrowed](borrowing-names.md) instead.
 
-**Measured** at `fdb65f0`: with all of the night's mail and renames sent to other groups, so that 78 to 79% of its messages crossed, it kept [83 to 95% of its rate](../docs/shapes.md#shapes).
+**Measured** at `fdb65f0`: with all of the night's mail and renames sent to other groups, so that 78 to 79% of its messages crossed, it kept [83 to 95% of its rate](runs/shapes.md#shapes).
 A hop of a chain takes 2.5 to 2.8 ms across partitions, and 1.2 to 1.3 within one.
 
 **The price.** Streams join every pair of partitions, so [more partitions make smaller batches](thousand-nodes.md#partitions).

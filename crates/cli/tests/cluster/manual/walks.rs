@@ -3,8 +3,9 @@
 //! Every command in a block marked `sh` must succeed. A block marked `text` shows what the one before it
 //! prints: each of its lines must be there, but for spaces and for what `…` stands for.
 
-use super::page;
+use super::{page, repository};
 use crate::harness::{Outcome, tablestack};
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
@@ -56,6 +57,7 @@ fn walk(name: &str) {
     let script: String =
         blocks.iter().map(|(commands, _)| format!("{commands}echo {BETWEEN_BLOCKS}\n")).collect();
     fs::write(home.0.path().join("walk"), format!("{PRELUDE}{script}")).unwrap();
+    symlink(repository().join("examples"), home.0.path().join("examples")).unwrap();
 
     let binaries = Path::new(env!("CARGO_BIN_EXE_tablestack")).parent().unwrap().display();
     let mut shell = Command::new("timeout");

@@ -1,8 +1,10 @@
 # Other shapes, faults, bytes and peers
 
-[The night](benchmarks.md) is only the fairest shape. This page has the rest, on the same 32-core machines, with three replicas,
+> These are past runs, as they were reported at the time. [The benchmarks](../../docs/benchmarks.md) have the newest figures.
+
+[The night](one-machine.md) is only the fairest shape. This page has the rest, on the same 32-core machines, with three replicas,
 fsync and TLS. The operator's query ran every second, except in `bench/bytes`, `bench/neighbours` and the loads of messages.
-[`bench/`](../bench/README.md) explains the scripts, and `bench/results/` has their lines.
+[`bench/`](../../bench/README.md) explains the scripts, and `bench/results/` has their lines.
 The sections name their commits, and `bench/results/earlier/` has the single runs of older ones.
 
 ## Shapes
@@ -56,10 +58,10 @@ That rate is of a night of 1M that ran in the same half, which is why the night 
 | `delete-all` | 11.0, 9.9, 10.3 | 11.9, 11.5, 12.6 | 91,125 | 55 to 61 |
 
 `bench/jobs` has five more, in which most commits need names from other partitions: `buckets`, `inboxes`, `refiling`, `three-trees` and `fresh-trees`. On 48 partitions most of them
-[run at under half the night's rate](../journal/intents.md).
+[run at under half the night's rate](../intents.md).
 
 **`scatter-all` misses its bound**, by 3 to 25%. One task writes a million files, in some 640 parts, one after another, and then one commit, which is still in one piece and [holds up its
-partition](../journal/large-transactions.md). [The journal](../journal/other-shapes.md) has the shapes that used to miss, and what was changed for them.
+partition](../large-transactions.md). [The journal](../other-shapes.md) has the shapes that used to miss, and what was changed for them.
 
 In `crossing-100` all messages and renames go to other groups, and 78 to 79% of messages cross partitions. Its rate is 83 to 95% of the night's. In `crossing-0`, 3 to 4% of messages cross anyway, since large groups are spread.
 
@@ -75,7 +77,7 @@ In `crossing-100` all messages and renames go to other groups, and 78 to 79% of 
 | `chain --rate 150000 --tasks 2100000 --depth 400` | **31 ms** a hop |
 | `small-jobs`: 4,000 jobs of 500 tasks | 121,000 tasks a second; submitting them took 22 s |
 
-**Beside a night, a chain misses its 10 ms.** Its commits then [wait for the disk](../journal/ready-to-started.md), and a worker with many tasks holds each result back for up to 4 ms, to send several together.
+**Beside a night, a chain misses its 10 ms.** Its commits then [wait for the disk](../ready-to-started.md), and a worker with many tasks holds each result back for up to 4 ms, to send several together.
 
 ## Shapes since directories are lent ahead
 
@@ -110,7 +112,7 @@ But the three in bold also lost the last pair, in which it was even. These runs 
     bench/failover FAULT --rate 150000 --seconds 24 --at 8 --lasts 8 --seed 7401     # and 7402, 7403
 
 At `f0ab28f`, on an idle Intel machine. All twelve runs were verified, and no query was answered wrongly. The 2,000 workers are in ten processes.
-`partition` has seven stores and independent tasks, and the others three stores and the night. [The script's page](../bench/README.md#failover) defines each figure.
+`partition` has seven stores and independent tasks, and the others three stores and the night. [The script's page](../../bench/README.md#failover) defines each figure.
 
 | fault | longest stall, s | back to 90%, s | worst second, % | mean while it lasted, % | reruns |
 | --- | --- | --- | --- | --- | --- |
@@ -150,7 +152,7 @@ The small tasks are a night paced at 2,000 a second, and their figure is from re
 | the older `870ebbf`, once, just after | 351 | 1,907 | 55 | 685 | 13 | **205** |
 
 **Both targets are missed**: half of the disk, and small tasks that keep their p99. They pull against each other, since the disk serves requests in order, and a log's sync waits behind every block.
-Since `d33a6bf`, [blocks take turns](../journal/blocks-beside-tasks.md), which in these runs cost an eighth of the rate and cut the wait to about a quarter. The rate is then that of one piece at a time,
+Since `d33a6bf`, [blocks take turns](../blocks-beside-tasks.md), which in these runs cost an eighth of the rate and cut the wait to about a quarter. The rate is then that of one piece at a time,
 so its share depends on the disk. In shorter runs on a slower disk it was 56 to 74%, with small tasks at 53 to 78 ms; those were of a trial
 (`5eb662d`), and the journal has them, with the other designs.
 
@@ -167,7 +169,7 @@ What the three stores together held once each night was removed. Each row is one
 | `d33a6bf` | 2M | quiet | 0.41, 0.45, 0.46 | 1.95, 2.09, 2.22 |
 
 The disk stays under half a gigabyte. **Memory is 14 to 20% higher after the third night than after the first**, which is a miss. Over eight smaller nights the memory in use did not grow with it,
-so it is [the allocator's pages](../journal/memory-after-nights.md), and no leak.
+so it is [the allocator's pages](../memory-after-nights.md), and no leak.
 
 ## Against Ray, Dask, DBOS and NATS
 
@@ -188,6 +190,6 @@ At `f0ab28f`, on seven cores of an idle AMD EPYC machine. The CPU for each task 
 | *batched, over NATS* | *16.5* | *12.7* | *11.3* | |
 | *a call for each, over NATS; the target is 1, and the aim 3* | *2.5* | *2.7* | *1.9* | |
 
-A client now [asks for the epoch](../journal/clients-and-the-clock.md#saves-in-order) before it saves, which has cost about a quarter with a call for each message, and 7% batched. NATS has not been compared since.
+A client now [asks for the epoch](../clients-and-the-clock.md#saves-in-order) before it saves, which has cost about a quarter with a call for each message, and 7% batched. NATS has not been compared since.
 
 Earlier runs, of about `bbbf2c6`, in which other work shared the cores, gave 21 and 25 times for tasks, and **0.67, 0.99** and 1.56 times NATS with a call for each message.

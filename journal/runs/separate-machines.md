@@ -1,7 +1,9 @@
 # On separate machines
 
-What was measured with every replica on a machine of its own. No run here lost anything or gave a wrong answer; [an earlier one did](../journal/first-runs.md#power-cuts-failed).
-[The journal](../journal/separate-machines.md) has the trials that led here, and each bottleneck.
+> These are past runs, as they were reported at the time. [The benchmarks](../../docs/benchmarks.md) have the newest figures.
+
+What was measured with every replica on a machine of its own. No run here lost anything or gave a wrong answer; [an earlier one did](../first-runs.md#power-cuts-failed).
+[The journal](../separate-machines.md) has the trials that led here, and each bottleneck.
 
 | | target | measured | |
 | --- | --- | --- | --- |
@@ -63,7 +65,7 @@ The same night at `6d283d0`, on sixteen other machines with 8 cores each. Their 
 | 32 | 446,030 | 79 |
 | 64 | **477,099**; 451,773; 422,119 | 89; 91; 96 |
 
-Twice the cores give about a tenth more. With 4 cores [the stores' processors](../journal/separate-machines.md) are the limit. With 8 they were a third idle, and **the limit is how long a slot is held**:
+Twice the cores give about a tenth more. With 4 cores [the stores' processors](../separate-machines.md) are the limit. With 8 they were a third idle, and **the limit is how long a slot is held**:
 249 ms on the mean in the best run, for 110 ms of sleep, and 128,000 slots over 249 ms are its plateau of 510,000 a second. The goal needs 122 ms. The rest of a turn is commits and the ways between machines.
 In the last run a bare round trip took 9 to 40 ms on the mean, by store, an fsync 1 to 7, and a commit 12 to 82.
 
@@ -89,7 +91,7 @@ Four stores of 8 cores began a night of 21M tasks on 16 work partitions, at `6d2
 At 77 s the new stores were told to drain, which took 69 s. Nothing was lost, and every result was right.
 
 **But the last 4% of the night took 37 s, and 23,306 tasks ran again.** Their partition was led by the weakest machine, which sent 50 to 140 MB/s throughout, and spent 39 s copying that partition for the drain.
-Workers could not renew their leases there in time, and stopped their tasks. That the copy crowded out the commits is inferred: [`--catch-up-rate`](operations.md#where-replicas-go) is fixed, and was above what this link could carry.
+Workers could not renew their leases there in time, and stopped their tasks. That the copy crowded out the commits is inferred: [`--catch-up-rate`](../../docs/operations.md#where-replicas-go) is fixed, and was above what this link could carry.
 An earlier run, on stores of 4 cores with `2a781bb`, went from 90,000 to 205,000 a second, and drained with no rerun.
 
 ## Faults at 150,000 tasks a second
@@ -107,13 +109,13 @@ A *stall* is the longest time in which some partition recorded no result. In bra
 | 114 s | a store's machine is destroyed, and a new one starts 65 s later | 1.3 s (1.3) | 124,000 (129,000) |
 
 - **The rate** was back above 90% within 3.2 s of each fault. Over the 15 s after each it was 149,000 or more, since a paced job makes up for a dip.
-- **Ready to started** was 35 to 47 ms at p99, by job, over the whole night (35 to 45). It was 74 to 86 until [directories travelled ahead](../journal/directories-ahead.md). A [trial](../journal/directories-ahead.md) with the machine that was then replaced had a job at 98.
+- **Ready to started** was 35 to 47 ms at p99, by job, over the whole night (35 to 45). It was 74 to 86 until [directories travelled ahead](../directories-ahead.md). A [trial](../directories-ahead.md) with the machine that was then replaced had a job at 98.
 - **Dead workers' tasks** started again after 5.1 s.
 - **The rebuild** of the destroyed store's 4.4 GiB took 16 s (4.1 GiB in 13), from its installation until `tablestack status` exited with 0. By then the night was ending.
 
 ## Power cuts
 
-[The earlier trial](../journal/first-runs.md#power-cuts-failed) was repeated once, on that build with `1f79652`: four stores, 300 workers, and 12,000 tasks a second, beside 24 clients that put files, sent messages and recorded every answer.
+[The earlier trial](../first-runs.md#power-cuts-failed) was repeated once, on that build with `1f79652`: four stores, 300 workers, and 12,000 tasks a second, beside 24 clients that put files, sent messages and recorded every answer.
 Each store lost power in turn, and then all four at once, five times. On the store that was looked at, a file that was never synced was empty after every cut.
 
 | | outcome |
@@ -124,7 +126,7 @@ Each store lost power in turn, and then all four at once, five times. On the sto
 | the operator's query | all 152 were right |
 | the longest call | 1.7 s when one store was cut. When all were, for about 3 s: 6.0, 5.3, 5.7, 5.4 and 5.7 s. No call failed |
 
-At `f0ab28f` those waits [grew from cut to cut](../journal/start-time.md), up to 15 s.
+At `f0ab28f` those waits [grew from cut to cut](../start-time.md), up to 15 s.
 
 ## The bytes run
 
@@ -136,11 +138,11 @@ In the first runs on such machines a disk took twice that or more.
 | 3 | 14.8; 15.0; 15.1 | 41.4; 39.4; 43.9 | 357; 381; 344 | 469; 614; 558 | 76; 62; 62% |
 | 12 | 62.2; 62.6; 61.8 | 55.9; 64.0; 62.9 | 278; 245; 246 | 444; 448; 416 | 63; 55; 59% |
 
-Four times the stores thus take 2.8 times the bytes a second, over links that were a fifth slower. At `dc3c87f` twelve stores wrote 155 MB/s each; [the journal](../journal/bytes-across-stores.md) has why.
+Four times the stores thus take 2.8 times the bytes a second, over links that were a fifth slower. At `dc3c87f` twelve stores wrote 155 MB/s each; [the journal](../bytes-across-stores.md) has why.
 
 ## Deploying
 
-The clusters were made by steps 1 to 3 of [Deploying](deploying.md): a kit, `tablestack init`, and `kit/install` on each machine, whose units then ran every node. A destroyed store was installed again without `--bootstrap`, and new ones with `--join`.
+The clusters were made by steps 1 to 3 of [Deploying](../../docs/deploying.md): a kit, `tablestack init`, and `kit/install` on each machine, whose units then ran every node. A destroyed store was installed again without `--bootstrap`, and new ones with `--join`.
 Two things differed from bare machines. Theirs did not run systemd, so each booted a bare Debian 12 with it in a namespace, on the machine's own network and disk. And the files were not copied by `scp`, which the guide gives as one way.
 
 The Slurm recipe ran earlier, under Slurm 22.05 on one node: its worker ran a verified job, was signalled before the time limit, and left in good order.
