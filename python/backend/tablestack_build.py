@@ -62,6 +62,7 @@ def _build(build_package: Callable[[str, Settings], str], destination: str, sett
             for source in sorted(PLUGIN.rglob("*.py")):
                 wheel.write(str(source), str(source.relative_to(PLUGIN.parent)))
             _copy(command, wheel, lambda name: ".data/scripts/" in name)
+            wheel.write(str(ROOT / "LICENSE"), f"{wheel.dist_info_path}/licenses/LICENSE")
             # WheelFile writes a new RECORD when it closes.
             _copy(package, wheel, lambda name: name != wheel.record_path)
     return package.name
