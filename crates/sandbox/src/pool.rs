@@ -26,9 +26,9 @@ use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 use std::{env, io};
 use tablestack_client::task::Owned;
-use tablestack_protocol::codec;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
+use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::{
     Ended, Exit, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
 };
@@ -313,8 +313,8 @@ impl Sandbox for Hired {
         self.timer.clone()
     }
 
-    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), SandboxError> {
-        self.ask(Request::Append { name: name.into(), bytes }).await
+    async fn append(&mut self, name: &str, bytes: Bytes, time: Option<Time>) -> Result<(), SandboxError> {
+        self.ask(Request::Append { name: name.into(), bytes, time }).await
     }
 
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {

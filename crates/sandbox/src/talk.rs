@@ -7,8 +7,8 @@ use crate::Settings;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
-use tablestack_protocol::codec;
 use tablestack_protocol::programs::Command;
+use tablestack_protocol::{Time, codec};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -17,7 +17,7 @@ pub enum Request {
     /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
     Open,
     /// Answer: `()`.
-    Append { name: String, bytes: Bytes },
+    Append { name: String, bytes: Bytes, time: Option<Time> },
     /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
     Run(Command),
     /// Like `Run`, but the program's standard input is the keeper's standard output.

@@ -8,6 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::task::Owned;
+use tablestack_protocol::Time;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -78,8 +79,8 @@ pub trait Secrets: Send + Sync {
 #[async_trait]
 pub trait Sandbox: Send {
     fn watchdog(&self) -> Arc<dyn Watchdog>;
-    /// Adds at most a block to a file, which is made with its parents if it is not there.
-    async fn append(&mut self, name: &str, bytes: Bytes) -> Result<(), SandboxError>;
+    /// Adds at most a block to a file, which is made with its parents if it is not there, and then sets its time.
+    async fn append(&mut self, name: &str, bytes: Bytes, time: Option<Time>) -> Result<(), SandboxError>;
     /// Returns once the program and all that it started have gone.
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
     /// The size of a file that the program has left.

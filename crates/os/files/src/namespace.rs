@@ -12,7 +12,9 @@ use std::sync::Arc;
 use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp};
-use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, SessionId, TaskNumber, TaskRef, path};
+use tablestack_protocol::{
+    Inode, JobId, LeaseId, PartitionId, SessionId, Since, TaskNumber, TaskRef, Time, path,
+};
 use tablestack_tables::{Persist, Sweep};
 
 /// If a commit has more new files than this, their names are not sent home at once. They go later, as idle loans.
@@ -26,6 +28,9 @@ pub struct Namespace<'a>(&'a mut Files);
 pub struct Inputs {
     /// These are copies, not counted references.
     pub files: Arc<[(Inode, Content)]>,
+    /// The time of each file, if the times were asked for.
+    #[serde(with = "Since::<12>")]
+    pub times: Option<Arc<[Time]>>,
     /// While this holds, the reads still name those files.
     #[serde(skip)]
     read_set: ReadSet,
@@ -69,15 +74,25 @@ impl Namespace<'_> {
         (job, task): (JobId, TaskNumber),
         parked: Option<TxnTimestamp>,
         reads: impl Fn() -> R,
+        with_times: bool,
     ) -> Result<Inputs, Unapplied> {
-        let mut found = SmallVec::<[_; 8]>::new();
+        let (mut found, mut times) = (SmallVec::<[_; 8]>::new(), Vec::new());
         let planned = self.0.plan(txn, parked, None, |plan| {
-            found = reads().filter_map(|(path, known)| plan.read(path, known)).collect();
+            found.clear();
+            times.clear();
+            for (path, known) in reads() {
+                // A copy has no time, so the name is borrowed instead.
+                let known = if with_times { &Input::ToBorrow } else { known };
+                if let Some((inode, content, time)) = plan.read(path, known) {
+                    found.push((inode, content));
+                    times.extend(time.filter(|_| with_times));
+                }
+            }
         });
         let changes = self.settle(txn, planned, parked, Purpose::Start { job, task })?;
         let read_set = self.0.apply(txn, changes).read_set;
         self.0.unpark(txn, parked);
-        Ok(Inputs { files: Arc::from(&found[..]), read_set })
+        Ok(Inputs { files: Arc::from(&found[..]), times: with_times.then(|| times.into()), read_set })
     }
 
     /// Checks that an attempt's `reads` still name its inputs, and makes its changes, all or none. This is optimistic
@@ -200,7 +215,7 @@ fn find_changed_input<'p>(
     reads.zip(&*inputs.files).position(|((path, known), (given, _))| {
         // Only a task that has yet to start asks for copies. A commit borrows.
         let known = if let Input::Unknown = known { &Input::ToBorrow } else { known };
-        plan.read(path, known).is_none_or(|(inode, _)| inode != *given) && !plan.is_blocked()
+        plan.read(path, known).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
     })
 }
 

@@ -20,7 +20,7 @@ use tablestack_kernel::{OS, Os};
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{Address, Extent, NewContent, Segment};
 use tablestack_protocol::exchange::{
-    Assignment, Assignments, Effects, Exchange, Opening, Outcome, Report, Worker,
+    Assignment, Assignments, Effects, Exchange, Opening, Outcome, Particulars, Report, Worker,
 };
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
@@ -267,7 +267,7 @@ impl Cluster {
             outcome: None,
             worked: None,
         };
-        if assignment.step.is_some_and(|step| !step.last) {
+        if matches!(&assignment.particulars, Particulars::Step(step) if !step.last) {
             report.outcome = Some(Outcome::Stepped { state: vec![0; 32].into() });
         } else {
             // No two values of a call may overlap.

@@ -223,8 +223,7 @@ pub struct Assignment {
     pub mail: Encoded<Vec<Message>>,
     /// How many messages this lease consumes.
     pub messages: u32,
-    /// Present for a task that works in steps.
-    pub step: Option<StepInput>,
+    pub particulars: Particulars,
     /// Present for a task of a growing job.
     pub values: Option<Box<ValueAccess>>,
 }
@@ -234,6 +233,17 @@ pub struct Input {
     pub content: Content,
     /// The bytes, if they are small and the leader had them at hand.
     pub bytes: Option<Bytes>,
+}
+
+/// What only one kind of task needs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Particulars {
+    #[default]
+    None,
+    /// For a task that works in steps.
+    Step(StepInput),
+    /// For a program: the time of each input's file.
+    InputTimes(Vec<Time>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

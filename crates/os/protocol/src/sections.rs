@@ -4,6 +4,7 @@
 //! [`MAX_SECTION_BYTES`], which are submitted, kept and read by the worker one by one. The task exists once its
 //! partition has them all.
 
+use crate::Time;
 use crate::codec::Encoded;
 use crate::exchange::{Input, LeaseProof};
 use crate::limits::MAX_SECTION_BYTES;
@@ -31,6 +32,8 @@ pub struct Continuation {
     pub work: Bytes,
     pub receivers: TaskRefs,
     pub inputs: Vec<Input>,
+    /// Empty unless the task is a program.
+    pub input_times: Vec<Time>,
 }
 
 impl Spec {

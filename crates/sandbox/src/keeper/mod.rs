@@ -32,8 +32,9 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
-use tablestack_protocol::codec;
+use std::time::{Duration, UNIX_EPOCH};
 use tablestack_protocol::exchange::Blame;
+use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::SandboxError;
 
 /// A keeper's main function. It must be called while the process has only one thread.
@@ -139,7 +140,7 @@ impl Keeper {
         loop {
             match line.hear()? {
                 Request::Open => line.answer(self.open())?,
-                Request::Append { name, bytes } => line.answer(self.append(&name, &bytes))?,
+                Request::Append { name, bytes, time } => line.answer(self.append(&name, &bytes, time))?,
                 Request::Run(command) => {
                     let ended = self.watch.run(command, Stdio::null(), &self.folders, line);
                     line.answer(ended)?
@@ -166,12 +167,14 @@ impl Keeper {
         self.folders.open().map(|()| true).map_err(no_folder(self.folders.scratch()))
     }
 
-    fn append(&self, name: &str, bytes: &[u8]) -> Result<(), SandboxError> {
+    fn append(&self, name: &str, bytes: &[u8], time: Option<Time>) -> Result<(), SandboxError> {
         let path = self.folders.working().join(name);
         let append = || {
             path.parent().filter(|_| name.contains('/')).map_or(Ok(()), fs::create_dir_all)?;
             // An input may be the program itself.
-            File::options().create(true).append(true).mode(0o755).open(&path)?.write_all(bytes)
+            let mut file = File::options().create(true).append(true).mode(0o755).open(&path)?;
+            file.write_all(bytes)?;
+            time.map_or(Ok(()), |time| file.set_modified(UNIX_EPOCH + Duration::from_micros(time.0)))
         };
         append()
             .map_err(cannot(format_args!("write the input {name:?} in {}", self.folders.home.path.display())))

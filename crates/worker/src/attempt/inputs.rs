@@ -18,7 +18,7 @@ use tablestack_client::{Result, cipher};
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::ContentKey;
-use tablestack_protocol::exchange::Input;
+use tablestack_protocol::exchange::{Input, Particulars};
 use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::{Body, Message, ReadMail};
 use tablestack_protocol::sections::ReadSection;
@@ -39,6 +39,9 @@ impl Attempt {
             work.extend_from_slice(&more.work);
             assignment.receivers.extend(more.receivers);
             assignment.inputs.extend(more.inputs);
+            if let Particulars::InputTimes(times) = &mut assignment.particulars {
+                times.extend(more.input_times);
+            }
         }
         assignment.work = Encoded::from_bytes(work.into());
         Ok(())

@@ -3,14 +3,17 @@
 use super::derived::{hash_record, hasher_of, write_outputs};
 use crate::attempt::{Attempt, AttemptError};
 use bytes::Bytes;
-use tablestack_protocol::exchange::{Outcome, StepInput};
+use std::mem;
+use tablestack_protocol::exchange::{Outcome, Particulars, StepInput};
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::Outputs;
 
 pub async fn run(attempt: &mut Attempt, outputs: Outputs) -> Result<Outcome, AttemptError> {
     attempt.begin_work();
-    let only_step = StepInput { state: Bytes::new(), last: true };
-    let StepInput { state, last } = attempt.assignment.step.take().unwrap_or(only_step);
+    let (state, last) = match mem::take(&mut attempt.assignment.particulars) {
+        Particulars::Step(StepInput { state, last }) => (state, last),
+        _ => (Bytes::new(), true),
+    };
     let mut sum = match state[..].try_into() {
         Ok(sum) => Digest(sum),
         Err(_) if state.is_empty() => Digest::default(),

@@ -8,9 +8,10 @@ use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox};
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
+use std::mem;
 use std::time::Duration;
 use tablestack_protocol::Path;
-use tablestack_protocol::exchange::Outcome;
+use tablestack_protocol::exchange::{Outcome, Particulars};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 
@@ -37,11 +38,15 @@ async fn copy_in(
     sandbox: &mut dyn Sandbox,
     names: &[String],
 ) -> Result<(), AttemptError> {
+    let times = match mem::take(&mut attempt.assignment.particulars) {
+        Particulars::InputTimes(times) => times,
+        _ => Vec::new(),
+    };
     let mut reader = attempt.reader(&[]);
-    for name in names {
+    for (position, name) in names.iter().enumerate() {
         let mut pieces = reader.stream_next().await?;
         while let Some(bytes) = pieces.try_next().await? {
-            sandbox.append(name, bytes).await?;
+            sandbox.append(name, bytes, times.get(position).copied()).await?;
         }
     }
     Ok(())

@@ -127,7 +127,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         mail: Encoded::new(&Vec::new()),
         more_sections: 0,
         messages: 0,
-        step: None,
+        particulars: Default::default(),
         values: None,
     };
     let (from, upto, assignments) = (lease_ids.start, lease_ids.end, lease_ids.map(assignment).collect());

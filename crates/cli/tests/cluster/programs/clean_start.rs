@@ -1,4 +1,4 @@
-//! What each attempt starts with: a `TMPDIR` of its own, and variables that follow its slots.
+//! What each attempt starts with: a `TMPDIR` of its own, inputs with their times, and variables that follow its slots.
 
 use super::{log, script};
 use crate::driving::Background;
@@ -6,6 +6,8 @@ use crate::harness::{Cluster, eventually};
 use serde_json::json;
 use std::fs;
 use std::path::Path;
+use tablestack_protocol::Time;
+use tablestack_protocol::files::FileOp;
 
 #[test]
 fn each_attempt_has_an_empty_temporary_folder_that_can_hold_sockets_and_goes_with_it() {
@@ -75,4 +77,34 @@ fn python_programs_agree_on_hashes() {
 fn a_task_holds_the_lock_that_keeps_systemd_from_cleaning_its_folders() {
     let cluster = Cluster::start(&["--workers=1", "--partitions=1"]);
     cluster.run(&["exec", "sh", "-c", "flock --nonblock --conflict-exit-code 7 .. true; [ $? = 7 ]"]).ok();
+}
+
+#[test]
+fn inputs_have_the_times_of_their_files_on_any_partition_and_in_a_task_of_many_sections() {
+    let cluster = Cluster::start(&["--workers=1", "--partitions=4"]);
+    let paths: Vec<_> = (0..8).map(|n| format!("/{n}/{}", "long".repeat(60))).collect();
+    for (n, path) in paths.iter().enumerate() {
+        cluster.put(path, &vec![7; [0, 5, 70_000, 3 << 20][n % 4]]);
+    }
+    let task = |id: &str, count: usize| {
+        let mut task = script(id, "stat -c %.6Y *", json!({}));
+        (0..count).for_each(|n| {
+            task["exec"]["inputs"][format!("{n:04}")] = json!(paths[if n < 8 { n } else { n % 2 }])
+        });
+        task
+    };
+    for (job, second) in [("first", 1_000_000_000), ("touched", 1_200_000_000)] {
+        cluster.with_client(async |client| {
+            for (n, path) in (0..).zip(&paths) {
+                let op = FileOp::SetTime { path: path.parse()?, at: Some(Time(second * 1_000_000 + n)) };
+                client.files().transact(&path.parse()?, vec![op]).await?;
+            }
+            Ok(())
+        });
+        cluster.with_job("run", job, [task("short", 8), task("long", 5000)]).ok();
+        for (id, count) in [("short", 8), ("long", 5000)] {
+            let times = (0..count).map(|n| format!("{second}.{:06}\n", if n < 8 { n } else { n % 2 }));
+            assert!(log(&cluster, job, id)["stdout"] == times.collect::<String>(), "{job} {id}");
+        }
+    }
 }

@@ -2,7 +2,9 @@
 
 use crate::scenario::{Call, JOB, Kernel, Scenario};
 use tablestack_engine::{Database, Header};
-use tablestack_protocol::exchange::{Assignment, Effects, Exchange, Opening, Outcome, Report, Worker};
+use tablestack_protocol::exchange::{
+    Assignment, Effects, Exchange, Opening, Outcome, Particulars, Report, Worker,
+};
 use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
@@ -117,7 +119,7 @@ fn a_task_that_is_ended_at_an_early_step_leaves_no_mail_behind() {
     let send = |_| Outgoing { to: Receiver::Task(collector), body: Body::Inline(vec![0; 100].into()) };
     let effects = Effects { sends: (0..MESSAGES).map(send).collect(), ..Effects::default() };
     let step = workshop.finish(lease, effects).or_else(|| workshop.entry(0, None)).unwrap();
-    assert!(step.step.as_ref().is_some_and(|step| !step.last));
+    assert!(matches!(&step.particulars, Particulars::Step(step) if !step.last));
     while workshop.database.has_chores() {
         workshop.entry(0, None);
     }

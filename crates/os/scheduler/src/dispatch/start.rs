@@ -6,7 +6,7 @@ use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
 use tablestack_protocol::procedures::directories_of_paths;
-use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::tasks::{Kind, TaskState};
 use tablestack_protocol::{JobId, PartitionId, SessionId, TaskNumber, WorkerId};
 
 /// How many tasks may be fetching their inputs, however many slots are free.
@@ -163,7 +163,9 @@ impl PartMut<'_> {
         number: TaskNumber,
     ) -> Option<Found> {
         let (_, pending) = self.unfinished(number)?;
-        match cx.files.find_inputs(cx.txn, (self.job, number), parked, || self.reads(number, pending)) {
+        let with_times = Kind::of(&pending.spec.work) == Some(Kind::Exec);
+        let reads = || self.reads(number, pending);
+        match cx.files.find_inputs(cx.txn, (self.job, number), parked, reads, with_times) {
             Ok(inputs) => Some(Found::Inputs(inputs)),
             Err(Unapplied::Parked(_)) => Some(Found::Parked),
             Err(Unapplied::Refused(error)) => {

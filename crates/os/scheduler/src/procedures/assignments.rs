@@ -5,7 +5,7 @@ use crate::tables::{Lease, Scheduler, Session};
 use bytes::Bytes;
 use std::mem;
 use tablestack_engine::Recall;
-use tablestack_protocol::exchange::{Assignment, Assignments, Input, StepInput};
+use tablestack_protocol::exchange::{Assignment, Assignments, Input, Particulars, StepInput};
 use tablestack_protocol::limits::{ASSIGNMENTS_BYTES, CALL_BYTES};
 use tablestack_protocol::tasks::TaskRefs;
 use tablestack_protocol::{LeaseId, SessionId, codec};
@@ -67,6 +67,14 @@ impl Scheduler {
             Some(_) => (TaskRefs::new(), &[][..]),
             None => (pending.spec.receivers.clone(), &lease.inputs.files[..]),
         };
+        let particulars = match &lease.inputs.times {
+            _ if pending.spec.in_steps => Particulars::Step(StepInput {
+                state: task.history().map(|history| history.step_state.clone()).unwrap_or_default(),
+                last: pending.consumed + lease.messages == pending.spec.messages,
+            }),
+            Some(times) => Particulars::InputTimes(times.iter().take(inputs.len()).copied().collect()),
+            None => Particulars::None,
+        };
         Some(Assignment {
             lease_id: lease.lease_id,
             job: lease.job,
@@ -87,10 +95,7 @@ impl Scheduler {
             mail: part.first_page_of_mail(lease.task, pending, lease.messages),
             messages: lease.messages,
             values: part.growth.is_in_use().then(|| Box::new(part.growth.access())),
-            step: pending.spec.in_steps.then(|| StepInput {
-                state: task.history().map(|history| history.step_state.clone()).unwrap_or_default(),
-                last: pending.consumed + lease.messages == pending.spec.messages,
-            }),
+            particulars,
         })
     }
 }
@@ -113,7 +118,7 @@ fn empty_group(id: SessionId, session: &Session, from: LeaseId) -> Assignments {
 
 fn size_of_assignment(assignment: &Assignment) -> usize {
     let rows = 1 + assignment.inputs.len() + assignment.receivers.len();
-    let state = assignment.step.as_ref().map_or(0, |step| step.state.len());
+    let state = if let Particulars::Step(step) = &assignment.particulars { step.state.len() } else { 0 };
     assignment.id.len()
         + assignment.work.bytes().len()
         + rows * ROW_BYTES

@@ -20,13 +20,15 @@ impl Query<Scheduler> for ReadSection {
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Continuation, Refusal> {
         let (lease, part, _) = scheduler.proven(&self.lease)?;
         let section = part.sections.rows.get(&(lease.task, self.index)).ok_or(WorkerMisuse::NoSuchSection)?;
-        let files =
-            lease.inputs.files.iter().skip(self.inputs_before as usize).take(section.reads.iter().count());
+        let (before, count) = (self.inputs_before as usize, section.reads.iter().count());
+        let files = lease.inputs.files.iter().skip(before).take(count);
+        let times = lease.inputs.times.as_deref().unwrap_or_default().iter().skip(before).take(count);
         let inputs = files.map(|(_, content)| exchange::Input { content: content.clone(), bytes: None });
         Ok(Continuation {
             work: section.work.bytes().clone(),
             receivers: section.receivers.clone(),
             inputs: inputs.collect(),
+            input_times: times.copied().collect(),
         })
     }
 }

@@ -120,14 +120,14 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     /// Reads the file at `path`, which is a task's input. A task's inputs must be the plan's first steps. If this
-    /// returns `None`, [`run`](Plan::run) says why.
-    pub fn read(&mut self, path: &'p str, known: &Input) -> Option<(Inode, Content)> {
+    /// returns `None`, [`run`](Plan::run) says why. The file's time is returned too, unless a copy was read.
+    pub fn read(&mut self, path: &'p str, known: &Input) -> Option<(Inode, Content, Option<Time>)> {
         self.step(|plan| {
             let key = plan.locate(path, Need::Read)?;
             let found = match known {
                 Input::Copied(copy) if plan.files.is_good(copy, key.directory) => {
                     plan.changes.read_set.rely_on(&Key::first_in(key.directory), u64::MAX);
-                    return Ok((copy.inode, copy.content.clone()));
+                    return Ok((copy.inode, copy.content.clone(), None));
                 }
                 Input::Unknown => plan.get_at_hand(&key, Need::Read).inspect_err(|_| {
                     plan.missing.inputs.push((key.clone(), plan.steps as u32 - 1));
@@ -137,7 +137,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
             let node = found.node;
-            Ok((node.inode, node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?))
+            let content = node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?;
+            Ok((node.inode, content, Some(node.created_at)))
         })
     }
 
