@@ -16,6 +16,7 @@ Four bugs each added a guess, and two were left: [a child that sleeps first](bug
 This deleted `writers.rs` and `sleepers.rs`, 233 lines. A program that leaves nothing pays one `wait4`. A program that leaves a daemon must now say `"leftovers": "kill"`.
 
 A leftover's exit code is ignored. `server & client; kill $!` ends its server by a signal, `>(grep word > out)` exits with 1 when nothing matches, and the keeper sees the code only if the shell happens to exit first.
+Two ends have no innocent reading, and [fail the attempt](bugs/exec-done-though-a-child-crashed.md): a crash, and a failure on a full disk.
 
 ## A program that obeys SIGTERM
 

@@ -102,14 +102,22 @@ pub enum SandboxError {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ended {
     pub exit: Exit,
-    /// Names the processes that outlasted the wait after an exit with 0, and were killed. The work is then not done.
-    pub leftovers: Option<String>,
+    /// Set if the program exited with 0, but a process that it left has not done its work.
+    pub leftovers: Option<Unfinished>,
     pub stdout: Captured,
     pub stderr: Captured,
     /// Whether it failed, and its folder had gone or its disk was full then.
     pub lacked_room: bool,
     /// Whether one of its processes was seen to handle SIGTERM, and so could have turned that signal into an exit code.
     pub handled_sigterm: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Unfinished {
+    /// Names the processes that outlasted the wait, and were killed.
+    Running(String),
+    /// A process crashed, or failed with its disk full.
+    Failed(Exit),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ use nix::sys::prctl;
 use nix::sys::signal::SigSet;
 use program::Watch;
 use serde::Serialize;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -73,12 +74,15 @@ pub(crate) fn close_inherited_files() -> io::Result<()> {
 
 /// `nohup` and a script's `&` have the worker ignore signals, and its programs would inherit that, as they would a mask.
 /// The keeper catches those instead, to no effect, since a program starts with the default for a signal that was caught.
+/// But it must die of the two that stop a worker, or it would report the exit of a program that obeyed them.
 fn renounce_inherited_signals() -> io::Result<()> {
     let status = fs::read_to_string("/proc/self/status")?;
     let ignored =
         status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
     for signal in (1..=64).filter(|signal| ignored.unwrap_or(0) >> (signal - 1) & 1 == 1) {
-        if !signal_hook::consts::FORBIDDEN.contains(&signal) {
+        if [SIGINT, SIGTERM].contains(&signal) {
+            signal_hook::flag::register_conditional_default(signal, Arc::new(true.into()))?;
+        } else if !signal_hook::consts::FORBIDDEN.contains(&signal) {
             // The C library refuses those that it keeps for itself.
             let _ = signal_hook::flag::register(signal, Arc::default());
         }

@@ -17,7 +17,7 @@ use std::process::{self, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_protocol::programs::{Command, Leftovers};
-use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, signal_wait};
+use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, Unfinished, signal_wait};
 
 /// What a pipe holds, unless the program enlarges it.
 const PIPE_BYTES: usize = 64 << 10;
@@ -70,7 +70,7 @@ impl Watch {
         }
         self.alarms.snooze();
         let mut running = Running::from(start(&command, input, folders)?);
-        let end = self.await_end(&command, &mut running, line);
+        let end = self.await_end(&command, &mut running, folders, line);
         tree::kill(running.program);
         // The warden may have killed a part of the tree, and what is left tells nothing.
         let end = if self.has_expired() { Err(SandboxError::Interrupted) } else { end };
@@ -83,7 +83,8 @@ impl Watch {
         }
         let [stdout, stderr] = running.streams.map(|stream| stream.finish(&mut self.buffer).finish());
         let folder = folders.working();
-        let lacked_room = exit != Exit::Code(0) && (is_full(&folder) || !folder.exists());
+        let has_failed = exit != Exit::Code(0) || leftovers.is_some();
+        let lacked_room = has_failed && (is_full(&folder) || !folder.exists());
         Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, handled_sigterm: running.handles_sigterm })
     }
 
@@ -91,22 +92,29 @@ impl Watch {
         poll(&mut [PollFd::new(self.timer.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
     }
 
-    /// Returns the program's exit, and the names of the processes that outlasted the wait for them.
+    /// Returns the program's exit, and why the processes that it left have not done their work, if so.
     fn await_end(
         &mut self,
         command: &Command,
         running: &mut Running,
+        folders: &Folders,
         line: &Line,
-    ) -> Result<(Exit, Option<String>), SandboxError> {
+    ) -> Result<(Exit, Option<Unfinished>), SandboxError> {
         let (program, limit) =
             (running.program, command.timeout.and_then(|it| running.began.checked_add(it)));
-        let exit = self.follow(running, limit, line, || tree::reap(program))?.unwrap_or(Exit::TimedOut);
-        if exit != Exit::Code(0) || command.leftovers == Leftovers::Kill || tree::has_ended() {
+        let mut orphans = tree::Orphans::default();
+        let exit = self.follow(running, limit, line, || orphans.reap(program))?.unwrap_or(Exit::TimedOut);
+        if exit != Exit::Code(0) || command.leftovers == Leftovers::Kill {
             return Ok((exit, None));
         }
         let limit = if command.timeout.is_some() { limit } else { Some(Instant::now() + LEFTOVER_WAIT) };
-        let ended = self.follow(running, limit, line, || tree::has_ended().then_some(()))?;
-        Ok((exit, ended.is_none().then(tree::names)))
+        if !orphans.have_ended()
+            && self.follow(running, limit, line, || orphans.have_ended().then_some(()))?.is_none()
+        {
+            return Ok((exit, Some(Unfinished::Running(tree::names()))));
+        }
+        let failure = orphans.crash.or(orphans.failure.filter(|_| is_full(&folders.working())));
+        Ok((exit, failure.map(Unfinished::Failed)))
     }
 
     /// Reads what the processes print, and calls `on_death` whenever a child has ended, until that returns something.
@@ -116,7 +124,7 @@ impl Watch {
         running: &mut Running,
         deadline: Option<Instant>,
         line: &Line,
-        on_death: impl Fn() -> Option<T>,
+        mut on_death: impl FnMut() -> Option<T>,
     ) -> Result<Option<T>, SandboxError> {
         loop {
             let until = deadline.into_iter().chain(running.next_inspection).min();

@@ -6,7 +6,7 @@
 use crate::remains::{descendants, kill_all, living};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
-use rustix::process::{WaitOptions, wait};
+use rustix::process::{WaitOptions, WaitStatus, wait};
 use std::fs;
 use tablestack_worker::sandbox::Exit;
 
@@ -14,28 +14,60 @@ use tablestack_worker::sandbox::Exit;
 const NAMED: usize = 4;
 /// A larger tree is assumed to handle SIGTERM.
 const MOST_INSPECTED: usize = 64;
+/// Nobody sends these to end a helper, as one does SIGTERM or SIGKILL.
+const CRASHES: [Signal; 7] = {
+    use Signal::*;
+    [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGXFSZ, SIGXCPU]
+};
 
-/// Reaps the children that have ended. Returns the exit of `program`, if it is among them.
-pub fn reap(program: Pid) -> Option<Exit> {
-    let ended = std::iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?);
-    let (_, status) = ended.filter(|(child, _)| child.as_raw_pid() == program.as_raw()).last()?;
-    let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
-    signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
+/// How the processes ended that no parent waited for, so that only the keeper knows.
+#[derive(Default)]
+pub struct Orphans {
+    pub crash: Option<Exit>,
+    pub failure: Option<Exit>,
 }
 
-/// Reaps the children that have ended, and returns whether none is left.
-pub fn has_ended() -> bool {
-    loop {
-        match wait(WaitOptions::NOHANG) {
-            Ok(Some(_)) => {}
-            left => return left.is_err(),
+impl Orphans {
+    /// Reaps the children that have ended. Returns the exit of `program`, if it is among them.
+    pub fn reap(&mut self, program: Pid) -> Option<Exit> {
+        while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
+            if child.as_raw_pid() == program.as_raw() {
+                return exit_of(status);
+            }
+            self.note(status);
+        }
+        None
+    }
+
+    /// Reaps the children that have ended, and returns whether none is left.
+    pub fn have_ended(&mut self) -> bool {
+        loop {
+            match wait(WaitOptions::NOHANG) {
+                Ok(Some((_, status))) => self.note(status),
+                left => return left.is_err(),
+            }
+        }
+    }
+
+    fn note(&mut self, status: WaitStatus) {
+        match exit_of(status) {
+            exit @ Some(Exit::Signal(signal)) if CRASHES.iter().any(|&it| it as u8 == signal) => {
+                self.crash = exit
+            }
+            exit @ Some(Exit::Code(1..)) => self.failure = exit,
+            _ => {}
         }
     }
 }
 
+fn exit_of(status: WaitStatus) -> Option<Exit> {
+    let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
+    signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
+}
+
 pub fn kill(program: Pid) {
     let (keeper, mut group) = (Pid::this(), Some(program));
-    while !has_ended() {
+    while !Orphans::default().have_ended() {
         // Most of a tree is in the program's group, which dies at once however fast it forks.
         group.take().map(|group| killpg(group, Signal::SIGKILL));
         kill_all(|process| process.parent == keeper);

@@ -4,7 +4,7 @@
 use super::derived::hasher_of;
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
-use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox};
+use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
@@ -75,7 +75,11 @@ async fn execute(
         Exit::TimedOut => (128 + SIGKILL, format!(" after {} s", limit.unwrap_or_default().as_secs_f64())),
     };
     let failure = match &ended.leftovers {
-        Some(processes) => Some(outlasted(&name, processes, limit)),
+        Some(Unfinished::Running(processes)) => Some(outlasted(&name, processes, limit)),
+        Some(Unfinished::Failed(exit)) => {
+            let cause = if ended.lacked_room { " with its disk full" } else { "" };
+            Some(format!("{name} left a process that {exit}{cause}{}", last_words(&ended.stderr.kept)))
+        }
         None if exit_code == 0 => None,
         None => Some(format!("{name} {}{when}{}", ended.exit, last_words(&ended.stderr.kept))),
     };

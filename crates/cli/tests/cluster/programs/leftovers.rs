@@ -54,6 +54,27 @@ fn a_process_that_outlasts_the_time_limit_fails_its_task_and_is_named() {
 }
 
 #[test]
+fn a_process_that_crashes_after_the_program_fails_the_attempt_and_one_that_is_dismissed_does_not() {
+    let cluster = Cluster::start(&["--workers=1", "--slots=4"]);
+    let leave = |id: &str, end: &str| {
+        let late = format!("ulimit -c 0; {AFTER_EXIT}; echo $TABLESTACK_ATTEMPT > out; {end}");
+        let text = format!("export PROGRAM=$$; sh -c '{late}' &");
+        let mut task = script(id, &text, json!({"outputs": {"out": format!("/{id}")}}));
+        task["retries"] = 1.into();
+        task
+    };
+    let tasks = [
+        leave("always", "kill -ABRT $$"),
+        leave("once", "[ $TABLESTACK_ATTEMPT = 2 ] || kill -SEGV $$"),
+        leave("dismissed", "kill $$"),
+        leave("unmatched", "grep word /dev/null"),
+    ];
+    cluster.with_job("run", "left", tasks).fails(1, "failed");
+    assert_eq!(error(&cluster, "left", "always"), "sh left a process that was killed by signal 6");
+    assert_eq!(["/once", "/dismissed", "/unmatched"].map(|path| cluster.get(path)), [b"2\n", b"1\n", b"1\n"]);
+}
+
+#[test]
 fn nothing_is_waited_for_after_a_failure_or_if_leftovers_are_to_be_killed() {
     let cluster = Cluster::start(&["--workers=1"]);
     let exec =

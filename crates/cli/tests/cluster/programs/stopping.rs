@@ -6,12 +6,14 @@ use crate::harness::{Cluster, eventually};
 use crate::process::Process;
 use rustix::process::Signal;
 use serde_json::json;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-/// On SIGTERM it exits with `$CODE`, and leaves half of its output.
+/// On SIGTERM, or slowly on SIGINT, it exits with `$CODE`, and leaves half of its output.
 const OBEDIENT: &str = r#"
     trap 'exit $CODE' TERM
+    trap 'sleep 1; exit $CODE' INT
     echo first > out; sleep 0.5
     cat /proc/$KEEPER/stat /proc/$$/stat > "$NOTE.draft"; mv "$NOTE.draft" "$NOTE"
     until [ -e "$NOTE.go" ]; do sleep 0.01; done
@@ -28,7 +30,11 @@ struct Scene {
 impl Scene {
     fn new(launch: &str, code: &str) -> Scene {
         let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
-        let worker = cluster.start_worker(&["--drain=600"]);
+        // A script's `&` has the worker ignore SIGINT in the same way.
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"trap '' INT; exec "$0" worker --drain=600 --cluster "$1""#]);
+        shell.arg(cluster.command(&[]).get_program()).arg(cluster.path("access.toml"));
+        let worker = Background::start(shell.env("TABLESTACK_LOG", "error"));
         let note = cluster.path("note");
         let more =
             json!({"env": {"OBEDIENT": OBEDIENT, "CODE": code, "NOTE": note}, "outputs": {"out": "/out"}});
@@ -79,4 +85,13 @@ fn a_program_that_finishes_while_its_worker_drains_is_done() {
     let scene = Scene::new(r#"exec sh -c "$OBEDIENT""#, "0");
     scene.worker.signal(Signal::TERM);
     scene.finish(0);
+}
+
+#[test]
+fn a_program_that_obeys_an_interrupt_runs_again_though_its_worker_was_started_deaf_to_that() {
+    let scene = Scene::new(r#"exec sh -c "$OBEDIENT""#, "0");
+    scene.program.signal(Signal::INT);
+    scene.keeper.signal(Signal::INT);
+    scene.worker.signal(Signal::INT);
+    scene.finish(1);
 }
