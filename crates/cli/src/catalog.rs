@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, LazyLock};
 use tablestack_client::Client;
-use tablestack_protocol::jobs::{RetryJob, StopJob};
+use tablestack_protocol::jobs::{Job, RetryJob, StopJob};
 use tablestack_protocol::procedure::Procedure as _;
-use tablestack_sql::{Catalog, Cluster, Procedure, Result};
+use tablestack_protocol::roles::Credential;
+use tablestack_sql::{Catalog, Cluster, Error, Procedure, Result};
 
 pub static CATALOG: LazyLock<Catalog> =
     LazyLock::new(|| tablestack_views::catalog().procedure(CANCEL_JOB).procedure(RETRY_JOB));
@@ -13,25 +14,31 @@ const CANCEL_JOB: Procedure = Procedure {
     name: "cancel_job",
     argument: "job",
     stands_for: StopJob::SIGNATURE,
-    run: |cluster, name| Box::pin(cancel_job(cluster, name)),
+    run: |cluster, caller, name| Box::pin(cancel_job(cluster, caller, name)),
 };
 
 const RETRY_JOB: Procedure = Procedure {
     name: "retry_job",
     argument: "job",
     stands_for: RetryJob::SIGNATURE,
-    run: |cluster, name| Box::pin(retry_job(cluster, name)),
+    run: |cluster, caller, name| Box::pin(retry_job(cluster, caller, name)),
 };
 
-async fn cancel_job(cluster: &Arc<Cluster>, name: &str) -> Result<()> {
-    let client = Client::from(cluster.driver().await?.clone());
-    let job = client.jobs().get(name).await?;
+async fn cancel_job(cluster: &Arc<Cluster>, caller: Credential, name: &str) -> Result<()> {
+    let (client, job) = job_to_steer(cluster, caller, name).await?;
     client.jobs().cancel_and_wait(&job).await?;
     Ok(())
 }
 
-async fn retry_job(cluster: &Arc<Cluster>, name: &str) -> Result<()> {
-    let client = Client::from(cluster.driver().await?.clone());
-    let job = client.jobs().get(name).await?;
+async fn retry_job(cluster: &Arc<Cluster>, caller: Credential, name: &str) -> Result<()> {
+    let (client, job) = job_to_steer(cluster, caller, name).await?;
     Ok(client.jobs().retry(&job).await?)
+}
+
+/// The store makes the call with its own credential, so the job's owner is checked here.
+async fn job_to_steer(cluster: &Arc<Cluster>, caller: Credential, name: &str) -> Result<(Client, Job)> {
+    let client = Client::on_behalf_of(cluster.driver().await?.clone(), caller);
+    let job = client.jobs().get(name).await?;
+    job.owner.admit(Some(caller)).map_err(|refusal| Error::Forbidden(refusal.to_string()))?;
+    Ok((client, job))
 }

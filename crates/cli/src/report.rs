@@ -18,6 +18,11 @@ const FAILURES_NAMED: usize = 10;
 pub struct JobReport {
     pub job: Name,
     pub state: JobState,
+    /// The id of the credential that submitted it.
+    pub owner: Option<String>,
+    pub submitted_by: Option<Name>,
+    /// Whether it waits for the rest of its file, and nobody is sending that.
+    pub submitter_lost: bool,
     /// Those that are saved.
     pub tasks: u64,
     /// Whether those are all.
@@ -68,12 +73,15 @@ impl JobReport {
         let progress = &job.progress;
         let seconds = job.finished_at.unwrap_or(now).since(job.submitted_at).as_secs_f64();
         let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
-        let is_under_way = job.state == JobState::Running && progress.ended() > 0;
+        let is_under_way = job.state == JobState::Running && progress.ended() > 0 && !job.submitter_lost;
         let tasks_left =
             job.expected_tasks().filter(|_| is_under_way).map(|all| all.saturating_sub(progress.ended()));
         JobReport {
             job: job.name.clone(),
             state: job.state,
+            owner: job.owner.0.map(|credential| credential.to_string()),
+            submitted_by: job.submitted_by.clone(),
+            submitter_lost: job.submitter_lost,
             tasks: job.sealed.unwrap_or(progress.tasks),
             sealed: job.sealed.is_some(),
             expected_tasks: job.expected_tasks(),
@@ -166,6 +174,14 @@ impl fmt::Display for JobReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let percent = |share: f64| format!("{:.1}%", share * 100.0);
         writeln!(f, "job       {} ({})", escape::one_line(&self.job), self.state)?;
+        match (&self.submitted_by, &self.owner) {
+            (Some(user), Some(owner)) => writeln!(f, "owner     {} ({owner})", escape::one_line(user))?,
+            (None, Some(owner)) => writeln!(f, "owner     {owner}")?,
+            (_, None) => {}
+        }
+        if self.submitter_lost {
+            writeln!(f, "stalled   {}", lost_submitter(&self.job))?;
+        }
         let (done, saved) = (HumanCount(self.done), HumanCount(self.tasks));
         match self.estimate() {
             Some(all) => write!(f, "tasks     {done} of about {} done, {saved} saved", HumanCount(all))?,
@@ -209,6 +225,14 @@ impl fmt::Display for JobReport {
     }
 }
 
+fn lost_submitter(job: &str) -> String {
+    let job = escape::arguments(&[job]);
+    format!(
+        "the submitter has gone, and the job waits for the rest of its file; submit that again with --name {job}, or \
+         stop the job with `tablestack job cancel {job}`"
+    )
+}
+
 /// A progress bar on standard error, if that is a terminal. It is wiped when dropped.
 pub struct JobBar(ProgressBar);
 
@@ -235,6 +259,7 @@ impl JobBar {
         let mut message =
             format!("{} of {about}{} tasks  {elapsed:#}  {rate}/s", HumanCount(ended), HumanCount(all));
         match expected {
+            _ if job.submitter_lost => message += "  its submitter has gone",
             None => message += "  still being submitted",
             Some(_) if !bar.eta().is_zero() => message += &format!("  {:#} left", HumanDuration(bar.eta())),
             Some(_) => {}
@@ -255,10 +280,13 @@ impl Drop for JobBar {
 /// Shows a progress bar until the job has settled.
 pub async fn wait(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
     let bar = JobBar::new(&job.name);
-    let mut state = job.state;
+    let (mut state, mut was_lost) = (job.state, false);
     let show = |job: &Job| {
         state = job.state;
         bar.show(job);
+        if !std::mem::replace(&mut was_lost, job.submitter_lost) && job.submitter_lost {
+            bar.0.suspend(|| output::remark(format!("warning: {}", lost_submitter(&job.name))));
+        }
     };
     let settled = match client.jobs().wait(job, show).await {
         Err(error) if error.is_unavailable() && matches!(state, JobState::Cancelled | JobState::Invalid) => {

@@ -5,6 +5,7 @@ use crate::{Client, Error, Result};
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 use tablestack_protocol::cluster::PartitionKind;
@@ -21,7 +22,7 @@ use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-/// The name that stands for the newest job, unless a job is really called that.
+/// The name that stands for the caller's newest job, unless a job is really called that.
 pub const LAST: &str = "last";
 /// How often [`Jobs::wait`] reports progress.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
@@ -40,6 +41,10 @@ refusals! {
         Job(Name),
         #[error("job {job} has no task {task}")]
         Task { job: Name, task: Name },
+        #[error("`last` is your own newest job, and you have none; see `tablestack job list`")]
+        OwnJob,
+        #[error("several people submit jobs with this credential, so `last` could be a colleague's; give the job's name")]
+        WhoseLast,
     }
 }
 
@@ -71,11 +76,21 @@ impl Client {
 impl<'a> Jobs<'a> {
     pub async fn get(self, name: &str) -> Result<Job> {
         let found = match self.0.read(PartitionId::MAP, GetJob { name: name.into(), settled: false }).await {
-            Err(error) if error.is(JobRefusal::NoSuchJob) && name == LAST => self.list().await?.pop(),
+            Err(error) if error.is(JobRefusal::NoSuchJob) && name == LAST => Some(self.last().await?),
             Err(error) if error.is(JobRefusal::NoSuchJob) => None,
             found => Some(found?),
         };
         found.ok_or_else(|| Error::refused(NotFound::Job(name.into())))
+    }
+
+    async fn last(self) -> Result<Job> {
+        let (caller, mut jobs) = (&self.0.caller, self.list().await?);
+        jobs.retain(|job| caller.may_mean(job));
+        let users = BTreeSet::from_iter(jobs.iter().flat_map(|job| &job.submitted_by));
+        if caller.user.is_none() && users.len() > 1 {
+            return Err(Error::refused(NotFound::WhoseLast));
+        }
+        jobs.pop().ok_or_else(|| Error::refused(NotFound::OwnJob))
     }
 
     /// All jobs, oldest first.

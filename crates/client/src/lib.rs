@@ -7,6 +7,7 @@
 //! The simulator runs this code as it is. So time comes only from tokio, chance only from the driver, and every
 //! task that is spawned ends with its owner.
 
+mod caller;
 pub mod cipher;
 mod client;
 pub mod files;

@@ -31,7 +31,7 @@ enum Verb {
 
 #[derive(clap::Args)]
 struct Named {
-    /// The job's name, or `last` for the newest
+    /// The job's name, or `last` for your newest
     job: String,
 }
 
@@ -65,10 +65,13 @@ async fn list(client: &Client, global: &Global) -> anyhow::Result<()> {
         let [done, failed] = [report.done, report.failed].map(|count| count.to_string());
         let left = report.time_left().map(|left| format!("{left:#}")).unwrap_or_default();
         let seconds = format!("{:.1}", report.seconds);
-        [report.job.into(), report.state.to_string(), tasks, done, failed, report.submitted_at, seconds, left]
+        let state =
+            format!("{}{}", report.state, if report.submitter_lost { ", submitter lost" } else { "" });
+        let by = report.submitted_by.map(String::from).or(report.owner).unwrap_or_default();
+        [report.job.into(), state, tasks, done, failed, report.submitted_at, seconds, by, left]
     };
     output::table(
-        ["job", "state", "tasks", "done", "failed", "submitted", "seconds", "left"],
+        ["job", "state", "tasks", "done", "failed", "submitted", "seconds", "by", "left"],
         reports.into_iter().map(row),
     )
 }

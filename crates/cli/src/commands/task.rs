@@ -23,14 +23,14 @@ pub struct Args {
 enum Verb {
     /// Say what has become of a task, or what it waits for
     Explain {
-        /// The job's name, or `last` for the newest
+        /// The job's name, or `last` for your newest
         job: String,
         /// The task's id
         task: String,
     },
     /// Print what its program printed, each stream on its own
     Log {
-        /// The job's name, or `last` for the newest
+        /// The job's name, or `last` for your newest
         job: String,
         /// The task's id
         task: String,

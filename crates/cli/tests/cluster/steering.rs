@@ -11,7 +11,7 @@ fn a_job_is_explained_cancelled_and_removed() {
         json!({"id": "slow", "sim": {"sleep_ms": FOR_EVER, "sends": [{"to": "later", "bytes": 1}]}}),
         json!({"id": "later", "after": ["slow"], "messages": 1, "sim": {}}),
     ];
-    cluster.run(&["job", "show", "last"]).fails(1, "no job named last");
+    cluster.run(&["job", "show", "last"]).fails(1, "you have none");
     cluster.with_job("submit", "stuck", tasks).ok();
     cluster.await_state("last", "slow", "running");
     let later = cluster.explain("stuck", "later");

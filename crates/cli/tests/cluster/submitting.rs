@@ -95,3 +95,29 @@ fn run_outlasts_a_shortage_of_memory() {
     assert!(run.0.wait().unwrap().success(), "{}", said());
     assert_eq!(cluster.done("patient"), Some(600));
 }
+
+#[test]
+fn a_dead_submitter_is_noticed_and_a_silent_producer_is_not() {
+    let cluster = Cluster::start(&LONE);
+    let begin = |name| {
+        let producer = format!("seq 300 | {TO_TASKS}; cat");
+        let mut submit = cluster.command(&["submit", "--from", &producer, "--name", name]);
+        let submit = Background::start(submit.stdin(Stdio::piped()));
+        eventually("the first block is done", || cluster.done(name) == Some(256));
+        submit
+    };
+    let is_lost = |name| cluster.report(name).unwrap()["submitter_lost"] == true;
+    let _alive = begin("alive");
+    drop(begin("dead"));
+    eventually("the death is noticed", || is_lost("dead"));
+    assert!(cluster.report("dead").unwrap()["seconds_left"].is_null());
+    assert!(cluster.run(&["job", "show", "dead"]).ok().text().contains("submit that again with --name dead"));
+    let mut session = cluster.session();
+    assert_eq!(session.query("select job from jobs where submitter_lost"), "dead");
+    assert_eq!(session.query("select subject from events where kind = 'submitter_lost'"), "dead");
+
+    let _resumed = begin("dead");
+    eventually("the new submitter is noticed", || !is_lost("dead"));
+    let whole = format!("seq 600 | {TO_TASKS}");
+    assert_eq!(cluster.run(&["run", "--from", &whole, "--name=dead", "--json"]).ok().json()["done"], 600);
+}

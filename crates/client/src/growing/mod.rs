@@ -32,7 +32,14 @@ impl Jobs<'_> {
     /// Makes a growing job. It is refused if the name is taken.
     pub async fn begin(self, name: &str) -> Result<Job> {
         self.0
-            .call(PartitionId::MAP, BeginJob { name: name.into(), key: JobKey(self.0.secret() as u64) })
+            .call(
+                PartitionId::MAP,
+                BeginJob {
+                    name: name.into(),
+                    key: JobKey(self.0.secret() as u64),
+                    user: self.0.caller.user.clone(),
+                },
+            )
             .await
     }
 

@@ -32,6 +32,7 @@ use lane::Chunk;
 use pacing::Pacer;
 use pinning::Pinner;
 use room::Room;
+use std::convert::Infallible;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::pin::pin;
@@ -39,9 +40,11 @@ use tablestack_jobfile::Flaw;
 use tablestack_jobfile::plan::{self, Parsed, Placed, Planner};
 use tablestack_jobfile::threads;
 use tablestack_protocol::PartitionId;
-use tablestack_protocol::jobs::{GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, Spared, StopJob};
+use tablestack_protocol::jobs::{
+    GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, Spared, StopJob, TOUCH_JOB_EVERY, TouchJob,
+};
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 use window::Window;
 
 /// Blocks that wait between two stages, or are being encoded.
@@ -107,7 +110,8 @@ fn on_its_own_thread(placing: Placing) -> Placing {
 impl<'a> Submission<'a> {
     /// Makes the job, or finds the one that has this name.
     pub async fn open(client: &'a Client, name: &str, pace: Pace) -> Result<Submission<'a>> {
-        let open = OpenJob { name: name.into(), block_lines: pace.block_lines() };
+        let open =
+            OpenJob { name: name.into(), block_lines: pace.block_lines(), user: client.caller.user.clone() };
         Ok(Submission { client, job: client.call(PartitionId::MAP, open).await?, pace })
     }
 
@@ -149,6 +153,7 @@ impl<'a> Submission<'a> {
             biased;
             sent = stages => sent,
             () = self.stopped(), if self.takes_tasks() => Err(Halt::Stopped),
+            never = self.keep_in_touch(), if self.takes_tasks() => match never {},
         };
         let ended = match outcome {
             Ok(((), tasks, ())) if self.takes_tasks() => {
@@ -171,7 +176,7 @@ impl<'a> Submission<'a> {
 
     /// Whether the job still takes tasks. If not, the file is only compared with the one that made the job.
     fn takes_tasks(&self) -> bool {
-        self.job.state == JobState::Running && self.job.sealed.is_none()
+        self.job.awaits_file()
     }
 
     async fn send_blocks(
@@ -206,6 +211,18 @@ impl<'a> Submission<'a> {
             behind.send_replace(spared);
         }
         Ok(window.drain().await?)
+    }
+
+    /// Tells the cluster that the submitter lives, also while it waits for workers, for room or for its producer.
+    async fn keep_in_touch(&self) -> Infallible {
+        if !self.job.submitter_lost {
+            sleep(TOUCH_JOB_EVERY).await;
+        }
+        loop {
+            // The other stages report any trouble that matters.
+            let _ = self.client.call(PartitionId::MAP, TouchJob { job: self.job.id }).await;
+            sleep(TOUCH_JOB_EVERY).await;
+        }
     }
 
     /// Ends if the job is stopped, which would go unnoticed while the file's writer is silent.

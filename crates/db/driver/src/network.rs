@@ -11,6 +11,7 @@ use rand::{Rng, TryRngCore};
 use std::io;
 use std::pin::Pin;
 use tablestack_wire::frames::{Request, Response};
+use tablestack_wire::roles::Credential;
 use tablestack_wire::{Name, NodeId};
 
 pub trait Network: Send + Sync + 'static {
@@ -27,6 +28,11 @@ pub trait Network: Send + Sync + 'static {
     /// The addresses that an operator has added to the client's list of stores since the client began.
     fn newly_listed(&self) -> Vec<Name> {
         Vec::new()
+    }
+
+    /// The credential that its connections prove, if they prove one.
+    fn credential(&self) -> Option<Credential> {
+        None
     }
 
     /// Its way round a cut between a client and one store, if it has one.

@@ -11,7 +11,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Mutex;
 use std::task::{Context, Poll, ready};
-use tablestack_net::{Connector, FrameError, FrameReader, Writer};
+use tablestack_net::{Connector, Credential, FrameError, FrameReader, Writer};
 use tablestack_wire::frames::{Request, Response};
 use tablestack_wire::{Name, NodeId};
 use tokio::io::AsyncRead;
@@ -32,6 +32,10 @@ impl Network for Connector {
 
     fn newly_listed(&self) -> Vec<Name> {
         self.access().newly_listed().iter().map(Name::from).collect()
+    }
+
+    fn credential(&self) -> Option<Credential> {
+        self.access().credential().ok()
     }
 
     fn tunnels(&self) -> Option<&dyn Tunnels> {

@@ -240,6 +240,10 @@ impl Drop for QueryFiles {
 }
 
 impl Pass {
+    pub fn credential(&self) -> Credential {
+        self.credential
+    }
+
     pub fn role(&self) -> Role {
         self.credential.role
     }

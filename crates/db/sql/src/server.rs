@@ -13,7 +13,7 @@ use tablestack_net::{Access, AccessError, Connection, Gate, Service};
 use tablestack_sql_client::{Client, Login};
 use tablestack_wire::NodeId;
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::Credential;
 use tokio::runtime::{self, Runtime};
 
 /// Against a busy replica's thread, this gets about a quarter of a core.
@@ -61,11 +61,11 @@ pub struct Sessions {
 }
 
 impl Sessions {
-    pub fn open(&self, role: Role) -> Client {
+    pub fn open(&self, caller: Credential) -> Client {
         let ((ours, theirs), relay) = (tokio::io::duplex(64 << 10), self.relay.clone());
         self.threads.spawn(async move {
             let (reader, writer) = tokio::io::split(theirs);
-            let greeting = Greeting { role, version: (3, 0), settings: Vec::new() };
+            let greeting = Greeting { caller, version: (3, 0), settings: Vec::new() };
             relay.serve(reader, writer, &greeting, &Default::default()).await
         });
         Client::over(ours)

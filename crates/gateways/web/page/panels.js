@@ -21,7 +21,7 @@ export const WORKERS = `select state, slots, busy, count(*) as workers
 from workers group by state, slots, busy`;
 
 export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped,
-  submitted_at, finished_at
+  submitted_at, finished_at, submitter_lost
 from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const EVENTS = `select at, kind, subject, detail, partition_id
@@ -74,6 +74,7 @@ export function drawJobs(jobs, now) {
   const timing = (job) => {
     const [began, ended] = [moment(job.submitted_at), job.done + job.failed + job.skipped];
     if (job.state !== "running") return job.finished_at ? `took ${duration(moment(job.finished_at) - began)}` : "";
+    if (job.submitter_lost) return make("span.bad", "submitter lost");
     const recent = (earlier.get(job.job + began) ?? []).filter(({ at }) => at > now - PACE_SECONDS);
     paces.set(job.job + began, [...recent, { at: now, ended }]);
     const since = recent[0]?.at < now - 5 ? recent[0] : { at: began, ended: 0 };

@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use http::{Method, Request, StatusCode};
 use std::sync::Arc;
-use tablestack_net::{Gate, Pass, Right, Role};
+use tablestack_net::{Credential, Gate, Pass, Right, Role};
 use tablestack_sql::Sessions;
 use tablestack_store::Instruments;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -72,7 +72,7 @@ pub struct Admitted {
 pub struct Visit {
     request: Request<()>,
     transport: Transport,
-    role: Role,
+    caller: Credential,
     password: String,
 }
 
@@ -114,7 +114,11 @@ impl Site {
             return Err(Refused(StatusCode::FORBIDDEN, "This credential may not watch; use an observer's."));
         }
         let place = self.requests.clone().try_acquire_owned().map_err(|_| BUSY)?;
-        Ok(Some(Admitted { visit: Visit { request, transport, role: pass.role(), password }, pass, place }))
+        Ok(Some(Admitted {
+            visit: Visit { request, transport, caller: pass.credential(), password },
+            pass,
+            place,
+        }))
     }
 
     pub async fn answer(&self, visit: Visit, exchange: &mut Exchange) -> Result<Response, Refused> {
@@ -149,11 +153,11 @@ impl Site {
     }
 
     /// A link ends up in histories and chats, so it must not be able to change anything.
-    fn sign_in(&self, Visit { transport, role, password, .. }: &Visit) -> Result<Response, Refused> {
+    fn sign_in(&self, Visit { transport, caller, password, .. }: &Visit) -> Result<Response, Refused> {
         let secure = if *transport == Transport::Encrypted { "; Secure" } else { "" };
         let cookie =
             format!("{}={password}; Max-Age={COOKIE_SECONDS}; HttpOnly; SameSite=Lax{secure}", self.cookie);
-        let cookie = HeaderValue::try_from(cookie).ok().filter(|_| *role == Role::Observer);
+        let cookie = HeaderValue::try_from(cookie).ok().filter(|_| caller.role == Role::Observer);
         let cookie = cookie.ok_or(Refused(StatusCode::FORBIDDEN, "Only an observer signs in by a link."))?;
         let mut response = reply(StatusCode::SEE_OTHER, TEXT, "");
         response
@@ -164,7 +168,7 @@ impl Site {
 
     async fn query(
         &self,
-        Visit { request, role, .. }: &Visit,
+        Visit { request, caller, .. }: &Visit,
         exchange: &mut Exchange,
     ) -> Result<Response, Refused> {
         // Another site's page cannot send this type without asking first, and is never told yes.
@@ -175,7 +179,7 @@ impl Site {
         let body = exchange.body(request).await?;
         let run = async {
             let _running = self.running.acquire().await;
-            statements::run(self.sessions.open(*role), &String::from_utf8_lossy(&body)).await
+            statements::run(self.sessions.open(*caller), &String::from_utf8_lossy(&body)).await
         };
         tokio::select! {
             answer = run => Ok(reply(StatusCode::OK, "application/json", answer)),

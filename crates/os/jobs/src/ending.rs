@@ -18,6 +18,7 @@ impl Run<Jobs> for StopJob {
             return Ok(());
         }
         ensure(row.job.state == JobState::Running, JobRefusal::Is(row.job.state))?;
+        row.job.owner.admit(txn.caller())?;
 
         row.job.flaw = self.flaw.map(|flaw| abridge(&flaw).into());
         row.end(txn, state);
@@ -30,6 +31,7 @@ impl Run<Jobs> for RetryJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<u32, Refusal> {
         let is_whole = self.job > jobs.newest_at_loss;
         let row = jobs.row(self.job)?;
+        row.job.owner.admit(txn.caller())?;
         ensure(row.job.state == JobState::Failed, JobRefusal::Is(row.job.state))?;
         ensure(is_whole, JobRefusal::MayLackTasks)?;
 
@@ -46,6 +48,7 @@ impl Run<Jobs> for RetryJob {
 impl Run<Jobs> for RemoveJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
         let job = &jobs.row(self.job)?.job;
+        job.owner.admit(txn.caller())?;
         ensure(job.state != JobState::Running, JobRefusal::Is(job.state))?;
 
         let name = job.name.clone();
@@ -55,6 +58,7 @@ impl Run<Jobs> for RemoveJob {
         }
         jobs.rows.remove(&self.job);
         jobs.by_name.remove(&name);
+        jobs.submitters.remove(&self.job);
         jobs.pins.drain_from(&(self.job, 0), |&(of, _)| of == self.job, |_, _| {});
         jobs.reports.drain_from(&(self.job, PartitionId::default()), |&(of, _)| of == self.job, |_, _| {});
         Ok(())
@@ -151,6 +155,7 @@ impl JobRow {
 
     fn end(&mut self, txn: &mut Txn, state: JobState) {
         self.job.state = state;
+        self.job.submitter_lost = false;
         self.job.finished_at = Some(txn.now());
         txn.log_event("job_ended", self.job.name.clone(), state.to_string());
     }

@@ -4,11 +4,12 @@
 //! there takes [`PartOrder`]s, and sends back how its part of the job stands, in [`PartReport`]s. The job ends when it
 //! is sealed and the reports add up.
 //!
-//! From the bottom up: `messages`, `tables`, and the procedures for a job's `ending` and its `opening`.
+//! From the bottom up: `messages`, `tables`, the watch on `submitters`, and the procedures for a job's `ending` and its `opening`.
 
 mod ending;
 mod messages;
 mod opening;
+mod submitters;
 mod tables;
 
 pub use messages::{PartOrder, PartReport, Progressed, Tally};
@@ -18,7 +19,7 @@ use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
-    GetJob, Job, JobRefusal, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob,
+    GetJob, Job, JobRefusal, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
@@ -34,6 +35,7 @@ impl Service for Jobs {
         Stored::call::<OpenJob>(),
         Stored::call::<PinBlocks>(),
         Stored::call::<SealJob>(),
+        Stored::call::<TouchJob>(),
         Stored::call::<BeginJob>(),
         Stored::call::<CloseJob>(),
         Stored::call::<StopJob>(),
@@ -57,6 +59,8 @@ impl Service for Jobs {
                 self.cancel_all_after_loss(txn);
             }
             Occasion::PeerLoss(_) => self.cancel_all_after_loss(txn),
+            Occasion::Tick => self.mark_lost_submitters(txn),
+            Occasion::Upgraded { .. } => self.watch_all_submitters(txn),
             _ => {}
         }
     }

@@ -23,8 +23,9 @@ impl Run<Jobs> for OpenJob {
         }
 
         let partitions = txn.map().fit_for_new_work(PartitionKind::Work);
-        let row = jobs.add(txn, self.name, partitions, Some(self.block_lines))?;
+        let row = jobs.add(txn, self.name, self.user, partitions, Some(self.block_lines))?;
         row.tell_parts(txn, PartOrder::Open(row.job.id, row.job.owner));
+        jobs.hear_submitter(txn, row.job.id);
         Ok(row.job)
     }
 }
@@ -77,6 +78,8 @@ impl Run<Jobs> for SealJob {
         row.job.owner.admit(txn.caller())?;
 
         row.job.sealed = Some(self.tasks);
+        row.job.submitter_lost = false;
+        jobs.submitters.remove(&self.job);
         jobs.review(txn, self.job);
         Ok(())
     }
@@ -93,7 +96,7 @@ impl Run<Jobs> for BeginJob {
         let first = jobs.newest.0 as usize * MAX_HOMES % homes.len();
         homes.rotate_left(first);
         homes.truncate(MAX_HOMES);
-        let row = jobs.add(txn, self.name, homes.clone(), None)?;
+        let row = jobs.add(txn, self.name, self.user, homes.clone(), None)?;
         row.tell_parts(
             txn,
             PartOrder::Begin(row.job.id, ValueAccess { homes, key: self.key }, row.job.owner),
@@ -106,6 +109,10 @@ impl Run<Jobs> for CloseJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
         let row = jobs.row(self.job)?;
         ensure(row.job.grows, JobMisuse::FromFile)?;
+        // A program that has only read a colleague's finished job closes it too, which changes nothing.
+        if row.job.state == JobState::Running {
+            row.job.owner.admit(txn.caller())?;
+        }
         row.tell_parts(txn, PartOrder::Close(self.job));
         Ok(())
     }
@@ -117,6 +124,7 @@ impl Jobs {
         &mut self,
         txn: &Txn,
         name: Name,
+        submitted_by: Option<Name>,
         partitions: Vec<PartitionId>,
         block_lines: Option<u32>,
     ) -> Result<JobRow, Refusal> {
@@ -135,6 +143,8 @@ impl Jobs {
             submitted_at: txn.now(),
             finished_at: None,
             owner: Owner(txn.caller()),
+            submitted_by,
+            submitter_lost: false,
             progress: Progress::default(),
         };
         let row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0 };

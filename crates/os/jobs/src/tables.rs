@@ -29,6 +29,10 @@ pub struct Jobs {
     pub(crate) skips: u32,
     /// What the latest job's number was at any partition's last unsafe recovery. No job up to that one can be retried.
     pub(crate) newest_at_loss: JobId,
+    /// For each job whose file is being submitted, the tick at which its submitter was last heard.
+    #[since(12)]
+    #[table(name = "submitters", key(job), value(heard_at))]
+    pub(crate) submitters: Tree<JobId, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

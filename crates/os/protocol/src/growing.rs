@@ -23,6 +23,8 @@ use tablestack_schema::masked;
 pub struct BeginJob {
     pub name: Name,
     pub key: JobKey,
+    /// The caller's login name, if it is known.
+    pub user: Option<Name>,
 }
 
 /// A growing job's secret, drawn at random. Only the workers that are given its tasks are told.

@@ -6,9 +6,10 @@
 
 use crate::histogram::Histogram;
 use crate::roles::{Credential, Right};
-use crate::{JobId, Name, PartitionId, Refusal, Time, ensure};
+use crate::{JobId, Name, PartitionId, Refusal, Since, Time, ensure};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::time::Duration;
 use tablestack_schema::Row;
 use tablestack_wire::refusals;
 
@@ -17,7 +18,19 @@ use tablestack_wire::refusals;
 pub struct OpenJob {
     pub name: Name,
     pub block_lines: u32,
+    /// The caller's login name, if it is known.
+    pub user: Option<Name>,
 }
+
+/// Says that the job's submitter is still there. It is sent every [`TOUCH_JOB_EVERY`] until the job is sealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TouchJob {
+    pub job: JobId,
+}
+
+pub const TOUCH_JOB_EVERY: Duration = Duration::from_secs(4);
+/// A submitter that has been silent for this long counts as lost.
+pub const SUBMITTER_SILENCE: Duration = Duration::from_secs(15);
 
 pub type BlockHash = [u8; 16];
 
@@ -143,12 +156,23 @@ pub struct Job {
     pub finished_at: Option<Time>,
     /// The credential that opened it. A job from before format 9 has none.
     pub owner: Owner,
+    /// The login name that its submitter gave. It tells apart people who share a credential, and grants nothing.
+    #[serde(with = "Since::<12>")]
+    pub submitted_by: Option<Name>,
+    /// Whether it waits for the rest of its file, and nobody is sending that.
+    #[serde(with = "Since::<12>")]
+    pub submitter_lost: bool,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     #[column(flatten)]
     pub progress: Progress,
 }
 
 impl Job {
+    /// Whether it runs, and a part of its file has yet to be saved.
+    pub fn awaits_file(&self) -> bool {
+        self.state == JobState::Running && self.sealed.is_none() && !self.grows
+    }
+
     /// How many tasks the job has, or an estimate. A job that was stopped before it was sealed has no such number.
     pub fn expected_tasks(&self) -> Option<u64> {
         let estimate = self.estimate.filter(|_| self.state == JobState::Running);
@@ -156,16 +180,16 @@ impl Job {
     }
 }
 
-/// The credential that opened a job. Whoever adds to a job decides its results, so no other submitter may.
+/// The credential that opened a job. Only that credential or an admin's may add to the job, or steer it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner(pub Option<Credential>);
 
 impl Owner {
-    /// Refuses a `caller` who may not add to the job. One without an owner is open to all.
+    /// Refuses a `caller` who may not change the job. One without an owner is open to all.
     pub fn admit(self, caller: Option<Credential>) -> Result<(), Refusal> {
         let (Some(owner), Some(caller)) = (self.0, caller) else { return Ok(()) };
-        let may_add = caller == owner || caller.role.may(Right::Administer);
-        ensure(may_add, JobRefusal::NotYours(owner.to_string().into()))
+        let may_change = caller == owner || caller.role.may(Right::Administer);
+        ensure(may_change, JobRefusal::NotYours(owner.to_string().into()))
     }
 }
 
@@ -256,7 +280,7 @@ refusals! {
         Exists(Name),
         #[error("the job has been closed, so only its own tasks can add to it")]
         Closed,
-        #[error("the job belongs to {0}, and only that credential or an admin's can add to it; choose another name")]
+        #[error("the job belongs to {0}, and only that credential or an admin's can add to it, cancel, retry or remove it")]
         NotYours(Name),
         #[error("an unsafe recovery may have lost some of the job's tasks, so it cannot be retried; remove it, and submit it again")]
         MayLackTasks,

@@ -46,6 +46,12 @@ view! {
         digest: Text = (row.job.state == JobState::Done).then(|| row.job.progress.digest.to_string())?,
         /// What makes it invalid.
         error: Text = row.job.flaw.as_ref()?,
+        /// The id of the credential that submitted it. Only that credential or an admin's can change the job.
+        owner: Text = row.job.owner.0?.to_string(),
+        /// The login name of whoever submitted it.
+        submitted_by: Text = row.job.submitted_by.as_ref()?,
+        /// Whether it waits for the rest of its file, and its submitter has been silent for 15 s.
+        submitter_lost: Boolean = row.job.submitter_lost,
     }
 }
 

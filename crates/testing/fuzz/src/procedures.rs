@@ -12,7 +12,7 @@ use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{List, Transact};
 use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
 use tablestack_protocol::jobs::{
-    AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob,
+    AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
 use tablestack_protocol::mail::{ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
@@ -56,7 +56,7 @@ any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
     Abandon, TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
-    HoldUnsureSaves
+    HoldUnsureSaves, TouchJob
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

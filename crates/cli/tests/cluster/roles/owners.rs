@@ -1,7 +1,7 @@
-//! Only the credential that opened a job, or an admin's, adds to it. Nor does anybody add to another's upload.
+//! Only the credential that opened a job, or an admin's, adds to it or steers it. Nor does anybody add to another's upload.
 
 use super::{Line, block_on, call};
-use crate::harness::{Cluster, DEADLINE};
+use crate::harness::{Cluster, DEADLINE, Outcome};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Instant;
@@ -46,7 +46,8 @@ fn a_submitter_adds_nothing_to_anothers_job() {
             admin.call(partition, grow.clone()).await.unwrap();
         }
 
-        let file = owner.call(MAP, OpenJob { name: "file".into(), block_lines: 1 }).await.unwrap();
+        let file =
+            owner.call(MAP, OpenJob { name: "file".into(), block_lines: 1, user: None }).await.unwrap();
         let (job, hashes, advice) = (file.id, vec![[1; 16]], Default::default());
         let pin = PinBlocks { job, from: 0, hashes, advice, last: true, estimate: None };
         let (chunk, seal) = (empty_chunk(job), SealJob { job, tasks: 0 });
@@ -64,6 +65,69 @@ fn a_submitter_adds_nothing_to_anothers_job() {
         stranger.call(file.partitions[0], chunk).await.unwrap();
         stranger.call(MAP, seal).await.unwrap();
     });
+}
+
+#[test]
+fn only_its_owner_or_an_admin_steers_a_job() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=1"]);
+    let [alice, bob] = ["alice", "bob"].map(|name| cluster.issue(Role::Submitter, name));
+    let submit = |who, verb, name, sim: &str| {
+        cluster.run_as(who, &[verb, "--name", name, "--from", &format!(r#"echo '{{"id":"a","sim":{sim}}}'"#)])
+    };
+    let endless = r#"{"sleep_ms":3600000}"#;
+    cluster.run_as("bob", &["job", "show", "last"]).fails(1, "you have none");
+    submit("bob", "submit", "his", endless).ok();
+    submit("alice", "run", "failed", r#"{"reads":["/missing"]}"#).fails(1, "failed");
+    submit("alice", "submit", "hers", endless).ok();
+    submit("alice", "submit", "newest", endless).ok();
+    let (hers, mut session) = (alice.credential().unwrap().to_string(), cluster.session());
+    assert_eq!(session.query("select owner from jobs where job = 'hers'"), hers);
+
+    for command in [
+        &["job", "cancel", "hers"][..],
+        &["job", "retry", "failed"],
+        &["job", "rm", "failed"],
+        &["sql", "call cancel_job('hers')"],
+        &["sql", "call retry_job('failed')"],
+    ] {
+        cluster.run_as("bob", command).fails(1, &format!("belongs to {hers}"));
+    }
+    cluster.run(&["job", "cancel", "last"]).fails(1, "you have none");
+    assert_eq!(cluster.run_as("observer", &["job", "show", "last", "--json"]).ok().json()["job"], "newest");
+    assert_eq!(cluster.run_as("bob", &["job", "cancel", "last", "--json"]).ok().json()["job"], "his");
+    cluster.run_as("bob", &["sql", "call cancel_job('last')"]).ok();
+    assert_eq!(session.query("select job from jobs where state = 'cancelled'"), "his");
+
+    cluster.run_as("alice", &["job", "retry", "failed"]).ok();
+    for (who, job) in [("alice", "hers"), ("access", "newest")] {
+        cluster.run_as(who, &["job", "cancel", job]).ok();
+        cluster.run_as(who, &["job", "rm", job]).ok();
+    }
+    block_on(async {
+        let (owner, stranger) = (connect(&alice, 1).await, connect(&bob, 2).await);
+        let job = owner.jobs().begin("growing").await.unwrap();
+        assert_eq!(owner.jobs().get("last").await.unwrap().id, job.id);
+        assert!(is_not_yours(stranger.jobs().withdraw(&job, ["task".into()]).await));
+        assert!(is_not_yours(stranger.jobs().close(job.id).await));
+        owner.jobs().withdraw(&job, ["task".into()]).await.unwrap();
+        owner.jobs().close(job.id).await.unwrap();
+        owner.jobs().wait(&job, |_| {}).await.unwrap();
+        stranger.jobs().close(job.id).await.unwrap();
+    });
+}
+
+#[test]
+fn people_who_share_an_access_file_each_have_their_own_last_job() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let run = |user, arguments: &[&str]| Outcome::of(cluster.command(arguments).env("USER", user), b"");
+    for (user, job) in [("ann", "first"), ("ann", "second"), ("ben", "third")] {
+        run(user, &["exec", "--timeout=120", "--no-wait", "--name", job, "true"]).ok();
+    }
+    run("cem", &["job", "cancel", "last"]).fails(1, "you have none");
+    assert!(run("ann", &["sql", "call cancel_job('last')"]).stderr.contains("give the job's name"));
+    run("ann", &["job", "cancel", "last"]).ok();
+    let cancelled = cluster.session().query("select job, submitted_by from jobs where state = 'cancelled'");
+    assert_eq!(cancelled, "second|ann");
 }
 
 fn empty_chunk(job: JobId) -> Submit {

@@ -82,7 +82,7 @@ fn scattered_task_numbers_cost_little_also_at_the_next_start() {
     let before = stores_peak(&cluster);
     cluster.with_client(async |client| {
         for name in 0..20 {
-            let open = OpenJob { name: name.to_string().into(), block_lines: 1 };
+            let open = OpenJob { name: name.to_string().into(), block_lines: 1, user: None };
             let job = client.call(PartitionId::MAP, open).await?.id;
             client.call(HERE, edges(job, 0, (0..5000).map(|row| MAX_TASK_NUMBER - 1 - row * 64))).await?;
         }
@@ -131,7 +131,7 @@ fn thousands_of_empty_jobs_cost_little() {
     check_service(&cluster, "before");
     let before = stores_peak(&cluster);
     let run_empty_job = async |client: &Client, name: u32| {
-        let open = OpenJob { name: name.to_string().into(), block_lines: 1 };
+        let open = OpenJob { name: name.to_string().into(), block_lines: 1, user: None };
         let job = client.call(PartitionId::MAP, open).await.unwrap().id;
         let pins = PinBlocks {
             job,

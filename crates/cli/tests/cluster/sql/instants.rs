@@ -21,7 +21,9 @@ fn task(id: &Name, after: &[Name]) -> NamedTask {
 fn grow_beside_a_dead_store(cluster: &Cluster, name: &str) -> (Session, Name) {
     let (job, map) = cluster.with_client(async |client| {
         Ok((
-            client.call(PartitionId::MAP, BeginJob { name: name.into(), key: Default::default() }).await?,
+            client
+                .call(PartitionId::MAP, BeginJob { name: name.into(), key: Default::default(), user: None })
+                .await?,
             client.map(),
         ))
     });

@@ -157,8 +157,9 @@ fn grow_secrets(cluster: &Cluster) {
     };
     let constants = vec![(ConstantId::of(SECRET.as_bytes()), Body::Inline(SECRET.into()))];
     cluster.with_client(async |client| {
-        let job =
-            client.call(PartitionId::MAP, BeginJob { name: "growing".into(), key: JobKey(JOB_KEY) }).await?;
+        let job = client
+            .call(PartitionId::MAP, BeginJob { name: "growing".into(), key: JobKey(JOB_KEY), user: None })
+            .await?;
         let additions = Additions { constants, tasks: vec![task] };
         Ok(client.call(job.partitions[0], Grow { job: job.id, additions }).await?)
     });

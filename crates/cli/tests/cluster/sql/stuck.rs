@@ -42,7 +42,10 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
         client.call(DOWN, touch("/archive/other")).await?;
         // This brings the name `/archive` home from the partition that made it.
         client.call(HOME, Transact { ops: vec![FileOp::Stat { path: path("/archive") }] }).await?;
-        Ok(client.call(PartitionId::MAP, OpenJob { name: "night".into(), block_lines: 1 }).await?.id)
+        Ok(client
+            .call(PartitionId::MAP, OpenJob { name: "night".into(), block_lines: 1, user: None })
+            .await?
+            .id)
     });
     let down = cluster.leader(DOWN.0.into());
     // A loan goes back when it is idle, so it is made again if the kill comes too late.

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use tablestack_engine::{Application, Database};
 use tablestack_wire::codec;
 use tablestack_wire::procedure::Signature;
+use tablestack_wire::roles::Credential;
 
 /// The views that every application has.
 static BUILT_IN: [&View; 5] = [
@@ -48,8 +49,11 @@ pub struct Procedure {
     /// The caller must have the right to call this. The store makes the call with its own credential, so nobody else
     /// would check.
     pub stands_for: Signature,
-    pub run: for<'a> fn(&'a Arc<Cluster>, &'a str) -> BoxFuture<'a, Result<()>>,
+    pub run: Body,
 }
+
+/// It is given the caller and the argument.
+type Body = for<'a> fn(&'a Arc<Cluster>, Credential, &'a str) -> BoxFuture<'a, Result<()>>;
 
 impl Catalog {
     /// The application's stored tables, and the views of the database's own state.

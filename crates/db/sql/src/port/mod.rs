@@ -79,8 +79,11 @@ impl Port {
         let (socket, ((pass, _place, _files), settings)) =
             seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
         let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
-        let greeting =
-            Greeting { role: pass.role(), version: socket.protocol_version().version_number(), settings };
+        let greeting = Greeting {
+            caller: pass.credential(),
+            version: socket.protocol_version().version_number(),
+            settings,
+        };
         // The connection can be found for cancelling as long as its codec lives.
         let parts = socket.into_parts();
         let (reader, writer) = tokio::io::split(parts.io);

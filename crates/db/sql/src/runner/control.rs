@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use tablestack_net::Access;
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::Credential;
 use tablestack_wire::{NodeId, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -31,7 +31,7 @@ pub enum Order {
 /// The first thing on a session's connection. The client's own messages follow.
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
-    pub role: Role,
+    pub caller: Credential,
     /// The version of the PostgreSQL protocol that the client has agreed to.
     pub version: (u16, u16),
     /// Those that it logged in with.

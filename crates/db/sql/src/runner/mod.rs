@@ -98,9 +98,9 @@ async fn serve(
         if store.is_none() || socket.peer_cred()?.pid() != store {
             continue;
         }
-        let Greeting { role, version, settings } = receive(&mut socket).await?;
-        cluster.work_for(role);
-        let session = Session::new(engine.clone(), cluster.clone(), role, &settings);
+        let Greeting { caller, version, settings } = receive(&mut socket).await?;
+        cluster.work_for(caller.role);
+        let session = Session::new(engine.clone(), cluster.clone(), caller, &settings);
         Conversation::hold(socket, version, session, &alarm).await;
         ended.send(()).await.map_err(io::Error::other)?;
     }

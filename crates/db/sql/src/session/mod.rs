@@ -24,7 +24,7 @@ use futures::{StreamExt, TryStreamExt};
 use settings::Settings;
 use std::sync::Arc;
 use std::time::SystemTime;
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::Credential;
 use tokio::time::Instant;
 
 /// How often a query takes a new snapshot. Each failover costs it one.
@@ -35,7 +35,7 @@ pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 pub struct Session {
     engine: Arc<Engine>,
     cluster: Arc<Cluster>,
-    role: Role,
+    caller: Credential,
     settings: Settings,
     /// What those become when the transaction ends. Outside of one, so does an exchange of messages.
     after_commit: Settings,
@@ -73,7 +73,7 @@ impl Session {
     pub fn new(
         engine: Arc<Engine>,
         cluster: Arc<Cluster>,
-        role: Role,
+        caller: Credential,
         given: &[(String, String)],
     ) -> Session {
         let mut settings = Settings::new(cluster.limits.timeout);
@@ -85,7 +85,7 @@ impl Session {
             settings,
             engine,
             cluster,
-            role,
+            caller,
             transaction: Transaction::None,
             begun_at: SystemTime::UNIX_EPOCH,
         }
@@ -189,7 +189,7 @@ impl Session {
             Statement::Set { name, value, is_local } => self.set(name, value, *is_local).map(|()| "SET"),
             Statement::Call(_) if self.settings.is_read_only() => Err(Error::ReadOnlyTransaction),
             Statement::Call(call) => {
-                procedures::call(self.engine.catalog, &self.cluster, self.role, call).await.map(|()| "CALL")
+                procedures::call(self.engine.catalog, &self.cluster, self.caller, call).await.map(|()| "CALL")
             }
             Statement::Deallocate(_) => Ok("DEALLOCATE"),
             Statement::Declare { .. } if matches!(self.transaction, Transaction::None) => {

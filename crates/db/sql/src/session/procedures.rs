@@ -7,14 +7,19 @@ use crate::error::{Error, Result};
 use crate::snapshot::Cluster;
 use datafusion::sql::sqlparser::ast::{Function, FunctionArg, FunctionArgExpr, FunctionArguments};
 use std::sync::Arc;
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::Credential;
 
-pub async fn call(catalog: &Catalog, cluster: &Arc<Cluster>, role: Role, call: &Function) -> Result<()> {
+pub async fn call(
+    catalog: &Catalog,
+    cluster: &Arc<Cluster>,
+    caller: Credential,
+    call: &Function,
+) -> Result<()> {
     let name = call.name.to_string().to_lowercase();
     let procedure = catalog.procedures().iter().find(|procedure| procedure.name == name);
     let (procedure, argument) = procedure.zip(only_argument(call)).ok_or_else(|| unknown(catalog))?;
-    role.require_for(procedure.stands_for).map_err(|refusal| Error::Forbidden(refusal.to_string()))?;
-    (procedure.run)(cluster, &argument).await
+    caller.role.require_for(procedure.stands_for).map_err(|refusal| Error::Forbidden(refusal.to_string()))?;
+    (procedure.run)(cluster, caller, &argument).await
 }
 
 /// How each procedure is called, in a phrase, if there is any.

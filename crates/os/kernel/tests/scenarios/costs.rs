@@ -23,7 +23,7 @@ const BORROWER: usize = 2;
 
 fn with_open_job() -> Scenario {
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1 }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
     scenario.settle(&[MAP, 1, 2]);
     scenario
 }
@@ -71,7 +71,7 @@ fn a_job_has_no_part_where_it_has_no_tasks_and_ends_all_the_same() {
     assert!(!has_parts(&scenario) && scenario.databases[1].os().scheduler.empty_parts.is_empty());
 
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default() }).unwrap();
+    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
     scenario.settle(&[MAP, 1, 2]);
     assert!(scenario.databases[1].ask(&ReadEndings { job: JOB, from: 0, wait: false }).is_ok());
     scenario.call(MAP, CloseJob { job: JOB }).unwrap();
@@ -103,7 +103,7 @@ fn a_small_job_that_has_ended_is_one_page_that_is_saved_once() {
     let (mut scenario, mut disk) = (Scenario::new(1), MemoryPages::default());
     let pages_of_nothing = MemoryPages::default().save(&scenario.databases[1]);
     for job in (1..=JOBS).map(JobId) {
-        scenario.call(MAP, OpenJob { name: job.to_string().into(), block_lines: 1 }).unwrap();
+        scenario.call(MAP, OpenJob { name: job.to_string().into(), block_lines: 1, user: None }).unwrap();
         scenario.settle(&[MAP, 1]);
         let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
         scenario.call(1, Submit { job, chunk: 0, tasks, edges: Vec::new() }).unwrap();

@@ -41,7 +41,7 @@ fn a_worker_that_lends_more_than_it_has_gets_no_session() {
 #[test]
 fn only_the_start_of_a_long_flaw_is_kept() {
     let mut scenario = Scenario::new(1);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1 }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
     scenario.call(MAP, StopJob { job: JOB, flaw: Some("€".repeat(MAX_ERROR_BYTES)) }).unwrap();
     assert_eq!(scenario.job().flaw.unwrap().chars().count(), MAX_ERROR_BYTES / "€".len());
 }

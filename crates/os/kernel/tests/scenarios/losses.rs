@@ -60,7 +60,8 @@ impl Scenario {
     }
 
     fn open_job(&mut self, name: &str) -> Job {
-        codec::decode(&self.call(MAP, OpenJob { name: name.into(), block_lines: 1 }).unwrap()).unwrap()
+        codec::decode(&self.call(MAP, OpenJob { name: name.into(), block_lines: 1, user: None }).unwrap())
+            .unwrap()
     }
 
     /// Begins a new term on every partition.

@@ -22,7 +22,7 @@ const ALL: &[usize] = &[MAP, ROOT, HERE, DOWN];
 /// The names in `/down` are at home on the partition that will be down, and those in `/up` are at the root's.
 fn two_directories() -> Scenario {
     let mut scenario = Scenario::new(3);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1 }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
     transact(&mut scenario, ROOT, write("/up/f", false)).unwrap();
     transact(&mut scenario, DOWN, write("/down/f", false)).unwrap_err();
     scenario.drain(ALL);

@@ -81,7 +81,7 @@ fn only_the_holder_of_a_live_lease_reads_its_mail() {
 /// Begins a growing job with one task, and returns the lease of that and its partition.
 fn lease_in_growing_job(scenario: &mut Scenario, key: JobKey) -> (Assignment, usize) {
     let all: Vec<_> = (0..scenario.databases.len()).collect();
-    scenario.call(MAP, BeginJob { name: "job".into(), key }).unwrap();
+    scenario.call(MAP, BeginJob { name: "job".into(), key, user: None }).unwrap();
     scenario.settle(&all);
     let (after, reads, work) = Default::default();
     let tasks = vec![NamedTask { id: "task".into(), slots: 1, priority: 0, retries: 0, after, reads, work }];

@@ -69,7 +69,7 @@ impl Readers {
     }
 
     fn submit(&mut self, name: &str, count: u32, paths: &str) -> JobId {
-        let job = self.open(OpenJob { name: name.into(), block_lines: 1 }).id;
+        let job = self.open(OpenJob { name: name.into(), block_lines: 1, user: None }).id;
         let spec = || Spec { reads: paths.split_whitespace().collect(), ..Spec::default() };
         let task = |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: spec() };
         let tasks = (0..count).map(task).collect();
@@ -80,7 +80,7 @@ impl Readers {
 
     fn grow(&mut self, name: &str, count: usize, path: &str) -> (JobId, Vec<Name>) {
         let Job { id: job, partitions, .. } =
-            self.open(BeginJob { name: name.into(), key: Default::default() });
+            self.open(BeginJob { name: name.into(), key: Default::default(), user: None });
         let ids = (0..).map(|number: u32| Name::from(number.to_string()));
         let ids: Vec<_> = ids.filter(|id| usize::from(home(&partitions, id).0) == HERE).take(count).collect();
         let task = |id: &Name| NamedTask {

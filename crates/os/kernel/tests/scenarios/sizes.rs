@@ -43,7 +43,7 @@ pub fn named(at: usize, prefix: &str, sizes: &[usize]) -> Additions {
 
 pub fn growing_job() -> Scenario {
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default() }).unwrap();
+    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
     scenario.settle(&[MAP, HERE, THERE]);
     scenario
 }

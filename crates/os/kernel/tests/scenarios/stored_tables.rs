@@ -62,8 +62,8 @@ fn everything_in(database: &Database) -> BTreeMap<&'static str, String> {
 
 fn with_secrets_everywhere() -> Scenario {
     let mut scenario = Scenario::new(3);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: KEY }).unwrap();
-    scenario.call(MAP, OpenJob { name: "file".into(), block_lines: 1 }).unwrap();
+    scenario.call(MAP, BeginJob { name: "job".into(), key: KEY, user: None }).unwrap();
+    scenario.call(MAP, OpenJob { name: "file".into(), block_lines: 1, user: None }).unwrap();
     scenario.settle(&[MAP, HERE, THERE, 3]);
     submit_secrets(&mut scenario);
     let worker = Puppet::hire(&mut scenario, HERE, 16);

@@ -1,7 +1,9 @@
 use super::JOBS;
 use crate::cost::{Class, Tally};
 use crate::growing::{BeginJob, CloseJob};
-use crate::jobs::{Advice, GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob};
+use crate::jobs::{
+    Advice, GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
+};
 use crate::procedure::{Call, Read};
 use crate::{Refusal, limits};
 
@@ -17,6 +19,7 @@ tablestack_wire::procedures! {
     7: RemoveJob -> (), needs Submit to "submit or steer jobs";
     8: GetJob -> Job, needs Watch to "look at jobs";
     9: ListJobs -> Vec<Job>, needs Watch to "look at jobs";
+    10: TouchJob -> (), needs Submit to "submit or steer jobs";
 }
 
 impl Call for OpenJob {
@@ -24,6 +27,7 @@ impl Call for OpenJob {
 
     fn tally(&self) -> Result<Tally, Refusal> {
         limits::NAME.check(self.name.len())?;
+        self.user.iter().try_for_each(|user| limits::NAME.check(user.len()))?;
         Ok(Tally::default())
     }
 }
@@ -46,16 +50,27 @@ impl Call for SealJob {
     }
 }
 
+impl Call for TouchJob {
+    const SIGNED: bool = true;
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
 impl Call for BeginJob {
     const SIGNED: bool = true;
 
     fn tally(&self) -> Result<Tally, Refusal> {
         limits::NAME.check(self.name.len())?;
+        self.user.iter().try_for_each(|user| limits::NAME.check(user.len()))?;
         Ok(Tally::default())
     }
 }
 
 impl Call for CloseJob {
+    const SIGNED: bool = true;
     const IDEMPOTENT: bool = true;
 
     fn class(&self) -> Class {
@@ -64,18 +79,24 @@ impl Call for CloseJob {
 }
 
 impl Call for StopJob {
+    const SIGNED: bool = true;
+
     fn class(&self) -> Class {
         Class::Vital
     }
 }
 
 impl Call for RetryJob {
+    const SIGNED: bool = true;
+
     fn class(&self) -> Class {
         Class::Vital
     }
 }
 
 impl Call for RemoveJob {
+    const SIGNED: bool = true;
+
     fn class(&self) -> Class {
         Class::Vital
     }

@@ -93,6 +93,8 @@ fn count(Additions { constants, tasks }: &Additions, tally: &mut Tally) {
 }
 
 impl Call for Withdraw {
+    const SIGNED: bool = true;
+
     fn tally(&self) -> Result<Tally, Refusal> {
         self.ids.iter().try_for_each(|id| limits::NAME.check(id.len()))?;
         Ok(Tally::rows(self.ids.len()))

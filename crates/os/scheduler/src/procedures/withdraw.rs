@@ -15,7 +15,7 @@ use tablestack_protocol::{JobId, Name, Refusal, SessionId, TaskNumber, WorkerId}
 impl Run<Scheduler> for Withdraw {
     fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<(), Refusal> {
         self.ids.iter().try_for_each(require_name)?;
-        scheduler.growing_part(self.job).map_err(busy_if_early)?;
+        scheduler.growing_part(self.job).map_err(busy_if_early)?.owner.admit(txn.caller())?;
 
         for id in &self.ids {
             let running = scheduler.part_if_open(self.job).and_then(|mut part| part.withdraw(txn, id));

@@ -25,7 +25,7 @@ pub const DRAIN_WORKER: Procedure = Procedure {
     name: "drain_worker",
     argument: "worker",
     stands_for: DrainWorker::SIGNATURE,
-    run: |cluster, name| Box::pin(drain_worker(cluster, name)),
+    run: |cluster, _, name| Box::pin(drain_worker(cluster, name)),
 };
 
 /// Returns once the worker has said that it leaves the cluster. It may move on or take a new name just as it is

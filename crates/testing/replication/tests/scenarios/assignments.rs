@@ -11,7 +11,8 @@ use tablestack_protocol::{JobId, PartitionId};
 /// A cluster with a job that has no tasks yet, and a worker that waits for some.
 pub fn idle_worker() -> Cluster {
     let mut cluster = Cluster::of(3);
-    let open = cluster.call(C, PartitionId::MAP, OpenJob { name: "job".into(), block_lines: 1 }, &[]);
+    let open =
+        cluster.call(C, PartitionId::MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }, &[]);
     cluster.answer(open).unwrap();
     let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
     let exchange = Exchange {

@@ -38,8 +38,8 @@ impl Shuffle {
         let tasks: Vec<_> =
             (0..ids.len()).map(|n| self.plan(ids[n].clone(), &ids[..n], 2 * u32::from(grows))).collect();
         let opened = match grows {
-            true => self.call(MAP, BeginJob { name, key: Default::default() }),
-            false => self.call(MAP, OpenJob { name, block_lines: 1 }),
+            true => self.call(MAP, BeginJob { name, key: Default::default(), user: None }),
+            false => self.call(MAP, OpenJob { name, block_lines: 1, user: None }),
         };
         let job: Job = codec::decode(&opened.unwrap()).unwrap();
         let mut calls = if grows { self.additions(&job, tasks) } else { self.chunks(job.id, tasks) };

@@ -141,9 +141,10 @@ impl Shuffle {
         let [at, first_stay] = [(); 2].map(|()| *self.up[1..].choose(&mut self.random).unwrap());
         self.hands =
             vec![Hand { id: WorkerId(0), stays: vec![(first_stay, false)], reserve: self.hands[0].reserve }];
-        let job: Job =
-            codec::decode(&self.call(MAP, OpenJob { name: "other".into(), block_lines: 1 }).unwrap())
-                .unwrap();
+        let job: Job = codec::decode(
+            &self.call(MAP, OpenJob { name: "other".into(), block_lines: 1, user: None }).unwrap(),
+        )
+        .unwrap();
         (0..self.random.random_range(1..40)).for_each(|_| self.calm(1));
         let task = |number: u32| NewTask {
             number,
