@@ -1,12 +1,18 @@
-//! Where a job file or a list comes from: a file, standard input, or a command that writes it.
+//! Where a command's input comes from: a file, standard input, or a command that writes it.
 
 use crate::{Exit, OrExit, ctrl_c};
 use anyhow::Context;
+use futures::stream;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use tokio::io::AsyncRead;
+use tokio_util::io::StreamReader;
+
+/// As much as a pipe holds by default.
+const PIECE_BYTES: u64 = 64 << 10;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -54,12 +60,23 @@ impl Input {
         Input { file: file.into().into(), producer: None }
     }
 
-    fn produce(command: &str) -> anyhow::Result<Input> {
+    pub fn produce(command: &str) -> anyhow::Result<Input> {
         let shell =
             Command::new("bash").args(["-o", "pipefail", "-c", command]).stdout(Stdio::piped()).spawn();
         let mut shell = shell.context("cannot start bash, which --from needs")?;
         let output = shell.stdout.take().expect("its output is piped");
         Ok(Input { producer: Some(shell), ..Input::new(output) })
+    }
+
+    pub fn into_async(self) -> impl AsyncRead + Unpin + Send {
+        let next_piece = |mut input: Input| {
+            let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
+            let count = input.by_ref().take(PIECE_BYTES).read_to_end(&mut piece)?;
+            io::Result::Ok((count > 0).then_some((io::Cursor::new(piece), input)))
+        };
+        StreamReader::new(Box::pin(stream::try_unfold(self, move |input| async move {
+            tokio::task::spawn_blocking(move || next_piece(input)).await?
+        })))
     }
 
     /// A pipe ends in the same way whether its writer has finished or died.

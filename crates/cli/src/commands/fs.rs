@@ -1,5 +1,6 @@
 //! `tablestack fs …`
 
+use crate::input::Input;
 use crate::local_file::{self, Target};
 use crate::output::{self, Stdout};
 use crate::{Global, block_on, escape};
@@ -27,10 +28,15 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Copy a local file into the cluster, and make its missing parents
+    #[command(allow_missing_positional = true)]
     Put {
         /// `-` for standard input
-        local: PathBuf,
+        #[arg(required_unless_present = "from")]
+        local: Option<PathBuf>,
         path: Path,
+        /// Run this bash command, and save its output, but only if each stage of its pipelines exits with 0
+        #[arg(long, value_name = "COMMAND", conflicts_with = "local")]
+        from: Option<String>,
         /// Replace a file of that name, atomically
         #[arg(long, short)]
         force: bool,
@@ -92,7 +98,14 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         let client = global.client().await?;
         let files = client.files();
         match args.verb {
-            Verb::Put { local, path, force } => put(files, &local, &path, force).await,
+            Verb::Put { local: Some(local), path, force, .. } => put(files, &local, &path, force).await,
+            Verb::Put { local: None, from, path, force, .. } => {
+                let output = Input::produce(&from.unwrap_or_default())?.into_async();
+                let options = WriteOptions { replace: force, expected_size: None };
+                explain_put(files.write(&path, output, options).await, force, || {
+                    format!("{path} was not saved")
+                })
+            }
             Verb::Get { path, local, offset, length } => {
                 let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
                 get(&files.open(&path).await?, range, &local).await
@@ -124,6 +137,14 @@ async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bo
         let expected_size = metadata.is_file().then_some(metadata.len());
         files.write(path, source, WriteOptions { replace, expected_size }).await
     };
+    explain_put(written, replace, unreadable)
+}
+
+fn explain_put(
+    written: Result<u64, Error>,
+    replace: bool,
+    unreadable: impl Fn() -> String,
+) -> anyhow::Result<()> {
     match written {
         Err(error) if !replace && matches!(error.named(), Some(FileError::Exists(_))) => {
             bail!("{error}; --force replaces a file")

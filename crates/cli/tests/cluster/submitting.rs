@@ -35,6 +35,18 @@ fn a_job_from_a_command_is_whole_only_if_the_command_succeeds() {
 }
 
 #[test]
+fn a_file_from_a_command_is_saved_only_if_the_command_succeeds() {
+    let cluster = Cluster::start(&LONE);
+    cluster.run(&["fs", "put", "--from", "seq 500000", "/numbers"]).ok();
+    for broken in ["echo 1; false", "(seq 400000; exit 3) | cat"] {
+        cluster.run(&["fs", "put", "--force", "--from", broken, "/numbers"]).fails(1, "--from failed");
+    }
+    let whole = String::from_iter((1..=500_000).map(|number| format!("{number}\n")));
+    assert!(cluster.get("/numbers") == whole.as_bytes());
+    cluster.run_with_input(&["fs", "put", "-", "--force", "/numbers"], b"a flag between the names").ok();
+}
+
+#[test]
 fn a_command_that_ran_nothing_says_so() {
     let cluster = Cluster::start(&LONE);
     let copy = ["--name=nightly", "--timeout=120", "--input=i=/in", "--output=o=/out", "cp", "i", "o"];
