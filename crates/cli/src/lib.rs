@@ -25,6 +25,7 @@ pub mod report;
 mod results;
 mod revoked;
 pub mod survey;
+mod trees;
 pub mod usage;
 
 pub use exit::{Exit, OrExit};

@@ -81,6 +81,11 @@ impl Replacement {
         Ok(Replacement { partial, path })
     }
 
+    /// Gives the file its name, and leaves syncing to the caller.
+    pub fn finish_unsynced(self) -> io::Result<()> {
+        Ok(self.partial.persist(&self.path).map(drop)?)
+    }
+
     pub fn finish(self) -> io::Result<()> {
         sync(self.partial.as_file())?;
         self.partial.persist(&self.path)?;

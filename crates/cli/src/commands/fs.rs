@@ -3,8 +3,8 @@
 use crate::input::Input;
 use crate::local_file::{self, Target};
 use crate::output::{self, Stdout};
-use crate::{Global, block_on, escape};
-use anyhow::{Context, bail};
+use crate::{Exit, Global, OrExit, block_on, escape, trees};
+use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use serde::Serialize;
 use std::io::{BufWriter, Write};
@@ -28,18 +28,23 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Copy a local file into the cluster, and make its missing parents
-    #[command(allow_missing_positional = true)]
+    // With `allow_missing_positional`, clap would refuse a flag between the two names.
+    #[command(override_usage = "tablestack fs put [OPTIONS] <LOCAL|--from <COMMAND>> <PATH>")]
     Put {
         /// `-` for standard input
+        #[arg(value_name = "LOCAL")]
+        first_name: PathBuf,
         #[arg(required_unless_present = "from")]
-        local: Option<PathBuf>,
-        path: Path,
+        path: Option<Path>,
         /// Run this bash command, and save its output, but only if each stage of its pipelines exits with 0
-        #[arg(long, value_name = "COMMAND", conflicts_with = "local")]
+        #[arg(long, value_name = "COMMAND")]
         from: Option<String>,
         /// Replace a file of that name, atomically
         #[arg(long, short)]
         force: bool,
+        /// Copy a folder's contents into the directory PATH. Files that differ are replaced, and nothing is deleted
+        #[arg(long, short)]
+        recursive: bool,
     },
     /// Copy a file out of the cluster
     Get {
@@ -53,6 +58,9 @@ enum Verb {
         /// Copy at most this many bytes
         #[arg(long)]
         length: Option<u64>,
+        /// Copy a directory's contents into the folder LOCAL. Files that differ are replaced, and nothing is deleted
+        #[arg(long, short, conflicts_with_all = ["offset", "length"])]
+        recursive: bool,
     },
     /// List a directory, in bytewise order
     Ls {
@@ -98,17 +106,46 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         let client = global.client().await?;
         let files = client.files();
         match args.verb {
-            Verb::Put { local: Some(local), path, force, .. } => put(files, &local, &path, force).await,
-            Verb::Put { local: None, from, path, force, .. } => {
+            Verb::Put { path: Some(_), from: Some(_), .. } => {
+                Err(Exit::Usage.because("--from takes the place of the local file; give only the path"))
+            }
+            Verb::Put { first_name: local, path: Some(path), recursive, .. }
+                if local.as_os_str() != "-" && local.is_dir() =>
+            {
+                ensure!(
+                    recursive,
+                    "cannot read {}: it is a directory; --recursive copies it",
+                    local.display()
+                );
+                trees::put(&client, &local, &path).await?.report(global)
+            }
+            Verb::Put { first_name: local, path: Some(path), force, .. } => {
+                put(files, &local, &path, force).await
+            }
+            Verb::Put { first_name, path: None, from, force, .. } => {
+                let path = first_name.to_str().context("the path is not UTF-8");
+                let path: Path = path.and_then(|path| Ok(path.parse()?)).or_exit(Exit::Usage)?;
                 let output = Input::produce(&from.unwrap_or_default())?.into_async();
                 let options = WriteOptions { replace: force, expected_size: None };
                 explain_put(files.write(&path, output, options).await, force, || {
                     format!("{path} was not saved")
                 })
             }
-            Verb::Get { path, local, offset, length } => {
+            Verb::Get { path, local, offset, length, recursive } => {
+                let node = files.stat(&path).await?;
+                let Some(content) = node.content else {
+                    ensure!(
+                        recursive,
+                        "{}; --recursive copies it",
+                        FileError::IsADirectory(path.to_string())
+                    );
+                    if local.as_os_str() == "-" {
+                        return Err(Exit::Usage.because("a directory cannot go to standard output"));
+                    }
+                    return trees::get(&client, &path, node.inode, &local).await?.report(global);
+                };
                 let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
-                get(&files.open(&path).await?, range, &local).await
+                get(&files.open_content(&path, content), range, &local).await
             }
             Verb::Ls { path, long } => list(files, &path, long, global.json).await,
             Verb::Stat { path } => {

@@ -37,6 +37,7 @@ mod slow_links;
 mod sql;
 mod steering;
 mod submitting;
+mod trees;
 mod tunnels;
 mod web;
 mod workers;

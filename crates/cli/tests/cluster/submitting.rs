@@ -44,6 +44,7 @@ fn a_file_from_a_command_is_saved_only_if_the_command_succeeds() {
     let whole = String::from_iter((1..=500_000).map(|number| format!("{number}\n")));
     assert!(cluster.get("/numbers") == whole.as_bytes());
     cluster.run_with_input(&["fs", "put", "-", "--force", "/numbers"], b"a flag between the names").ok();
+    cluster.run(&["fs", "put", "--from", "true", "local", "/numbers"]).fails(2, "give only the path");
 }
 
 #[test]

@@ -1,0 +1,111 @@
+//! `fs put` and `fs get` with `--recursive`.
+
+use crate::driving::Background;
+use crate::harness::*;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+fn write(folder: &str, name: &str, bytes: &[u8]) {
+    let path = Path::new(folder).join(name);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, bytes).unwrap();
+}
+
+/// Changes a file's last bytes, but not its size, its time, or the CRC-32 of any of its blocks.
+fn change_in_disguise(path: String) {
+    const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let (before, mut end) = (file.metadata().unwrap(), [0; 5]);
+    file.read_exact_at(&mut end, before.len() - 5).unwrap();
+    end.iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, term)| *byte ^= term);
+    file.write_all_at(&end, before.len() - 5).unwrap();
+    file.set_modified(before.modified().unwrap()).unwrap();
+}
+
+#[track_caller]
+fn assert_same_trees(one: &str, other: &str) {
+    let differences = Outcome::of(Command::new("diff").args(["-rq", one, other]), b"");
+    assert_eq!((differences.text().as_str(), differences.code), ("", Some(0)));
+}
+
+/// How many files were copied, and how many were unchanged.
+#[track_caller]
+fn copy(cluster: &Cluster, verb: &str, from: &str, to: &str) -> [u64; 2] {
+    let report = cluster.run(&["fs", verb, "--recursive", "--json", from, to]).ok().json();
+    ["copied", "unchanged"].map(|count| report[count].as_u64().unwrap())
+}
+
+#[test]
+fn a_second_copy_takes_exactly_what_is_missing_or_differs() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (source, back) = (&cluster.path("source"), &cluster.path("out/back"));
+    (0..600).for_each(|seed| write(source, &format!("many/{seed}"), &noise(seed, 20 * seed as usize)));
+    for size in [65_536, 65_537, 1 << 20, 3_000_000] {
+        write(source, &format!("a b/é/.{size}"), &noise(1, size));
+    }
+    fs::create_dir_all(format!("{source}/empty/too")).unwrap();
+    symlink("many/7", format!("{source}/link")).unwrap();
+    for expected in [[605, 0], [0, 605]] {
+        assert_eq!(copy(&cluster, "put", source, "/in/tree"), expected);
+        assert_eq!(copy(&cluster, "get", "/in/tree", back), expected);
+    }
+    assert_same_trees(source, back);
+
+    change_in_disguise(format!("{source}/many/300"));
+    change_in_disguise(format!("{source}/a b/é/.3000000"));
+    write(source, "many/1", b"");
+    write(source, "many/0", b"was empty");
+    cluster.run(&["fs", "rm", "/in/tree/many/2"]).ok();
+    fs::remove_file(format!("{back}/many/3")).unwrap();
+    assert_eq!(copy(&cluster, "put", source, "/in/tree"), [5, 600]);
+    assert_eq!(copy(&cluster, "get", "/in/tree", back), [5, 600]);
+    assert_same_trees(source, back);
+
+    fs::remove_dir_all(format!("{source}/a b")).unwrap();
+    assert_eq!(copy(&cluster, "put", source, "/in/tree"), [0, 601]);
+    assert_eq!(copy(&cluster, "get", "/", &cluster.path("all")), [605, 0]);
+    assert_same_trees(back, &cluster.path("all/in/tree"));
+}
+
+#[test]
+fn a_killed_copy_is_resumed() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (source, back) = (&cluster.path("source"), &cluster.path("back"));
+    (0..600).for_each(|seed| write(source, &format!("{}/{seed}", seed % 7), &noise(seed, 70_000)));
+    let first =
+        Background::start(cluster.command(&["fs", "put", "-r", source, "/tree"]).stderr(Stdio::null()));
+    eventually("a file is saved", || cluster.run(&["fs", "stat", "/tree"]).code == Some(0));
+    drop(first);
+    let [copied, unchanged] = copy(&cluster, "put", source, "/tree");
+    assert!(unchanged > 0 && copied + unchanged == 600, "{copied} and {unchanged}");
+    assert_eq!(copy(&cluster, "get", "/tree", back), [600, 0]);
+    assert_same_trees(source, back);
+}
+
+#[test]
+fn what_cannot_be_copied_is_named_and_fails_the_command() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let (source, back) = (&cluster.path("source"), &cluster.path("back"));
+    let make_pipe = |path: String| Outcome::of(Command::new("mkfifo").arg(path), b"").ok();
+    ["good", "other", "third"].iter().for_each(|name| write(source, name, name.as_bytes()));
+    symlink("nowhere", format!("{source}/dangling")).unwrap();
+    symlink(".", format!("{source}/loop")).unwrap();
+    make_pipe(format!("{source}/pipe"));
+    fs::write(Path::new(source).join(OsStr::from_bytes(b"caf\xe9")), "").unwrap();
+    cluster.run(&["fs", "put", source, "/tree"]).fails(1, "--recursive");
+    let put = cluster.run(&["fs", "put", "-r", source, "/tree"]).fails(1, "4 names could not be copied");
+    put.fails(1, "dangling: ").fails(1, "loop: ").fails(1, "pipe: ").fails(1, "not UTF-8");
+
+    write(back, "other/kept", b"kept");
+    make_pipe(format!("{back}/third"));
+    cluster.run(&["fs", "get", "/tree", back]).fails(1, "--recursive");
+    cluster.run(&["fs", "get", "-r", "/tree", back]).fails(1, "2 names could not be copied");
+    assert_eq!(fs::read(format!("{back}/good")).unwrap(), b"good");
+    assert_eq!(fs::read(format!("{back}/other/kept")).unwrap(), b"kept");
+    cluster.run(&["fs", "put", "-r", back, "/tree"]).fails(1, "/tree/other is a file in the cluster");
+    assert_eq!(cluster.get("/tree/other"), b"other");
+}
