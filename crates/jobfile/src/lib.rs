@@ -4,6 +4,7 @@
 //! in order, and adds them to the job's graph, which finds what is wrong with it. On that rest:
 //!
 //! - [`check`], which wants nothing more;
+//! - [`hazards`], which also finds tasks that would race for a file;
 //! - [`plan`], which places the tasks and makes the calls that submit them;
 //! - [`expected`], which computes every result, so that [`audit`] can judge a run.
 //!
@@ -16,12 +17,14 @@ pub mod expected;
 mod flaw;
 pub mod generate;
 mod graph;
+pub mod hazards;
 mod json;
 mod line;
 mod lookahead;
 mod names;
 mod placement;
 pub mod plan;
+mod reach;
 mod source;
 pub mod threads;
 

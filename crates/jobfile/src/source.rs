@@ -137,12 +137,13 @@ pub(crate) fn check_length(line: &[u8]) -> Result<(), String> {
 pub(crate) fn in_parallel<T: Send + 'static>(
     input: impl Read + Send + 'static,
     block_lines: u32,
-    work: fn(&Text) -> T,
+    work: impl Fn(&Text) -> T + Clone + Send + 'static,
 ) -> impl Iterator<Item = io::Result<T>> {
     let (queue, turns) = mpsc::sync_channel(BLOCKS_AHEAD);
     crate::threads::detach(move || {
         for text in texts(input, block_lines) {
             let (outcome, turn) = mpsc::sync_channel(1);
+            let work = work.clone();
             rayon::spawn(move || drop(outcome.send(text.map(|text| work(&text)))));
             if queue.send(turn).is_err() {
                 break;

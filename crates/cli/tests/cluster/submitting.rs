@@ -134,3 +134,13 @@ fn a_dead_submitter_is_noticed_and_a_silent_producer_is_not() {
     let whole = format!("seq 600 | {TO_TASKS}");
     assert_eq!(cluster.run(&["run", "--from", &whole, "--name=dead", "--json"]).ok().json()["done"], 600);
 }
+
+#[test]
+fn check_warns_of_an_array_whose_tasks_share_an_output() {
+    let job =
+        Outcome::of(&mut tablestack(&["exec", "--print", "--array=1-30", "--output=o=/out", "true"]), b"");
+    let checked = Outcome::of(&mut tablestack(&["check", "-", "--json"]), &job.ok().stdout);
+    let checked =
+        checked.fails(0, "warning: line 2, task \"2\": it writes /out").fails(0, "and 9 more warnings");
+    assert_eq!(checked.json()["warning_count"], 29);
+}
