@@ -5,19 +5,23 @@ Snakemake again for just that job, as on any cluster. Those that are handed over
 Tablestack job, a *batch*, and one query a second follows all of them.
 """
 
+import contextlib
 import os
 import secrets
 import shlex
 import time
 from dataclasses import dataclass, field
-from typing import Optional
+from pathlib import Path
+from typing import Any, Optional
 
 from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
 from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
 from snakemake_interface_executor_plugins.settings import CommonSettings, ExecutorSettingsBase
 
+from . import launch
 from .cluster import Cluster, Unavailable
+from .updates import Updates, members, outputs_flagged
 
 SECONDS_BETWEEN_QUERIES = 1
 # A query may be refused for a while, as when all sessions are taken, or for good, as when the credential is revoked.
@@ -33,6 +37,13 @@ class ExecutorSettings(ExecutorSettingsBase):
         metadata={"help": "The access file. Otherwise $TABLESTACK_CLUSTER, or the default local cluster."},
     )
     program: Optional[str] = field(default="tablestack", metadata={"help": "The tablestack command."})
+    leftovers: Optional[str] = field(
+        default="wait",
+        metadata={
+            "help": "What to do with processes that a rule leaves running.",
+            "choices": ["wait", "kill"],
+        },
+    )
 
 
 common_settings = CommonSettings(
@@ -43,6 +54,10 @@ common_settings = CommonSettings(
     pass_envvar_declarations_to_cmd=False,
     auto_deploy_default_storage_provider=False,
 )
+
+
+def task_id(job: Any) -> str:
+    return f"{job.name[:40]}/{job.jobid}"
 
 
 class Executor(RemoteExecutor):
@@ -57,7 +72,9 @@ class Executor(RemoteExecutor):
         # The ids of each batch's unfinished tasks. `active_jobs` cannot tell what to cancel: it is empty
         # during every check, and lacks a batch that is being submitted.
         self.unfinished: dict[str, set[str]] = {}
-        self.widest = 1
+        # The copies of each unfinished job's `update` outputs.
+        self.updates: dict[Any, Updates] = {}
+        self.warned_of_slots = 1
         self.refused_since: Optional[float] = None
         self.next_seconds_between_status_checks = SECONDS_BETWEEN_QUERIES
 
@@ -74,14 +91,16 @@ class Executor(RemoteExecutor):
         for job in jobs:
             self.run_job_pre(job)
         self.batches_made += 1
-        batch, tasks = f"{self.run_name}-{self.batches_made}", [self.task(job) for job in jobs]
+        batch = f"{self.run_name}-{self.batches_made}"
+        widest = self.widest_worker() if any(job.threads > 1 for job in jobs) else None
+        tasks = [self.task(job, batch, widest) for job in jobs]
         self.unfinished[batch] = {task["id"] for task in tasks}
         self.submit(batch, tasks)
         for job, task in zip(jobs, tasks):
             where = {"batch": batch, "id": task["id"]}
             self.report_job_submission(SubmittedJobInfo(job, f"{batch} {task['id']}", where))
         self.logger.info(f"Submitted as Tablestack job {batch}.")
-        self.warn_if_too_wide(max(task["slots"] for task in tasks))
+        self.warn_if_too_wide(max(task["slots"] for task in tasks), widest)
 
     def require_no_order(self):
         """Snakemake leaves the order to the cluster then. A job would begin while its inputs are half written."""
@@ -95,15 +114,31 @@ class Executor(RemoteExecutor):
                         "Leave that flag out."
                     )
 
-    def task(self, job) -> dict:
-        # The PATH goes along so that rules find the tools of the environment that Snakemake was run in.
-        environment = {"PATH": os.environ.get("PATH", os.defpath), **self.envvars()}
+    def task(self, job: Any, batch: str, widest: Optional[int]) -> dict[str, Any]:
+        state = Path(self.workflow.persistence.path).absolute()
+        updates = Updates(job, state / "tablestack" / f"{batch}-{job.jobid}", state / "backups")
+        # With --immediate-submit, Snakemake reports success before the task has run, so the copies must stay.
+        if not self.workflow.remote_execution_settings.immediate_submit:
+            self.updates[job] = updates
+        command, slots = self.format_job_exec(job), self.slots(job, widest)
+        if slots < job.threads:
+            command += f" --cores {slots}"
+        program = launch.program(command, self.envvars(), updates.folder, updates.paths)
+        # Snakemake ends a service by killing its shell, and not what that has started.
+        if self.executor_settings.leftovers == "kill" or outputs_flagged(job, "service"):
+            program["leftovers"] = "kill"
         return {
-            "id": f"{job.name[:40]}/{job.jobid}",
-            "slots": max(1, int(job.threads)),
+            "id": task_id(job),
+            "slots": slots,
             "priority": int(max(-100, min(100, job.priority))),
-            "exec": {"argv": ["sh", "-c", self.format_job_exec(job)], "env": environment},
+            "exec": program,
         }
+
+    def slots(self, job: Any, widest: Optional[int]) -> int:
+        """A group's rules take turns if no worker fits them all. Those joined by a pipe or a service cannot."""
+        if outputs_flagged(job, "pipe") or outputs_flagged(job, "service"):
+            return max(1, int(job.threads))
+        return int(max(1, min(job.threads, max(widest or 1, *(member.threads for member in members(job))))))
 
     def submit(self, batch: str, tasks: list[dict]):
         """An outage ends a workflow only before it has begun, when the wrong cluster is the likelier cause."""
@@ -115,18 +150,21 @@ class Executor(RemoteExecutor):
                     raise
                 self.logger.warning(f"{outage}; trying again")
 
-    def warn_if_too_wide(self, slots: int):
-        if slots <= self.widest:
-            return
+    def widest_worker(self) -> Optional[int]:
         try:
-            [row] = self.cluster.query("select coalesce(max(slots), 0) as slots from workers")
+            [row] = self.cluster.query(
+                "select coalesce(max(slots), 0) as slots from workers where state = 'active'"
+            )
         except WorkflowError:
-            return
-        self.widest = max(slots, row["slots"])
-        if slots > row["slots"]:
+            return None
+        return int(row["slots"])
+
+    def warn_if_too_wide(self, slots: int, widest: Optional[int]) -> None:
+        if widest is not None and slots > max(widest, self.warned_of_slots):
+            self.warned_of_slots = slots
             self.logger.warning(
                 f"A job has {slots} threads, and waits for a worker with as many slots. "
-                f"The widest has {row['slots']}; --max-threads limits all rules."
+                f"The widest has {widest}; --max-threads limits all rules."
             )
 
     async def check_active_jobs(self, active_jobs):
@@ -141,7 +179,24 @@ class Executor(RemoteExecutor):
             if row["state"] == "done":
                 self.report_job_success(info)
             else:
-                self.report_job_error(info, msg=self.explain(batch, task, row))
+                self.report_failure(info, self.explain(batch, task, row))
+
+    def report_failure(self, info: SubmittedJobInfo, reason: str) -> None:
+        if updates := self.updates.get(info.job):
+            updates.offer_as_backups()
+        if info.job.is_group():
+            # Snakemake drops the message of a group.
+            self.logger.error(reason)
+        self.report_job_error(info, msg=reason)
+
+    def handle_job_success(self, job: Any) -> None:
+        if updates := self.updates.pop(job, None):
+            updates.drop_copies()
+
+    def handle_job_error(self, job: Any) -> None:
+        """Snakemake has cleared up. A file that it restored has a new time, and would pass for updated."""
+        if updates := self.updates.pop(job, None):
+            updates.undo()
 
     def try_to_look_up(self, batches: set[str]) -> Optional[dict]:
         try:
@@ -177,7 +232,20 @@ class Executor(RemoteExecutor):
                 self.cluster.cancel(batch)
             except WorkflowError as error:
                 self.logger.warning(f"{batch} was not cancelled: {error}")
+            else:
+                self.undo_cancelled_updates(batch)
             self.unfinished[batch].clear()
+
+    def undo_cancelled_updates(self, batch: str) -> None:
+        """A task that was done just before has told Snakemake's records so, and keeps its update."""
+        unfinished = self.unfinished[batch]
+        jobs = [job for job, its in self.updates.copy().items() if its.paths and task_id(job) in unfinished]
+        rows = {}
+        with contextlib.suppress(WorkflowError, ValueError):
+            rows = self.look_up({batch} if jobs else set())
+        for job in jobs:
+            is_done = rows.get((batch, task_id(job)), {}).get("state") == "done"
+            (self.handle_job_success if is_done else self.handle_job_error)(job)
 
     def shutdown(self):
         """After an error of the executor's, Snakemake cancels nothing. Its next run would have a rule twice at once."""

@@ -1,85 +1,12 @@
-"""The real Snakemake against a real local cluster. `tablestack` must be on the PATH."""
+"""How the plugin submits, follows and cancels jobs."""
 
-import json
 import os
 import signal
-import subprocess
-import sys
-import textwrap
-import time
 from pathlib import Path
 
-import pytest
+from conftest import DEADLINE, eventually
 
 ALIGN = Path(__file__).parents[3] / "examples" / "align"
-DEADLINE = 300
-
-
-class Lab:
-    """A cluster of two workers with four slots each, and a folder to work in."""
-
-    def __init__(self, folder):
-        self.home, self.work = folder / "cluster", folder / "a folder"
-        self.work.mkdir()
-        self.environment = {**os.environ, "TABLESTACK_CLUSTER": str(self.home / "access.toml")}
-        # Snakemake leaves folders in both.
-        self.environment |= {"XDG_CACHE_HOME": str(folder / "cache"), "TMPDIR": str(folder)}
-        self.started = []
-
-    def run(self, *words):
-        options = {"env": self.environment, "cwd": self.work, "text": True, "stdout": subprocess.PIPE}
-        return subprocess.run(list(map(str, words)), check=True, timeout=DEADLINE, **options).stdout
-
-    def query(self, statement):
-        return [tuple(row.values()) for row in json.loads(self.run("tablestack", "sql", "--json", statement))]
-
-    def start(self, snakefile, *flags):
-        """Runs Snakemake as a submitter, in a process group as a terminal would."""
-        if isinstance(snakefile, str):
-            (self.work / "Snakefile").write_text(textwrap.dedent(snakefile))
-            snakefile = "Snakefile"
-        command = [sys.executable, "-m", "snakemake", "--executor=tablestack", "--jobs=20", "-s", snakefile]
-        command += ["--tablestack-cluster", self.home / "alice.toml", *flags]
-        with open(self.work / "snakemake.log", "w") as log:
-            options = {"stdout": log, "stderr": log, "start_new_session": True, "preexec_fn": heed_ctrl_c}
-            self.started.append(subprocess.Popen(command, cwd=self.work, env=self.environment, **options))
-        return self.started[-1]
-
-    def log(self):
-        return (self.work / "snakemake.log").read_text()
-
-    def kill(self, name):
-        [node] = (node for node in json.loads((self.home / "nodes.json").read_text()) if node["name"] == name)
-        os.kill(node["pid"], signal.SIGKILL)
-
-
-def heed_ctrl_c():
-    """A shell has the commands that it runs in the background ignore it."""
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-
-
-def eventually(holds):
-    started = time.monotonic()
-    while not holds():
-        assert time.monotonic() - started < DEADLINE
-        time.sleep(0.1)
-
-
-@pytest.fixture
-def lab(tmp_path):
-    lab = Lab(tmp_path)
-    shape = "--workers=2 --slots=4 --partitions=2 --replica-threads=1 --disk-reserve=16M --timeout=120".split()
-    try:
-        lab.run("tablestack", "up", "--dir", lab.home, *shape)
-        lab.run("tablestack", "credentials", "issue", "submitter", "alice")
-        eventually(lambda: lab.query("select count(*) from workers") == [(2,)])
-        yield lab
-    finally:
-        for process in lab.started:
-            process.kill()
-            process.wait()
-            print(lab.log())
-        lab.run("tablestack", "down", "--dir", lab.home)
 
 
 def test_the_alignments_equal_the_serial_runs_though_a_worker_and_a_store_are_killed(lab):
@@ -87,7 +14,9 @@ def test_the_alignments_equal_the_serial_runs_though_a_worker_and_a_store_are_ki
     lab.run(ALIGN / "serial", "data")
     snakemake = lab.start(ALIGN / "Snakefile", "--directory", "data")
     running = []
-    eventually(lambda: running.extend(lab.query("select worker from leases where task like 'align/%'")) or running)
+    eventually(
+        lambda: running.extend(lab.query("select worker from leases where task like 'align/%'")) or running
+    )
     lab.kill(running[0][0].split("/")[0])
     lab.kill("store-1")
     assert snakemake.wait(DEADLINE) == 0
@@ -171,7 +100,9 @@ def test_a_job_that_an_operator_cancels_fails_the_workflow(lab):
 def with_queries_that(lab, misbehave):
     """A flag for a `tablestack` that runs this shell command in place of a query, while the file `trouble` is there."""
     program = lab.work / "program"
-    program.write_text(f'#!/bin/sh\ncase "$*" in *sql) [ -e trouble ] && {{ {misbehave}; }}; esac\nexec tablestack "$@"\n')
+    program.write_text(
+        f'#!/bin/sh\ncase "$*" in *sql) [ -e trouble ] && {{ {misbehave}; }}; esac\nexec tablestack "$@"\n'
+    )
     program.chmod(0o755)
     return f"--tablestack-program={program}"
 
@@ -185,7 +116,9 @@ def test_a_workflow_outlasts_queries_that_are_refused(lab):
     """
     (lab.work / "trouble").touch()
     snakemake = lab.start(snakefile, with_queries_that(lab, "echo too many sessions >&2; exit 1"))
-    eventually(lambda: lab.log().count("too many sessions; trying again") >= 2 or snakemake.poll() is not None)
+    eventually(
+        lambda: lab.log().count("too many sessions; trying again") >= 2 or snakemake.poll() is not None
+    )
     (lab.work / "trouble").unlink()
     assert snakemake.wait(DEADLINE) == 0
     assert (lab.work / "starts").read_text() == "once\n"

@@ -1,0 +1,95 @@
+"""What each attempt of a task runs first. It undoes an earlier attempt's updates, and starts Snakemake in the submitter's environment.
+
+The worker runs this file as a script, so it imports only the standard library. Its *orders* come in the task's `env`,
+whose values the cluster shows to nobody but the worker.
+"""
+
+import base64
+import json
+import os
+import shutil
+import sys
+import zlib
+from pathlib import Path
+from typing import Any
+
+ORDERS = "TABLESTACK_SNAKEMAKE_"
+# Linux allows 128 KiB in one argument or variable, and a character takes up to four bytes.
+PIECE_CHARACTERS = 30_000
+# These describe the attempt or its machine, so the submitter's values would be wrong.
+OF_THE_ATTEMPT = {"TMPDIR", "TMP", "TEMP", "PWD", "HOSTNAME"}
+OF_THE_ATTEMPT |= {"TABLESTACK_TASK", "TABLESTACK_ATTEMPT", "TABLESTACK_SLOTS"}
+# So do these, if the worker runs programs as another user.
+OF_THE_USER = {"HOME", "USER", "LOGNAME"}
+# The worker's value of a variable that ends in one of these holds, unless the submitter has one.
+DEFAULTS = ("_THREADS", "PYTHONHASHSEED", "_VISIBLE_DEVICES")
+
+
+def program(
+    command: str, more_variables: dict[str, str], copies: Path, updated: list[tuple[str, str]]
+) -> dict[str, Any]:
+    """The `exec` of a task that runs this shell command. `restore` explains the other arguments."""
+    # Latin-1 carries any bytes through JSON, whatever the locales of the two machines.
+    variables = {
+        os.fsencode(name).decode("latin-1"): os.fsencode(value).decode("latin-1")
+        for name, value in {**os.environ, **more_variables}.items()
+    }
+    orders = {"variables": variables, "user": os.getuid(), "copies": str(copies), "updated": updated}
+    packed = base64.b64encode(zlib.compress(json.dumps(orders).encode())).decode()
+    env = {f"{ORDERS}{number:04}": piece for number, piece in enumerate(pieces(packed))}
+    # Python itself may need this one to start.
+    if "LD_LIBRARY_PATH" in os.environ:
+        env["LD_LIBRARY_PATH"] = os.environ["LD_LIBRARY_PATH"]
+    return {"argv": [sys.executable, "-I", "-S", __file__, *pieces(command)], "env": env}
+
+
+def pieces(text: str) -> list[str]:
+    return [text[start : start + PIECE_CHARACTERS] for start in range(0, len(text), PIECE_CHARACTERS)]
+
+
+def copy(source: Path, target: Path) -> None:
+    """Makes `target` what `source` is, with its times: a file, a folder, or absent."""
+    if target.is_dir():
+        shutil.rmtree(target)
+    elif not source.is_file() or not os.access(target, os.W_OK):
+        target.unlink(missing_ok=True)
+    if source.is_dir():
+        shutil.copytree(source, target, symlinks=True)
+    elif source.exists():
+        target.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy2(source, target)
+
+
+def restore(copies: Path, updated: list[tuple[str, str]]) -> None:
+    """Puts back each `update` output. `updated` has its path, and that of the backup which Snakemake makes of it."""
+    for number, (path, backup) in enumerate(updated):
+        if backup:
+            copy(copies / "absent", Path(backup))
+        copy(copies / str(number), Path(path))
+
+
+def environment(orders: dict[str, Any]) -> dict[str, str]:
+    sent = {
+        os.fsdecode(name.encode("latin-1")): os.fsdecode(value.encode("latin-1"))
+        for name, value in orders["variables"].items()
+    }
+    local = OF_THE_ATTEMPT | (OF_THE_USER if orders["user"] != os.getuid() else set())
+    kept = {name: value for name, value in os.environ.items() if name in local or name.endswith(DEFAULTS)}
+    return kept | {name: value for name, value in sent.items() if name not in local}
+
+
+def main() -> None:
+    packed = "".join(value for name, value in sorted(os.environ.items()) if name.startswith(ORDERS))
+    orders = json.loads(zlib.decompress(base64.b64decode(packed)))
+    if orders["updated"]:
+        began = Path(orders["copies"], "began")
+        if began.exists():
+            restore(began.parent, orders["updated"])
+        began.touch()
+    Path("job").write_bytes(os.fsencode("".join(sys.argv[1:])))
+    # dash would drop exported functions, such as `module`. Snakemake does not quote braces, hence +B.
+    os.execvpe("bash", ["bash", "+B", "./job"], environment(orders))
+
+
+if __name__ == "__main__":
+    main()
