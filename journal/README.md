@@ -131,6 +131,8 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [What a program costs](program-cost.md) | Within twice `xargs` from four slots on. With one, the commit alone is too much | rivals |
 | [A program's log](logs.md) | Its end in a row, and the rest on the tape | reasoning |
 | [Python functions](python-functions.md) | Warm interpreters, with many more slots than those | measured |
+| [A function's clean start](functions-start-clean.md) | Undo what a task has left, or else end its interpreter: about 55 µs a call | measured |
+| [A Snakemake job's attempts](snakemake-attempts.md) | The plugin copies `update` outputs, and a launcher brings the submitter's environment | reasoning |
 | [Removing an empty directory](removing-directories.md) | List it under a watch that any new name ends | reasoning |
 | [The mount](mount.md) | A file is a local draft until it is saved whole | reasoning |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |

@@ -20,11 +20,13 @@ mod _native {
         files::{Reader, Transaction, Writer},
         job::{Follower, Job, LargeValue, Needs, constant_id},
         mail::{Delivery, Mailbox},
-        worker::Worker,
+        worker::{Worker, empty_folder},
     };
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
     #[pymodule_export]
     const MAX_ID_BYTES: usize = tablestack_protocol::limits::MAX_ID_BYTES;
+    #[pymodule_export]
+    const LEFTOVER_SECONDS: u64 = tablestack_worker::sandbox::LEFTOVER_WAIT.as_secs();
 }

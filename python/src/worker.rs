@@ -11,10 +11,11 @@ use pyo3::types::PyBytes;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::process;
 use tablestack_protocol::codec;
 use tablestack_protocol::growing::{ConstantId, ValueName};
-use tablestack_protocol::interpreter::{INTERPRETER_VERSION, ToInterpreter, ToWorker, frame};
+use tablestack_protocol::interpreter::{INTERPRETER_VERSION, Sequel, ToInterpreter, ToWorker, frame};
 use tablestack_protocol::limits::{self, MAX_ID_BYTES};
 
 #[pyclass(module = "tablestack._native")]
@@ -163,8 +164,29 @@ impl Worker {
         Ok(self.tell(&ToWorker::Spawn(needs.task(id, what, after)?))?)
     }
 
-    fn end(&mut self, error: Option<String>, value: &[u8], is_spent: bool) -> io::Result<()> {
-        self.tell(&ToWorker::End { error, size: value.len() as u64, is_spent })?;
+    fn end(
+        &mut self,
+        error: Option<String>,
+        value: &[u8],
+        is_spent: bool,
+        handles_sigterm: bool,
+    ) -> io::Result<()> {
+        let sequel = if is_spent { Sequel::IsSpent } else { Sequel::Stays };
+        self.tell(&ToWorker::End { error, size: value.len() as u64, sequel, handles_sigterm })?;
         self.pour(value)
     }
+
+    /// The caller must exit next. Its keeper then judges it like any program.
+    fn end_by_exit(&mut self, value: &[u8]) -> io::Result<()> {
+        let size = value.len() as u64;
+        self.tell(&ToWorker::End { error: None, size, sequel: Sequel::Exits, handles_sigterm: false })?;
+        self.pour(value)?;
+        self.writer.flush()
+    }
+}
+
+/// Returns whether the folder is empty now.
+#[pyfunction]
+pub fn empty_folder(folder: PathBuf) -> bool {
+    tablestack_sandbox::empty_folder(&folder)
 }

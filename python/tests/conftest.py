@@ -1,9 +1,12 @@
 import os
+import shlex
+import subprocess
 import uuid
 
 import pytest
 
 import tablestack
+from tablestack.local import find_program
 
 
 def pytest_terminal_summary(terminalreporter):
@@ -22,6 +25,22 @@ def cluster():
         os.environ["TABLESTACK_CLUSTER"] = str(cluster.access_file)
         yield cluster
         del os.environ["TABLESTACK_CLUSTER"]
+
+
+@pytest.fixture(scope="module")
+def lone(tmp_path_factory):
+    """With one interpreter at a time, each task would follow the last in the same one."""
+    program = find_program()
+    # A mount by anybody else on this machine would end that interpreter.
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode == 0:
+        wrapper = tmp_path_factory.mktemp("lone") / "tablestack"
+        # The namespace drops its copies of other tests' mounts, which would vanish in the middle of a test.
+        inside = 'findmnt -rn -S tablestack -o TARGET | xargs -r umount -cinl; exec "$0" "$@"'
+        command = shlex.join(["unshare", "--mount", "sh", "-c", inside, str(program)])
+        wrapper.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+        (program := wrapper).chmod(0o755)
+    with tablestack.LocalCluster(stores=1, interpreters=1, partitions=2, program=program) as cluster:
+        yield cluster
 
 
 @pytest.fixture

@@ -34,6 +34,12 @@ def kill(cluster, name):
     until(lambda: not is_alive(pid))
 
 
+def notebook(source):
+    """What is defined here travels by value."""
+    exec(source, scope := {"__name__": "__main__"})
+    return scope
+
+
 def scalar(cluster, sql):
     return cluster.query(sql)[0][0].as_py()
 

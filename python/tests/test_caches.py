@@ -173,6 +173,24 @@ def test_an_update_is_saved_whole_or_refused(files, cache, name, url, options):
     assert files.cat(name) == cache.cat_file(name) == b"nld"
 
 
+@pytest.mark.parametrize("mode", ["r+b", "a+b"])
+def test_an_update_keeps_what_was_saved_after_the_file_was_cached(files, cache, name, mode):
+    files.pipe(name, b"old")
+    assert cache.cat_file(name) == b"old"
+    for content in (b"newer", b"newest"):
+        files.pipe(name, content)
+        with cache.open(name, mode) as file:
+            file.read()
+            file.write(b"!")
+        assert files.cat(name) == content + b"!"
+
+
+def test_a_cache_may_lie_over_a_folder_of_the_cluster(files, kind, name):
+    folder = fsspec.filesystem("dir", path=f"/{name}", fs=files)
+    fsspec.filesystem(kind, fs=folder).open("file", "wb").write(b"whole")
+    assert files.cat(f"/{name}/file") == b"whole"
+
+
 def test_to_create_replaces_nothing(files, cache, name):
     files.pipe(name, b"first")
     with pytest.raises(FileExistsError), cache.open(name, "xb") as file:

@@ -165,3 +165,20 @@ def test_a_shutdown_that_another_overtakes_ends_quietly(cluster, monkeypatch):
         future = executor.submit(bytes, 100_000)
         monkeypatch.setattr(executor, "_conclude", overtaken)
     assert future.result() == bytes(100_000)
+
+
+def test_what_the_child_of_a_pool_submits_is_saved_before_the_pool_kills_it(cluster, name):
+    source = """
+        import multiprocessing, sys, tablestack
+
+        def add(name):
+            job = tablestack.Client().attach(name)
+            for _ in range(20):
+                job.submit(len, bytes(4000))
+
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply(add, sys.argv[1:])
+    """
+    with cluster.executor(name) as job, program(source, name) as process:
+        assert process.wait() == 0
+    assert job.report().done == 20

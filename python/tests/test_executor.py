@@ -114,9 +114,10 @@ def test_threads_may_share_it(executor):
         assert list(threads.map(lambda n: executor.submit(abs, -n).result(), range(200))) == list(range(200))
 
 
-def test_interpreters_stay_warm(executor):
-    pids = set(executor.map(lambda _: os.getpid(), range(500)))
-    assert len(pids) <= 4 and os.getpid() not in pids
+def test_interpreters_stay_warm(lone):
+    with lone.executor() as executor:
+        pids = set(executor.map(lambda _: os.getpid(), range(500)))
+    assert len(pids) == 1 and os.getpid() not in pids
 
 
 def test_what_a_worker_cannot_import_is_sent(executor):

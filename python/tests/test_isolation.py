@@ -20,29 +20,16 @@ import weakref
 
 import cloudpickle
 import pytest
-from helpers import is_alive, until
+from helpers import is_alive, notebook, until
 
 import tablestack
 from tablestack import current_task
-
-
-@pytest.fixture(scope="module")
-def lone():
-    """With one interpreter at a time, each task would follow the last in the same one."""
-    with tablestack.LocalCluster(stores=1, interpreters=1, partitions=2) as cluster:
-        yield cluster
 
 
 @pytest.fixture
 def executor(lone):
     with lone.executor() as executor:
         yield executor
-
-
-def notebook(source):
-    """What is defined here travels by value."""
-    exec(source, scope := {"__name__": "__main__"})
-    return scope
 
 
 def test_each_call_has_its_functions_classes_and_globals_as_submitted(executor):
@@ -136,6 +123,7 @@ def test_a_thread_that_is_no_daemon_is_waited_for_and_fails_its_task_if_it_must_
         sys.pool.submit(write_parts, current_task())
 
     def leave_a_thread(is_daemon):
+        tablestack.leftovers.SECONDS = 1
         threading.Thread(target=threading.Event().wait, daemon=is_daemon).start()
 
     executor.submit(leave_a_pool).result()
@@ -211,8 +199,9 @@ def test_a_forked_child_that_uses_the_task_after_the_function_has_returned_fails
     executor.submit(lambda: setattr(sys, "manager", multiprocessing.Manager())).result()
 
 
-def test_a_child_by_a_bare_fork_is_waited_for_unless_it_is_a_daemon_or_another_program(executor, name):
-    def fork(work):
+def test_a_child_by_a_bare_fork_is_waited_for_unless_leftovers_are_killed(executor, name):
+    def fork(work, patience=60):
+        tablestack.leftovers.SECONDS = patience
         if os.fork() == 0:
             try:
                 work()
@@ -226,9 +215,10 @@ def test_a_child_by_a_bare_fork_is_waited_for_unless_it_is_a_daemon_or_another_p
     with pytest.raises(tablestack.Error, match="a forked process cannot"):
         executor.submit(fork, write_late).result()
     with pytest.raises(tablestack.Error, match="that it left still ran"):
-        executor.submit(fork, lambda: time.sleep(1000)).result()
-    executor.submit(fork, lambda: (os.setsid(), time.sleep(1000))).result()
-    executor.submit(fork, lambda: os.execvp("sleep", ["sleep", "1000"])).result()
+        executor.submit(fork, lambda: time.sleep(1000), patience=1).result()
+    killing = executor.options(leftovers="kill")
+    killing.submit(fork, lambda: (os.setsid(), time.sleep(1000))).result()
+    killing.submit(fork, lambda: os.execvp("sleep", ["sleep", "1000"])).result()
 
 
 @pytest.mark.parametrize("method", ["spawn", "forkserver"])

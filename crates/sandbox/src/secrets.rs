@@ -1,8 +1,11 @@
 //! Which files programs must not read, and whether those have changed under a program that stays.
 
-use crate::Settings;
+use crate::{Confinement, Settings};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -34,8 +37,23 @@ pub fn credentials_beside(access_file: &Path) -> Vec<PathBuf> {
 /// A device, an inode, and when that was made, since its number may be used again.
 type Identity = (u64, u64, Option<SystemTime>);
 
-/// The secrets at one moment.
+/// The table of the worker's mounts. A keeper that hides the secrets has a copy, which later mounts may never reach.
+pub struct Mounts(File);
+
+impl Mounts {
+    pub fn watch() -> io::Result<Mounts> {
+        File::open("/proc/self/mountinfo").map(Mounts)
+    }
+
+    /// Each change is reported once.
+    pub fn have_changed(&self) -> bool {
+        poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::POLLPRI)], PollTimeout::ZERO) != Ok(0)
+    }
+}
+
+/// The secrets and the mounts at one moment.
 pub struct Survey {
+    mounts: Option<Mounts>,
     found: BTreeMap<PathBuf, Option<Identity>>,
     /// When the folder of each path to the access file had last changed, as of a look that can have missed nothing.
     searched: Vec<(PathBuf, Option<SystemTime>)>,
@@ -44,7 +62,12 @@ pub struct Survey {
 impl Survey {
     pub fn of(settings: &Settings) -> Survey {
         let found = secrets(settings).into_iter().map(|path| (path.clone(), identity(&path))).collect();
-        Survey { found, searched: settings.access_paths.iter().map(|path| (path.clone(), None)).collect() }
+        let mounts = Mounts::watch().ok().filter(|_| matches!(settings.confinement, Confinement::Hiding));
+        Survey {
+            mounts,
+            found,
+            searched: settings.access_paths.iter().map(|path| (path.clone(), None)).collect(),
+        }
     }
 
     fn finds_new_credential(&mut self) -> bool {
@@ -61,7 +84,9 @@ impl Survey {
 
 impl Secrets for Survey {
     fn have_changed(&mut self) -> bool {
-        self.finds_new_credential() || self.found.iter().any(|(path, was)| identity(path) != *was)
+        self.mounts.as_ref().is_some_and(Mounts::have_changed)
+            || self.finds_new_credential()
+            || self.found.iter().any(|(path, was)| identity(path) != *was)
     }
 }
 

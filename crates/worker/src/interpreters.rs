@@ -6,7 +6,10 @@
 
 use crate::attempt::{Attempt, AttemptError};
 use crate::relay::Relay;
-use crate::sandbox::{Duplex, Ended, Printout, Resident, SandboxError, Sandboxes, Secrets, Watchdog};
+use crate::sandbox::{
+    Duplex, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE, SandboxError, Sandboxes, Secrets,
+    Unfinished, Watchdog,
+};
 use bytes::Bytes;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -15,7 +18,7 @@ use tablestack_client::task::Owned;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::growing::JobKey;
 use tablestack_protocol::interpreter::{
-    INTERPRETER_VERSION, MAX_MESSAGE_FRAME, ToInterpreter, ToWorker, frame,
+    INTERPRETER_VERSION, MAX_MESSAGE_FRAME, Sequel, ToInterpreter, ToWorker, frame,
 };
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::{JobId, codec};
@@ -24,6 +27,8 @@ use tokio::time::timeout;
 
 /// How long an interpreter that has hung up is given to exit.
 const LAST_BREATH: Duration = Duration::from_secs(10);
+/// How long an interpreter may take to exit, together with the wait for the processes that it leaves.
+const LONGEST_EXIT: Duration = LEFTOVER_WAIT.saturating_mul(2);
 /// How many interpreters may be idle, for each that may run. Jobs that share a worker then keep theirs warm.
 const IDLE_FOR_EACH: usize = 2;
 /// So many may be idle in any case.
@@ -47,11 +52,13 @@ pub(crate) struct Interpreters {
 }
 
 /// A job. Its key tells it from one that had the same id before a restore.
-type Owner = (JobId, Option<JobKey>);
+type Job = (JobId, Option<JobKey>);
+/// The job and the slots of the tasks that an interpreter serves. Libraries choose their thread counts only once.
+type Owner = (Job, u32);
 
 /// Dropping it ends its process.
 pub(crate) struct Interpreter {
-    job: Owner,
+    owner: Owner,
     secrets: Box<dyn Secrets>,
     line: BufReader<Box<dyn Duplex>>,
     /// Is cleared as it is given a task.
@@ -75,7 +82,8 @@ impl Interpreters {
     ) -> Result<Interpreter, AttemptError> {
         let task = frame(task);
         let job = (attempt.assignment.job, attempt.assignment.values.as_ref().map(|access| access.key));
-        while let Some(mut interpreter) = self.take_idle(job) {
+        let owner = (job, attempt.assignment.slots);
+        while let Some(mut interpreter) = self.take_idle(owner) {
             if interpreter.secrets.have_changed() {
                 continue;
             }
@@ -85,7 +93,7 @@ impl Interpreters {
                 return Ok(interpreter);
             }
         }
-        let mut interpreter = Box::pin(self.start(sandboxes, job)).await?;
+        let mut interpreter = Box::pin(self.start(sandboxes, owner)).await?;
         attempt.watch_program(interpreter.watchdog.clone())?;
         interpreter.pour(&task).await?;
         Ok(interpreter)
@@ -105,23 +113,24 @@ impl Interpreters {
         self.idle().iter().for_each(|interpreter| _ = interpreter.watchdog.set(deadline));
     }
 
-    fn take_idle(&self, job: Owner) -> Option<Interpreter> {
+    fn take_idle(&self, owner: Owner) -> Option<Interpreter> {
         let mut idle = self.idle();
-        idle.iter().rposition(|interpreter| interpreter.job == job).map(|position| idle.remove(position))
+        idle.iter().rposition(|interpreter| interpreter.owner == owner).map(|position| idle.remove(position))
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Interpreter>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn start(&self, sandboxes: &dyn Sandboxes, job: Owner) -> Result<Interpreter, AttemptError> {
+    async fn start(&self, sandboxes: &dyn Sandboxes, owner: Owner) -> Result<Interpreter, AttemptError> {
         let program = &self.python.program;
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
+        let env = vec![(SLOTS_VARIABLE.into(), owner.1.to_string())];
         let Resident { line, printout, ended, watchdog, secrets } =
-            sandboxes.start_resident(Command { argv, ..Command::default() }).await?;
+            sandboxes.start_resident(Command { argv, env, ..Command::default() }).await?;
         let line = BufReader::new(line);
         let mut interpreter =
-            Interpreter { job, secrets, line, printout, has_greeted: false, ended, watchdog };
+            Interpreter { owner, secrets, line, printout, has_greeted: false, ended, watchdog };
         let why = match interpreter.hear().await {
             Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => {
                 return Ok(Interpreter { has_greeted: true, ..interpreter });
@@ -141,6 +150,33 @@ impl Interpreter {
         let watchdog = self.watchdog.clone();
         drop(self);
         watchdog.gone().await;
+    }
+
+    /// Waits for an interpreter that has said that it exits, and for the processes that its task has left.
+    pub async fn await_exit(&mut self) -> Result<(), AttemptError> {
+        let left = match timeout(LONGEST_EXIT, &mut self.ended).await {
+            Ok(ended) => match ended? {
+                Ended { leftovers: Some(Unfinished::Running(processes)), .. } => processes,
+                Ended { leftovers: Some(Unfinished::Failed(exit)), .. } => {
+                    return Err(AttemptError::Failed(format!("the function left a process that {exit}")));
+                }
+                Ended { exit: Exit::Code(0), .. } => return Ok(()),
+                ended => return Err(self.death(ended)),
+            },
+            Err(_) => "its interpreter".into(),
+        };
+        let advice = r#"wait for that, or submit the function with options(leftovers="kill")"#;
+        Err(AttemptError::Failed(format!("the function returned, but {left} did not end; {advice}")))
+    }
+
+    /// Fails if the keeper is told to stop within `wait`: see [`signal_wait`](crate::sandbox::signal_wait).
+    pub async fn outlast(&mut self, wait: Duration, sequel: Sequel) -> Result<(), AttemptError> {
+        match timeout(wait, &mut self.ended).await {
+            // An alarm or a thread that the task has left may end a spent interpreter.
+            Ok(Ok(_)) if sequel == Sequel::IsSpent => Ok(()),
+            Ok(ended) => Err(self.death(ended?)),
+            Err(_) => Ok(()),
+        }
     }
 
     pub async fn hear(&mut self) -> Result<ToWorker, AttemptError> {
@@ -175,14 +211,16 @@ impl Interpreter {
     }
 
     async fn cause_of_death(&mut self) -> AttemptError {
-        let Ended { exit, stderr, .. } = match timeout(LAST_BREATH, &mut self.ended).await {
-            Ok(Ok(ended)) => ended,
-            Ok(Err(sandbox_error)) => return sandbox_error.into(),
-            Err(_) => {
-                let why = "the interpreter has hung up on its worker, as it does if a function calls exec";
-                return AttemptError::Failed(why.into());
-            }
-        };
+        match timeout(LAST_BREATH, &mut self.ended).await {
+            Ok(Ok(ended)) => self.death(ended),
+            Ok(Err(sandbox_error)) => sandbox_error.into(),
+            Err(_) => AttemptError::Failed(
+                "the interpreter has hung up on its worker, as it does if a function calls exec".into(),
+            ),
+        }
+    }
+
+    fn death(&self, Ended { exit, stderr, .. }: Ended) -> AttemptError {
         let [_, of_task] = self.printout.so_far();
         let words = if self.has_greeted { of_task } else { stderr }.kept;
         let words = words.trim_ascii_end();

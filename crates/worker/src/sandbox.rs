@@ -72,6 +72,7 @@ pub trait Printout: Send + Sync {
 /// The secrets that a program was kept from when it started.
 pub trait Secrets: Send + Sync {
     /// Whether one has been added or replaced since. The program may be able to read that one.
+    /// A change of the worker's mounts counts too, since what hides the secrets may hide a new mount.
     fn have_changed(&mut self) -> bool;
 }
 

@@ -14,18 +14,22 @@ __all__ = [
     "Delivery",
     "Mailbox",
     "Worker",
+    "empty_folder",
     "VERSION",
     "MAX_ID_BYTES",
+    "LEFTOVER_SECONDS",
 ]
 
 VERSION: str
 MAX_ID_BYTES: int
+LEFTOVER_SECONDS: int
 
 _Stat: TypeAlias = tuple[int | None, int, float]
 _Report: TypeAlias = tuple[str, str | None, int, int, int, int, str]
 _Ending: TypeAlias = tuple[str, str, str | None, bytes | LargeValue | None]
 
 def constant_id(bytes: bytes) -> bytes: ...
+def empty_folder(folder: str) -> bool: ...
 
 @final
 class Connection:
@@ -129,4 +133,5 @@ class Worker:
     def send(self, mailbox: str, body: bytes) -> None: ...
     def add_constant(self, id: bytes, bytes: bytes) -> None: ...
     def add(self, id: str, what: bytes | str, after: list[str], needs: Needs) -> None: ...
-    def end(self, error: str | None, value: bytes, is_spent: bool) -> None: ...
+    def end(self, error: str | None, value: bytes, is_spent: bool, handles_sigterm: bool) -> None: ...
+    def end_by_exit(self, value: bytes) -> None: ...

@@ -11,6 +11,7 @@ import functools
 import os
 import re
 import sys
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -26,7 +27,15 @@ from fsspec.implementations.cached import (
 from fsspec.spec import AbstractFileSystem
 from fsspec.transaction import Transaction
 
+from . import exits
 from .open_files import discard_if_a_block_has_failed
+
+# The local copies that hold writes which the cluster lacks.
+_unsaved: weakref.WeakValueDictionary[str, _Rewrite] = weakref.WeakValueDictionary()
+
+
+def _copy_of(cache: Any, path: str) -> str:
+    return str(os.path.join(cache.storage[-1], cache._mapper(cache._strip_protocol(path))))
 
 
 def _drop(copy: str) -> None:
@@ -49,15 +58,32 @@ def _check_mode(cache: Any, mode: str) -> None:
 class _Rewrite(LocalTempFile):  # type: ignore[misc]
     """It is saved when a `File` would be. If it is not, it leaves the cache, which would serve it."""
 
+    fn: str
+
     def begin(self) -> None:
         self._handled_at_open, self._has_ended_well = sys.exc_info()[1], False
         if "x" in self.mode:
             self.kwargs["mode"] = "create"
+        self._process, _unsaved[self.fn] = os.getpid(), self
+        if self.autocommit:
+            exits.save_at_end(self, _ours_under(self.fs)._access_file)
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind and not self.closed:
+    def write(self, data: Any) -> int:
+        """The local copy's own method would not keep this object alive during `open(...).write(...)`."""
+        return self.fh.write(data)  # type: ignore[no-any-return]
+
+    def writelines(self, lines: Any) -> None:
+        self.fh.writelines(lines)
+
+    def __del__(self) -> None:
+        if self.autocommit and self._process == os.getpid():
+            with exits.noting_loss():
+                self.close()
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._has_ended_well = not exits.is_failure(error)
+        if not self._has_ended_well and not self.closed:
             self.discard()
-        self._has_ended_well = kind is None
         self.close()
 
     def close(self) -> None:
@@ -65,6 +91,9 @@ class _Rewrite(LocalTempFile):  # type: ignore[misc]
             return
         if not self._has_ended_well:
             discard_if_a_block_has_failed(self, self._handled_at_open)
+        if not self.fh.closed and not os.path.isdir(os.path.dirname(self.fn)):
+            # At the program's end, fsspec removes a temporary cache before this file is saved.
+            self.fn = f"/proc/self/fd/{os.dup(self.fh.fileno())}"
         try:
             super().close()
         except BaseException:
@@ -75,12 +104,14 @@ class _Rewrite(LocalTempFile):  # type: ignore[misc]
         if not self.closed:
             raise ValueError(f"{self.path} must be closed before it is committed")
         super().commit()
+        _unsaved.pop(self.fn, None)
 
     def discard(self) -> None:
         self.closed = True
         with contextlib.suppress(OSError):
             self.fh.close()
         _drop(self.fn)
+        _unsaved.pop(self.fn, None)
         if self.fs._intrans and self in self.fs.transaction.files:
             self.fs.transaction.files.remove(self)
 
@@ -109,7 +140,7 @@ class _Append(LocalTempFile):  # type: ignore[misc]
         _drop(self.fn)
 
     def discard(self) -> None:
-        self.__exit__(Exception, None, None)
+        self.__exit__(Exception, Exception(), None)
 
 
 def _init(plain: Callable[..., None], file: Any, *args: Any, **options: Any) -> None:
@@ -158,13 +189,16 @@ def _open(
     if is_deferred and "r" in mode:
         # fsspec leaves such a file out of its transaction.
         raise ValueError(f"a cache cannot put off the save of a file in mode {mode!r}")
+    copy = _copy_of(cache, path)
+    if "+" in mode and copy not in _unsaved:
+        # The whole copy is written back, so an old one would undo what others have saved since.
+        _drop(copy)
     is_compressed = get_compression(str(path), compression) is not None
     if is_compressed or (mode == "ab" and isinstance(cache, WholeFileCacheFileSystem)):
         if is_deferred:
             raise ValueError("a cache cannot put off the save of an append or of a compressed file")
         path = cache._strip_protocol(path)
         cache._mkcache()
-        copy = os.path.join(cache.storage[-1], cache._mapper(path))
         if not is_compressed:
             return LocalTempFile(cache, path, copy, mode)
         # A compressor does not close its file, so the cache would never send it.
@@ -184,11 +218,15 @@ def _pipe_file(plain: Callable[..., None], cache: Any, path: str, value: Any = N
         file.write(value)
 
 
+def _ours_under(system: Any) -> Any:
+    """Our file system, if this one is ours or lies over it."""
+    if not isinstance(system, AbstractFileSystem):
+        return None
+    return system if system.protocol == "tablestack" else _ours_under(getattr(system, "fs", None))
+
+
 def _is_ours(system: Any) -> bool:
-    """Whether this file system is ours, or lies over it."""
-    return isinstance(system, AbstractFileSystem) and (
-        system.protocol == "tablestack" or _is_ours(getattr(system, "fs", None))
-    )
+    return _ours_under(system) is not None
 
 
 def _patch(owner: type, name: str, replacement: Callable[..., Any]) -> None:

@@ -12,9 +12,9 @@ import pickle
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
-from . import _native, pickling
+from . import _native, pickling, randomness
 
 if TYPE_CHECKING:
     from .futures import Future
@@ -24,6 +24,8 @@ _ROW_BYTES = 4096
 # How many constants are remembered as sent. To send one again is only a waste.
 _REMEMBERED = 65536
 _MADE_UP_END = re.compile(r"//[0-9]+\Z")
+
+Leftovers = Literal["wait", "kill"]
 
 
 def made_up_id(stem: str, number: int) -> str:
@@ -38,6 +40,26 @@ class TaskId:
     id: str
 
 
+class Function(NamedTuple):
+    constant: bytes
+    generators: list[object]
+
+
+class Call(NamedTuple):
+    """What a task's row holds, as a plain tuple. Rows outlive releases, so a new field goes last and has a default."""
+
+    function: bytes
+    # Whether `arguments` is the id of a constant.
+    is_large: bool
+    arguments: bytes
+    # The tasks whose values are among the arguments.
+    used: tuple[str, ...]
+    reads: list[str]
+    kills_leftovers: bool = False
+    function_labels: Sequence[bytes] = ()
+    argument_labels: Sequence[bytes] = ()
+
+
 class Options:
     """How a task is to be run. `Job.options` explains each."""
 
@@ -49,12 +71,16 @@ class Options:
         priority: int = 0,
         retries: int = 0,
         reads: Iterable[str] = (),
+        leftovers: Leftovers = "wait",
     ) -> None:
+        if leftovers not in ("wait", "kill"):
+            raise ValueError(f'`leftovers` is "wait" or "kill", and not {leftovers!r}')
         if isinstance(reads, str):
             raise TypeError("`reads` is a list of paths")
         if id is not None and _MADE_UP_END.search(id):
             raise ValueError(f"{id!r} ends in // and a number, as only the ids that are made up may")
         self.id, self.after, self.reads = id, list(after), list(reads)
+        self.leftovers = leftovers
         self.needs = _native.Needs(slots, priority, retries, self.reads)
 
 
@@ -73,24 +99,28 @@ class Caller:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
 
-    def function(self, function: Callable[..., object]) -> bytes:
+    def function(self, function: Callable[..., object]) -> Function:
         if not callable(function):
             raise TypeError(f"{function!r} is not callable")
-        return self._constant(*pickling.dump_function(function))
+        pickled, generators = pickling.dump_function(function)
+        return Function(self._constant(pickled), generators)
 
     def call(
-        self, id: str, function: bytes, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
+        self, id: str, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
     ) -> None:
         used: dict[str, None] = {}
+        generators: list[object] = []
         if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
             arguments = pickle.dumps((args, kwargs), 5)
         else:
-            arguments = pickling.dump_arguments((args, kwargs), lambda item: self._note(item, used))
+            arguments, generators = pickling.dump_part((args, kwargs), lambda item: self._note(item, used))
         is_large = len(arguments) > _ROW_BYTES
         if is_large:
-            arguments = self._constant(_native.constant_id(arguments), arguments)
-        call = pickle.dumps((function, is_large, arguments, (*used,), options.reads), 5)
-        self._destination.add(id, call, [*used, *self._after(options)], options.needs)
+            arguments = self._constant(arguments)
+        call: tuple[object, ...] = (function.constant, is_large, arguments, (*used,), options.reads)
+        if (kills := options.leftovers == "kill") or function.generators or generators:
+            call += (kills, randomness.next_labels(function.generators), randomness.next_labels(generators))
+        self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
 
     def program(
         self,
@@ -100,6 +130,7 @@ class Caller:
         outputs: Mapping[str, str] | None,
         env: Mapping[str, str] | None,
         timeout: float | None,
+        leftovers: Leftovers | None,
         options: Options,
     ) -> None:
         if isinstance(argv, str):
@@ -107,7 +138,9 @@ class Caller:
         if options.reads:
             raise ValueError("a program's files are named by `inputs`, and not by `reads`")
         files = {"inputs": dict(inputs or {}), "outputs": dict(outputs or {})}
-        exec = {"argv": list(argv), "env": dict(env or {}), "timeout_s": timeout, **files}
+        exec: dict[str, object] = {"argv": list(argv), "env": dict(env or {}), "timeout_s": timeout, **files}
+        if (leftovers := leftovers or options.leftovers) != "wait":
+            exec["leftovers"] = leftovers
         self._destination.add(id, json.dumps(exec), self._after(options), options.needs)
 
     def _after(self, options: Options) -> list[str]:
@@ -123,8 +156,8 @@ class Caller:
             used[id] = None
         return id
 
-    def _constant(self, id: bytes, pickled: bytes) -> bytes:
-        if id not in self._sent:
+    def _constant(self, pickled: bytes) -> bytes:
+        if (id := _native.constant_id(pickled)) not in self._sent:
             self._destination.add_constant(id, pickled)
             if len(self._sent) >= _REMEMBERED:
                 self._sent.clear()

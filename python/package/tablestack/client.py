@@ -14,8 +14,8 @@ from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from . import _native
-from .errors import Error, Unavailable
+from . import _native, exits
+from .errors import Error, TaskFailed, Unavailable
 from .job import InUse, Job
 from .mail import Mailbox
 
@@ -35,21 +35,6 @@ def find_access_file(given: str | os.PathLike[str] | None) -> Path:
     if not (default := Path(data, "tablestack/local/access.toml")).exists():
         raise Unavailable("there is no local cluster; use LocalCluster(), or name a cluster's access file")
     return default
-
-
-class _FailsAtExit:
-    """Python only prints an exception at exit. But if it cannot flush a standard stream then, it exits with 120."""
-
-    def __init__(self, stream: Any) -> None:
-        self._stream = stream
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._stream, name)
-
-    def flush(self) -> None:
-        self._stream.flush()
-        if sys.is_finalizing():
-            raise Error("some tasks were not saved")
 
 
 class Client:
@@ -88,7 +73,7 @@ class Client:
         """The cluster's files, for fsspec."""
         from .files import FileSystem
 
-        return FileSystem(str(self.access_file), timeout=self._timeout)
+        return FileSystem(str(self.access_file), timeout=self._timeout, skip_instance_cache=True)
 
     def query(self, sql: str) -> Any:
         """Runs SQL on one snapshot of the cluster. Returns a `pyarrow.Table`, which has `to_pandas()`."""
@@ -115,14 +100,26 @@ class Client:
         if os.getpid() != self._process:
             return
         jobs = list(self._jobs)
+        exits.last_steps.append(self._release)
         try:
-            self._close(isinstance(sys.exc_info()[1] or getattr(sys, "last_value", None), KeyboardInterrupt))
-        except Error:
-            if any(job._may_lack_tasks for job in jobs):
-                sys.stderr = _FailsAtExit(sys.stderr)
+            self._leave_jobs(
+                isinstance(sys.exc_info()[1] or getattr(sys, "last_value", None), KeyboardInterrupt)
+            )
+        except Error as error:
+            if isinstance(error, TaskFailed) or any(job._may_lack_tasks for job in jobs):
+                exits.note_loss(error)
             raise
 
     def _close(self, is_interrupted: bool) -> None:
+        try:
+            self._leave_jobs(is_interrupted)
+        finally:
+            self._release()
+
+    def _release(self) -> None:
+        """The last step of closing. At the program's end it comes after every `atexit` hook."""
+
+    def _leave_jobs(self, is_interrupted: bool) -> None:
         atexit.unregister(self._close_at_exit)
         with contextlib.suppress(ValueError):
             _open_clients.remove(self)
@@ -143,6 +140,14 @@ class Client:
             raise errors[0]
 
 
+def flush_all() -> None:
+    """Saves the tasks that were submitted through any open client."""
+    for client in _open_clients:
+        for job in list(client._jobs):
+            if job._takes_tasks and not job._is_closed:
+                job._require_saved()
+
+
 def _close_in_child() -> None:
     """A child of `multiprocessing` ends without calling what `atexit` holds."""
     if not multiprocessing.parent_process():
@@ -154,8 +159,8 @@ def _close_in_child() -> None:
             client._close_at_exit()
         except Error:
             traceback.print_exc()
-    if isinstance(sys.stderr, _FailsAtExit):
-        sys.exit(120)
+    if exits.end_program():
+        sys.exit(exits.LOSS_EXIT_CODE)
 
 
 def _watch_for_end_of_child(_: object = None) -> None:

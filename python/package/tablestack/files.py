@@ -13,6 +13,7 @@ import functools
 import os
 import posixpath
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
 from glob import has_magic
@@ -20,10 +21,12 @@ from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
+from fsspec.config import apply_config
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
+from fsspec.utils import tokenize
 
 from . import _native
 from .caches import patch_caches
@@ -78,17 +81,40 @@ def _require_whole_tree(folder: str, depth: int | None) -> None:
         _require_whole_tree(entry.path, depth and depth - 1)
 
 
-class FileSystem(AbstractFileSystem):  # type: ignore[misc]
+class _SharedWhileInUse(type(AbstractFileSystem)):  # type: ignore[misc]
+    """Gives the same instance for the same cluster, since `fsspec.generic` compares file systems by identity.
+
+    fsspec's own cache goes by the arguments, which can mean another cluster later, and never frees a connection.
+    """
+
+    _in_use: weakref.WeakValueDictionary[str, Any] = weakref.WeakValueDictionary()
+
+    def __call__(cls, *args: Any, **options: Any) -> Any:
+        if options.get("skip_instance_cache"):
+            return super().__call__(*args, **options)
+        settings = apply_config(cls, options)
+        access_file = find_access_file(args[0] if args else settings.get("access_file"))
+        try:
+            version = access_file.stat()
+        except OSError:
+            return super().__call__(*args, **options)
+        key = tokenize(cls, os.getpid(), access_file, version.st_ino, version.st_ctime_ns, args, settings)
+        if (system := cls._in_use.get(key)) is None:
+            system = cls._in_use.setdefault(key, super().__call__(*args, **options))
+        return system
+
+
+class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: ignore[misc]
     """Serves `tablestack:///path`. It finds its cluster as `Client` does."""
 
     protocol = "tablestack"
     root_marker = "/"
-    # The same arguments can mean another cluster later, since the environment has a say.
     cachable = False
 
     def __init__(self, access_file: str | None = None, *, timeout: float = 30, **options: Any) -> None:
         super().__init__(**options)
-        self._connection = _native.Connection(find_access_file(access_file), timeout)
+        self._access_file = find_access_file(access_file)
+        self._connection = _native.Connection(self._access_file, timeout)
         self._timeout, self._thread = timeout, threading.local()
 
     @classmethod

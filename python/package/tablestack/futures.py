@@ -142,6 +142,8 @@ class Resolver:
         self._job = job
         self._pending: dict[str, Future[Any] | Batch] = {}
         self._withdrawn: set[str] = set()
+        # For each task that has failed, whether a future or a map has its exception.
+        self._failures: dict[str, bool] = {}
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
         self._thread: threading.Thread | None = None
         self._is_following = False
@@ -199,6 +201,13 @@ class Resolver:
         if self._thread and self._thread is not threading.current_thread():
             self._thread.join()
 
+    def unseen_failures(self) -> list[str]:
+        """The tasks that have failed, and whose futures nobody has asked for."""
+        return [id for id, is_seen in self._failures.copy().items() if not is_seen]
+
+    def forget_failures(self) -> None:
+        self._failures.clear()
+
     def fetch_large(self) -> None:
         """Fetches the values that somebody can still ask for, since the job is about to be removed."""
         for value in list(self._large):
@@ -208,11 +217,15 @@ class Resolver:
         for ending in endings:
             if waiter := self._pending.pop(ending[0], None):
                 self._settle(waiter, ending)
+            elif ending[1] == "failed":
+                self._failures.setdefault(ending[0], False)
         with self._progress:
             self._progress.notify_all()
 
     def _settle(self, waiter: Future[Any] | Batch, ending: _Ending) -> None:
         id, state, _, stored = ending
+        if state == "failed":
+            self._failures[id] = True
         value = None
         error: BaseException | None = None
         try:

@@ -6,24 +6,21 @@ gets its own copy of its function.
 
 from __future__ import annotations
 
-import _thread
-import contextlib
 import functools
 import gc
 import io
 import os
 import pickle
 import select
-import signal
 import socket
 import sys
-import threading
 import time
 import traceback
 from collections.abc import Callable
 from typing import Any
 
-from . import _native, forks, pickling, task
+from . import _native, client, exits, forks, leftovers, pickling, randomness, task
+from .calls import Call
 from .errors import Error
 
 # How many functions' pickles are kept. Each may hold much data.
@@ -34,8 +31,6 @@ _TRACEBACK_CHARACTERS = 6000
 _WORK_PER_SWEEP = 20
 # A finalizer may leave new garbage.
 _COLLECTIONS = 8
-# How long the threads and processes that a function leaves may go on.
-_LEFTOVER_SECONDS = 10
 
 
 class _Stream(io.RawIOBase):
@@ -165,103 +160,78 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
     return f"{summary}\n{text[-_TRACEBACK_CHARACTERS:]}", pickle.dumps((summary, text, pickled))
 
 
-def _has_threads_to_await() -> bool:
-    main = threading.main_thread()
-    return threading.active_count() > 1 and any(
-        not it.daemon and it is not main for it in threading.enumerate()
-    )
+class _Interpreter:
+    def __init__(self, worker: _native.Worker, log: _Log) -> None:
+        self._worker, self._log, self._process = worker, log, os.getpid()
+        self._pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
+        self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
+        self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
+        self._is_spent = self._kills_leftovers = False
 
+    def serve(self) -> None:
+        while (next_task := self._worker.next()) is not None:
+            began = time.monotonic()
+            error, value = self._run(next_task)
+            has_processes = leftovers.may_have_processes()
+            if has_processes and error is None and not self._kills_leftovers:
+                # The interpreter exits as a program does, which stops the helpers of libraries such as
+                # `multiprocessing`. Its keeper then waits for the other processes, as for any program's.
+                self._worker.end_by_exit(value)
+                return
+            self._is_spent = self._is_spent or has_processes or self._log.is_displaced()
+            # Nobody can tell whose objects print in a sweep.
+            self._log.close()
+            self._garbage.put_away(time.monotonic() - began)
+            self._log.open()
+            is_spent = self._is_spent or leftovers.has_thread_or_alarm() or not self._surroundings.restore()
+            self._worker.end(error, value, is_spent, self._surroundings.has_handled_sigterm)
 
-def _has_processes_to_await() -> bool:
-    module = sys.modules.get("multiprocessing.process")
-    return module is not None and any(not it.daemon for it in module.active_children())
+    def _run(self, next_task: tuple[str, int, int, bytes, list[int]]) -> tuple[str | None, bytes]:
+        """Returns the task's error, if any, and its value."""
+        error: str | None = None
+        try:
+            value = self._call(*next_task)
+        except BaseException as raised:
+            error, value = _account_of(raised)
+        if os.getpid() != self._process:
+            # The function has forked, and only its parent may speak for it.
+            self._log.flush()
+            os._exit(1 if error else 0)
+        self._garbage.collect()
+        try:
+            self._save_what_is_open()
+        except Exception as raised:
+            if error is None:
+                error, value = _account_of(raised)
+        with task.lock:
+            task.end()
+        return error, value
 
-
-def _await_leftovers() -> None:
-    """Does as Python does at its exit: pools finish their work, and all but daemons are joined.
-
-    A thread may be halfway through the task's effects. The interpreter is of no use afterwards.
-    """
-
-    def give_up(*_: object) -> None:
-        raise Error(
-            f"the function returned, but a thread or process that it left still ran {_LEFTOVER_SECONDS} s "
-            "later; join that, or make it a daemon"
-        )
-
-    # One that gives work to a pool from now on is refused.
-    deaths: list[threading.ExceptHookArgs] = []
-    threading.excepthook = deaths.append
-    signal.signal(signal.SIGALRM, give_up)
-    signal.alarm(_LEFTOVER_SECONDS)
-    threading._shutdown()  # type: ignore[attr-defined]
-    if _has_processes_to_await():
-        sys.modules["multiprocessing.util"]._exit_function()
-    while forks.are_left():
-        time.sleep(0.01)
-    signal.alarm(0)
-    if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
-        raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
-
-
-def _is_still_active() -> bool:
-    """Whether the task has left a thread or an alarm, which would act in the next task, and in its name."""
-    has_threads = threading.active_count() > 1 or _thread._count() > 0
-    return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
-
-
-def _may_have_processes() -> bool:
-    """Whether anything runs that was started here. Orphans go to the keeper, which leads the session."""
-    with contextlib.suppress(ChildProcessError):
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return True
-    try:
-        with open("/proc/{0}/task/{0}/children".format(os.getsid(0))) as children:
-            return len(children.read().split()) > 1
-    except OSError:
-        return True
-
-
-def _serve(worker: _native.Worker, log: _Log) -> None:
-    pickled_function, is_spent = functools.lru_cache(_FUNCTIONS)(worker.constant), False
-
-    def run(id: str, attempt: int, slots: int, call: bytes, sizes: list[int]) -> bytes:
-        nonlocal is_spent
-        function_id, is_large, arguments, used, reads = pickle.loads(call)
+    def _call(self, id: str, attempt: int, slots: int, pickled: bytes, sizes: list[int]) -> bytes:
+        worker, call = self._worker, Call(*pickle.loads(pickled))
+        self._kills_leftovers = call.kills_leftovers
         pickling.forget_classes()
-        function = pickling.load_function(pickled_function(function_id))
-        values = dict(zip(used, map(pickling.load_value, worker.values(used)))) if used else {}
-        args, kwargs = pickling.load_arguments(worker.constant(arguments) if is_large else arguments, values)
-        task.begin((worker, id, attempt, slots, reads, sizes))
+        function = pickling.load_function(self._pickled_function(call.function), call.function_labels)
+        used = call.used
+        values = dict(zip(used, map(pickling.load_value, worker.values(list(used))))) if used else {}
+        arguments = worker.constant(call.arguments) if call.is_large else call.arguments
+        args, kwargs = pickling.load_arguments(arguments, values, call.argument_labels)
+        self._generators.reseed()
+        task.begin((worker, id, attempt, slots, call.reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
-        has_leftovers = _has_threads_to_await() or _has_processes_to_await() or forks.are_left()
-        if is_spent := has_leftovers and os.getpid() == process:
-            _await_leftovers()
+        if not call.kills_leftovers and leftovers.must_be_joined() and os.getpid() == self._process:
+            self._is_spent = True
+            leftovers.join()
         task.require_no_forked_use()
         return value
 
-    process, garbage = os.getpid(), _Garbage()
-    while (next_task := worker.next()) is not None:
-        began = time.monotonic()
-        try:
-            error, value = None, run(*next_task)
-        except BaseException as raised:
-            error, value = _account_of(raised)
-        if os.getpid() != process:
-            # The function has forked, and only its parent may speak for it.
-            log.flush()
-            os._exit(1 if error else 0)
-        garbage.collect()
-        with task.lock:
-            task.end()
-        is_spent = is_spent or log.is_displaced()
-        # Nobody can tell whose objects print in a sweep.
-        log.close()
-        garbage.put_away(time.monotonic() - began)
-        log.open()
-        # What a failed attempt has started must not run beside the next.
-        is_spent = is_spent or (error is not None and _may_have_processes())
-        worker.end(error, value, is_spent or _is_still_active())
+    def _save_what_is_open(self) -> None:
+        # A module that has kept one of the cluster's files would find it closed in the next task.
+        self._is_spent |= exits.save_open_files()
+        if (loss := exits.take_loss()) is not None:
+            raise Error(f"a file that the function left open cannot be saved: {loss}") from loss
+        self._local_files.flush()
+        client.flush_all()
 
 
 def main() -> None:
@@ -273,8 +243,9 @@ def main() -> None:
     forks.watch()
     task.prepare_for_children()
     try:
-        _serve(worker, log)
+        _Interpreter(worker, log).serve()
     finally:
+        log.flush()
         sys.stdout, sys.stderr = sys.__stdout__, sys.__stderr__
 
 

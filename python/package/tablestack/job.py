@@ -9,6 +9,8 @@ from __future__ import annotations
 import concurrent.futures
 import contextlib
 import itertools
+import logging
+import multiprocessing
 import secrets
 import threading
 import time
@@ -17,9 +19,9 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, NamedTuple, TypeVar
 
-from . import _native
-from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
-from .errors import Error, NotFound, OutcomeUnknown
+from . import _native, exits
+from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
+from .errors import Error, NotFound, OutcomeUnknown, TaskFailed
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -92,9 +94,12 @@ class Submitter:
         outputs: Mapping[str, str] | None = None,
         env: Mapping[str, str] | None = None,
         timeout: float | None = None,
+        leftovers: Leftovers | None = None,
     ) -> Future[None]:
         """Has a worker run a program in a fresh folder, like an `exec` task of a job file."""
-        return self._add(None, self._job._open_caller().program, argv, inputs, outputs, env, timeout)
+        return self._add(
+            None, self._job._open_caller().program, argv, inputs, outputs, env, timeout, leftovers
+        )
 
     def _add(self, fn: object, add: Callable[..., None], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
@@ -127,7 +132,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
-        self._may_lack_tasks = self._is_being_removed = False
+        self._may_lack_tasks = self._is_being_removed = self._knows_of_failure = False
         if is_ours:
             in_use.add(self)
 
@@ -147,6 +152,7 @@ class Job(Submitter, concurrent.futures.Executor):
         priority: int = 0,
         retries: int = 0,
         reads: Iterable[str] = (),
+        leftovers: Leftovers = "wait",
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
@@ -154,7 +160,7 @@ class Job(Submitter, concurrent.futures.Executor):
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """
-        return Submitter(self, Options(id, after, slots, priority, retries, reads))
+        return Submitter(self, Options(id, after, slots, priority, retries, reads, leftovers))
 
     def future(self, id: str | TaskId) -> Future[Any]:
         """The future of any of the job's tasks, whoever added it or is yet to."""
@@ -193,7 +199,9 @@ class Job(Submitter, concurrent.futures.Executor):
     def wait(self, timeout: float | None = None) -> Report:
         """Waits for the job's end. It closes a job that is ours."""
         self._hand_over()
-        return self._await_end(timeout)
+        report = self._await_end(timeout)
+        self._knows_of_failure = report.state == "failed"
+        return report
 
     def _await_end(self, timeout: float | None = None) -> Report:
         if (report := self._native.wait(timeout)) is None:
@@ -215,6 +223,8 @@ class Job(Submitter, concurrent.futures.Executor):
             # The thread may still hold old endings, which it would give to new futures.
             self._resolver.finish()
         self._native.retry()
+        self._resolver.forget_failures()
+        self._knows_of_failure = False
 
     def remove(self) -> None:
         """Frees a job that has ended, with its results. Its files stay."""
@@ -236,6 +246,8 @@ class Job(Submitter, concurrent.futures.Executor):
 
         With `cancel_futures`, this program's tasks that have not begun are cancelled at once, and the job
         when the others have ended.
+
+        If a task has failed for which this program has no future, it raises `TaskFailed` and keeps the job.
         """
         if self._is_removed:
             return
@@ -261,6 +273,8 @@ class Job(Submitter, concurrent.futures.Executor):
     ) -> None:
         if isinstance(error, KeyboardInterrupt):
             return self._leave(is_interrupted=True)
+        # The block's own exception must not be replaced.
+        self._knows_of_failure |= exits.is_failure(error)
         try:
             self.shutdown()
         except KeyboardInterrupt:
@@ -286,18 +300,38 @@ class Job(Submitter, concurrent.futures.Executor):
         self._resolver.withdraw(ids)
         return ids
 
-    def _conclude(self, spared: list[str] | None) -> None:
+    def _conclude(self, spared: list[str] | None, has_caller: bool = True) -> None:
         if spared is not None:
             self._resolver.await_ends(spared)
             self.cancel()
-        self.wait()
+        self._hand_over()
+        has_failed = self._await_end().state == "failed"
+        if has_failed and self._is_ours and (unseen := self._resolver.unseen_failures()):
+            # Without a caller to tell, the job stays with its client, whose `close` comes here again.
+            if has_caller:
+                self._keep_and_tell(unseen)
+            return
         self._disown()
         if not self._is_named and not self._is_removed:
             self.remove()
 
     def _conclude_quietly(self, spared: list[str] | None) -> None:
         with contextlib.suppress(Error):
-            self._conclude(spared)
+            self._conclude(spared, has_caller=False)
+
+    def _keep_and_tell(self, failed: list[str]) -> None:
+        self._disown()
+        self._is_named = True
+        ending = self._native.ending(failed[0])
+        cause = self._resolver.resolved(ending).exception() if ending else None
+        self._resolver.forget_failures()
+        message = (
+            f"job {self.name} is kept, since {len(failed)} of its tasks failed with no future in this "
+            f"program; task {failed[0]} raised {cause!r}"
+        )
+        if not self._knows_of_failure:
+            raise TaskFailed(message) from cause
+        logging.getLogger("tablestack").warning("%s", message)
 
     def _disown(self) -> None:
         self._in_use.discard(self)
@@ -323,7 +357,8 @@ class Job(Submitter, concurrent.futures.Executor):
         self._may_lack_tasks = False
 
     def _save_if_unattended(self) -> None:
-        if not self._in_use.is_attended:
+        """`with Pool()` kills its children, which are daemons, as soon as they have returned their results."""
+        if not self._in_use.is_attended or multiprocessing.current_process().daemon:
             self.flush()
 
     def _open_caller(self) -> Caller:

@@ -16,6 +16,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+from . import exits
 from .client import Client
 from .errors import Error
 
@@ -100,9 +101,9 @@ class LocalCluster(Client):
         if ended.returncode:
             raise Error(f"the local cluster did not start: {ended.stderr.decode(errors='replace').strip()}")
 
-    def _close(self, is_interrupted: bool) -> None:
+    def _release(self) -> None:
         try:
-            super()._close(is_interrupted)
+            exits.save_open_files(self.access_file)
         finally:
             self._stop()
 

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from . import _native
 from .errors import MailboxChanged
+from .exits import is_clean_exit
 
 
 class Letter(NamedTuple):
@@ -60,7 +61,7 @@ class Step:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        if kind is None:
+        if is_clean_exit(error):
             self.commit()
 
 

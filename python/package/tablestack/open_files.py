@@ -28,7 +28,7 @@ import fsspec.transaction
 from fsspec.core import PickleableTextIOWrapper
 from fsspec.spec import AbstractBufferedFile
 
-from . import _native
+from . import _native, exits
 from .errors import Error
 
 if TYPE_CHECKING:
@@ -73,7 +73,9 @@ def discard_if_a_block_has_failed(file: Any, handled_at_open: BaseException | No
 
     An `__exit__` that we do not know may be such a wrapper, or may mean to save a report of the failure. It gets an error.
     """
-    if sys.exc_info()[1] in (None, handled_at_open) or (frames := _frames_since_a_failed_block()) is None:
+    if (error := sys.exc_info()[1]) is handled_at_open or not exits.is_failure(error):
+        return
+    if (frames := _frames_since_a_failed_block()) is None:
         return
     file.discard()
     if not all(map(_is_a_wrappers, frames)):
@@ -98,7 +100,7 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
         self._writer: _native.Writer | None = None
         self._spool: IO[bytes] | None = None
-        self._has_failed = False
+        self._has_failed, self._process = False, os.getpid()
         # Threads may share a file, as they may one of Python's own. fsspec's buffers have no lock.
         self._lock = threading.RLock()
         self.compressor: IO[bytes] | None = None
@@ -118,6 +120,8 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
         self._transaction = None if self.autocommit or mode == "rb" else fs._open_transaction()
         if self._transaction:
             self._transaction.unclosed.append(self)
+        elif self.autocommit and mode != "rb":
+            exits.save_at_end(self, fs._access_file)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
@@ -166,6 +170,7 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
             except BaseException:
                 # Nobody knows how much of the buffer was taken.
                 self._has_failed = True
+                exits.forget(self)
                 raise
 
     def _initiate_upload(self) -> None:
@@ -237,12 +242,15 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
 
     def __del__(self) -> None:
         """In a cycle of garbage, this may come before the finalizers of what is wrapped around the file."""
-        if not self.closed and self.compressor:
-            self.compressor.close()
-        super().__del__()
+        if self.closed or self._has_failed or self._process != os.getpid():
+            return
+        with exits.noting_loss():
+            if self.compressor:
+                self.compressor.close()
+            self.close()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self.end_block(self, has_raised=kind is not None)
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self.end_block(self, has_raised=exits.is_failure(error))
 
     def end_block(self, outermost: io.IOBase, has_raised: bool) -> None:
         """Closes this file by what is wrapped around it. A block that raises leaves no half of a file."""
@@ -255,10 +263,15 @@ class Text(io.TextIOWrapper):
 
     def __init__(self, buffer: File | Compressed, **options: Any) -> None:
         super().__init__(buffer, write_through=True, **options)  # type: ignore[arg-type]
-        self._end_block = buffer.end_block
+        self._end_block, self._finalize = buffer.end_block, buffer.__del__
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self._end_block(self, has_raised=kind is not None)
+    def __del__(self) -> None:
+        """The finalizer that it inherits would hide a failure to save."""
+        if hasattr(self, "_finalize") and self.buffer is not None:
+            self._finalize()
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._end_block(self, has_raised=exits.is_failure(error))
 
 
 class Compressed(io.BufferedIOBase):
@@ -268,8 +281,11 @@ class Compressed(io.BufferedIOBase):
         self._compressor, self._file, self.end_block = compressor, file, file.end_block
         file.compressor, self._written = compressor, 0
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self.end_block(self, has_raised=kind is not None)
+    def __del__(self) -> None:
+        self._file.__del__()
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self.end_block(self, has_raised=exits.is_failure(error))
 
     def writable(self) -> bool:
         return True
@@ -314,8 +330,15 @@ class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
             raise Error("a transaction cannot begin inside another")
         self.fs._thread.transaction = self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self.complete(commit=kind is None)
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        is_abandoned = isinstance(error, GeneratorExit) and bool(self.written or self.unclosed)
+        self.complete(commit=exits.is_clean_exit(error))
+        if is_abandoned:
+            # The generator may have had more to write, and half of a transaction must never appear.
+            exits.note_loss(
+                loss := Error("nothing was saved, since a generator was closed inside its transaction")
+            )
+            raise loss
 
     def complete(self, commit: bool = True) -> None:
         self.fs._thread.transaction = None

@@ -9,17 +9,20 @@ nobody can tell whether those have changed without pickling it again.
 
 from __future__ import annotations
 
+import contextlib
+import copyreg
 import io
 import pickle
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from types import FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
-from . import _native
+from . import randomness
 from .errors import Error
 
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
@@ -33,12 +36,103 @@ _FILL_CLASS = "_class_setstate"
 _making_classes = threading.RLock()
 # Those of the arguments that are being loaded. An interpreter runs one task at a time.
 _values: dict[str, Any] = {}
+# The labels for the random generators of the function, or the arguments, that are being loaded.
+_labels: list[bytes] = []
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Whatever `task_of` names a task for is left out, to be replaced by that task's value."""
+
+    def __init__(self, task_of: Callable[[object], str | None] | None = None) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file, _PROTOCOL)
+        self._task_of, self._generator_types = task_of, randomness.generator_types()
+        # The outermost generator of each random stream that has been met.
+        self.generators: dict[object, object] = {}
+
+    def dumps(self, item: object) -> bytes:
+        self.dump(item)
+        return self._file.getvalue()
+
+    def reducer_override(self, item: object) -> Any:
+        if self._task_of and (id := self._task_of(item)) is not None:
+            return _value_of, (id,)
+        if issubclass(type(item), self._generator_types):
+            if reference := randomness.reference_to(item):
+                return reference
+            self.generators.setdefault(randomness.stream_of(item), item)
+        elif issubclass(type(item), BaseException) and (reduced := _reduce_exception(item)):
+            return reduced
+        return super().reducer_override(item)
+
+
+class _PoolsPickler(_Pickler):
+    """Meets only what a process pool would copy. A pool sends functions, classes and modules by name."""
+
+    def persistent_id(self, item: object) -> int | None:
+        return 0 if isinstance(item, (FunctionType, type, ModuleType)) else None
+
+
+class _Carrier:
+    """Loads as `item`, once the copies of `generators` within it are on their own streams."""
+
+    def __init__(self, item: object, generators: list[object]) -> None:
+        self._parts = item, generators
+
+    def __reduce__(self) -> Any:
+        return _branched, self._parts
+
+
+def _branched(item: object, generators: list[object]) -> object:
+    for generator, label in zip(generators, _labels, strict=True):
+        randomness.branch(generator, label)
+    return item
+
+
+def dump_part(
+    item: object, task_of: Callable[[object], str | None] | None = None
+) -> tuple[bytes, list[object]]:
+    """Pickles a call's function or arguments. Also returns the generators that need labels: see `randomness`."""
+    pickled = (pickler := _Pickler(task_of)).dumps(item)
+    if not pickler.generators:
+        return pickled, []
+    (pools := _PoolsPickler(task_of)).dump(item)
+    carried = [
+        generator for stream, generator in pickler.generators.items() if stream not in pools.generators
+    ]
+    return _Pickler(task_of).dumps(_Carrier(item, carried)) if carried else pickled, carried
+
+
+def _reduce_exception(error: Any) -> Any:
+    """pickle calls an exception's class with its `args`, which is wrong if the constructor has made a message of them."""
+    kind = type(error)
+    has_own_way = kind in copyreg.dispatch_table or _is_python(kind.__reduce__, kind.__reduce_ex__)
+    if has_own_way or not _is_python(kind.__init__, kind.__new__):
+        return None
+    base = next(base for base in kind.__mro__ if base.__module__ == "builtins")
+    if kind.__reduce__ is not base.__reduce__:
+        return None
+    _, args, *state = error.__reduce__()
+    slots = {name: getattr(error, name) for name in copyreg._slotnames(kind) if hasattr(error, name)}  # type: ignore[attr-defined]
+    return _exception, (kind, base, args), dict(*state, **slots)
+
+
+def _is_python(*methods: object) -> bool:
+    return any(isinstance(method, FunctionType) for method in methods)
+
+
+def _exception(kind: type, base: Any, args: tuple[object, ...]) -> Any:
+    error = base.__new__(kind, *args)
+    # The class may never have called its base's constructor.
+    with contextlib.suppress(TypeError):
+        base.__init__(error, *args)
+    return error
 
 
 def dump_value(value: object) -> bytes:
     if value is None:
         return b""
-    return (pickle if type(value) in PLAIN else cloudpickle).dumps(value, _PROTOCOL)  # type: ignore[no-any-return]
+    return pickle.dumps(value, _PROTOCOL) if type(value) in PLAIN else _Pickler().dumps(value)
 
 
 class _ValueUnpickler(pickle.Unpickler):
@@ -71,37 +165,21 @@ def forget_classes() -> None:
         _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
 
 
-def dump_function(function: Callable[..., object]) -> tuple[bytes, bytes]:
-    """The id and the bytes of the constant that holds it."""
-    pickled = _VERSION + cloudpickle.dumps(function, _PROTOCOL)
-    return _native.constant_id(pickled), pickled
+def dump_function(function: Callable[..., object]) -> tuple[bytes, list[object]]:
+    pickled, generators = dump_part(function)
+    return _VERSION + pickled, generators
 
 
-def load_function(pickled: bytes) -> Any:
+def load_function(pickled: bytes, labels: Sequence[bytes]) -> Any:
     if pickled[:2] != _VERSION:
         versions = (*pickled[:2], *_VERSION, sys.executable)
         raise Error("it was sent by Python {}.{}, but the worker runs {}.{} ({})".format(*versions))
+    _labels[:] = labels
     return pickle.loads(memoryview(pickled)[2:])
 
 
-class _ArgumentPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    task_of: Callable[[object], str | None]
-
-    def reducer_override(self, item: object) -> Any:
-        id = self.task_of(item)
-        return super().reducer_override(item) if id is None else (_value_of, (id,))
-
-
-def dump_arguments(arguments: object, task_of: Callable[[object], str | None]) -> bytes:
-    """Whatever `task_of` names a task for is left out, to be replaced by that task's value."""
-    file = io.BytesIO()
-    pickler = _ArgumentPickler(file, _PROTOCOL)
-    pickler.task_of = task_of
-    pickler.dump(arguments)
-    return file.getvalue()
-
-
-def load_arguments(pickled: bytes, values: dict[str, Any]) -> Any:
+def load_arguments(pickled: bytes, values: dict[str, Any], labels: Sequence[bytes]) -> Any:
+    _labels[:] = labels
     _values.update(values)
     try:
         return pickle.loads(pickled)

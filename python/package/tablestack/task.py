@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
 
 from . import _native
-from .calls import DEFAULTS, Caller, Options, TaskId, made_up_id
+from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
 from .errors import Error
 
 _BLOCK_BYTES = 1 << 20
@@ -121,11 +121,12 @@ class Spawner:
         outputs: Mapping[str, str] | None = None,
         env: Mapping[str, str] | None = None,
         timeout: float | None = None,
+        leftovers: Leftovers | None = None,
     ) -> TaskId:
         """Like `Job.run`."""
         with self._task._line():
             id = self._next_id()
-            self._task._caller.program(id, argv, inputs, outputs, env, timeout, self._options)
+            self._task._caller.program(id, argv, inputs, outputs, env, timeout, leftovers, self._options)
         return TaskId(id)
 
     def _next_id(self) -> str:
@@ -157,9 +158,10 @@ class Task(Spawner):
         priority: int = 0,
         retries: int = 0,
         reads: Iterable[str] = (),
+        leftovers: Leftovers = "wait",
     ) -> Spawner:
         """Like `Job.options`."""
-        return Spawner(self, Options(id, after, slots, priority, retries, reads))
+        return Spawner(self, Options(id, after, slots, priority, retries, reads, leftovers))
 
     def open(self, path: str) -> IO[bytes]:
         """Opens one of the task's `reads`. If that is replaced before the task ends, the task runs again."""

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 3;
+pub const INTERPRETER_VERSION: u32 = 4;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -83,7 +83,19 @@ pub enum ToWorker {
     End {
         error: Option<String>,
         size: u64,
-        /// Something of the task is still active in the interpreter, which must therefore run no other.
-        is_spent: bool,
+        sequel: Sequel,
+        /// If so, the function may have returned early because its machine is stopping.
+        handles_sigterm: bool,
     },
+}
+
+/// What becomes of an interpreter after a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sequel {
+    /// Nothing of the task is left, so the interpreter can run another.
+    Stays,
+    /// The task has left something that the next must not find. The worker kills the interpreter and all its processes.
+    IsSpent,
+    /// The task has left processes. The interpreter exits, and the task is done once the last of them has ended.
+    Exits,
 }

@@ -2,15 +2,13 @@
 
 use super::cannot;
 use crate::Settings;
-use crate::secrets::{changed_beside, credentials_beside, secrets};
+use crate::secrets::{Mounts, changed_beside, credentials_beside, secrets};
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{self, User};
 use std::ffi::CString;
 use std::fs::{self, File};
-use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -22,8 +20,7 @@ pub struct Covers {
     identities: Vec<(PathBuf, Option<(u64, u64)>)>,
     /// When the folder of each path to the access file had last changed, as of the last look into it.
     searched: Vec<(PathBuf, Option<SystemTime>)>,
-    /// The table of the worker's mounts. The keeper has a copy, which later mounts may never reach.
-    mounts: File,
+    mounts: Mounts,
 }
 
 impl Covers {
@@ -35,7 +32,7 @@ impl Covers {
         });
         has_no_new_credential
             && self.identities.iter().all(|(path, cover)| identity(path) == *cover)
-            && poll(&mut [PollFd::new(self.mounts.as_fd(), PollFlags::POLLPRI)], PollTimeout::ZERO) == Ok(0)
+            && !self.mounts.have_changed()
     }
 }
 
@@ -64,7 +61,7 @@ fn become_user(name: &str) -> io::Result<()> {
 /// Enters new user and mount namespaces, and mounts a cover over each secret. No process may look into one that is
 /// outside its user namespace, so `/proc` shows neither a way round the covers nor the worker's memory.
 pub fn hide(settings: &Settings) -> io::Result<Covers> {
-    let mounts = File::open("/proc/self/mountinfo")?;
+    let mounts = Mounts::watch()?;
     enter_namespaces()?;
     // Folders come first, since a link into one leads elsewhere once that is covered.
     let (folders, files): (Vec<_>, Vec<_>) =

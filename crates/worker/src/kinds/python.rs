@@ -4,6 +4,7 @@ use super::derived::hasher_of;
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
 use crate::interpreters::Interpreter;
+use crate::sandbox::signal_wait;
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -13,9 +14,10 @@ use tablestack_client::content::batch_len;
 use tablestack_client::growing::Value;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::growing::ValueName;
-use tablestack_protocol::interpreter::{ToInterpreter, ToWorker};
+use tablestack_protocol::interpreter::{Sequel, ToInterpreter, ToWorker};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Receiver;
+use tokio::time::Instant;
 
 pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
@@ -28,8 +30,8 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
     attempt.begin_work();
-    let (outcome, is_spent) = serve(attempt, &mut interpreter).await?;
-    if is_spent {
+    let (outcome, sequel) = serve(attempt, &mut interpreter).await?;
+    if sequel != Sequel::Stays {
         interpreter.end().await;
         attempt.release_program();
     } else {
@@ -40,16 +42,23 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     Ok(outcome)
 }
 
-/// Also returns whether the interpreter is spent.
 async fn serve(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
-) -> Result<(Outcome, bool), AttemptError> {
+) -> Result<(Outcome, Sequel), AttemptError> {
+    let began = Instant::now();
     loop {
         match interpreter.hear().await {
-            Ok(ToWorker::End { error, size, is_spent }) => {
-                keep_log(attempt, interpreter, error.is_some());
-                return Ok((end(attempt, interpreter, error, size).await?, is_spent));
+            Ok(ToWorker::End { error, size, sequel, handles_sigterm }) => {
+                let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
+                let outcome = end(attempt, interpreter, error, size).await?;
+                let settled = match sequel {
+                    Sequel::Exits => Box::pin(interpreter.await_exit()).await,
+                    _ if wait.is_zero() => Ok(()),
+                    Sequel::Stays | Sequel::IsSpent => Box::pin(interpreter.outlast(wait, sequel)).await,
+                };
+                keep_log(attempt, interpreter, has_raised || settled.is_err());
+                return settled.map(|()| (outcome, sequel));
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, request)).await?,
             Err(death @ AttemptError::Failed(_)) => {

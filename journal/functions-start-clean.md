@@ -1,0 +1,45 @@
+# A function starts clean in a warm interpreter
+
+**The problem.** Tasks shared their interpreter's folder, variables and children. [A retry counted its failed attempt's lines](bugs/python-task-finds-anothers-files.md), and
+[200 trials gave one number](bugs/python-tasks-draw-the-same-random-numbers.md). Programs get [the same guarantees](ends-of-tasks.md) from a new process.
+
+| option | verdict |
+| --- | --- |
+| A new interpreter for each task | It costs 108 to 134 ms of CPU before any of the user's imports |
+| Fork a warm interpreter for each task | Not built. Imports within the task would not last, and CUDA and thread pools do not survive a fork |
+| A new folder and `TMPDIR` for each task | Not built. Libraries remember the first `TMPDIR` that they see |
+| **Undo what can be undone, and otherwise end the interpreter** | Chosen |
+
+The folder is emptied, and the working directory and umask are put back. So two tasks may see the same path, but never each other's files.
+A changed variable or a file in `TMPDIR` ends the interpreter, since a module may remember having made it.
+
+A function that leaves processes makes its interpreter exit, and the keeper then waits as it does for a program. The interpreter cannot wait for them itself, because helpers such as
+`multiprocessing`'s resource tracker end only when it does. The wait for a SIGTERM that has reached only the function is also the programs'.
+
+An interpreter that hides secrets has its own copy of the mounts, so a function could write under a newer mount point and not into the mount. A change of the worker's mounts therefore ends it too.
+
+## Random generators
+
+| option | verdict |
+| --- | --- |
+| Warn of a generator in a function's pickle | The answer stays wrong |
+| Reseed every generator | It would break `submit(trial, default_rng(7))`, which must repeat |
+| **Branch what travels with the function, reseed modules' globals, and copy arguments** | Chosen. A branch follows from the seed and the call's number, so a seeded script repeats, and so does a retry |
+
+A generator that lies deeper in an imported module is not found. Finding it would take a walk over all objects, which cannot tell it from an argument that a module has kept.
+
+## What it costs
+
+One interpreter ran 4,000 calls that do nothing, three times for each row, in turn. The other steps were replaced by empty functions. This was the debug build, **at a load of 240 to 290**, so small differences are noise.
+
+| steps | the interpreter's CPU, µs a call |
+| --- | --- |
+| none | 108, 70, 103 |
+| reseeding `random` | 86, 71, 79 |
+| flushing local files | 82, 77, 47 |
+| looking for processes | 104, 84, 85 |
+| checking and emptying the folders | 101, 115, 126 |
+| all | 156, 172, 126 |
+| all, with `numpy.random` imported | 214, 219, 191 |
+
+So a call pays about 55 µs, or twice that with numpy. The rate of a whole cluster was not measured again. A call of over 50 ms also holds its interpreter 2% longer, for SIGTERM.

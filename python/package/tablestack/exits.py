@@ -1,0 +1,162 @@
+"""The end of a program or a task: files that are still open are saved, and a loss changes the exit code."""
+
+from __future__ import annotations
+
+import atexit
+import collections
+import contextlib
+import functools
+import gc
+import os
+import sys
+import traceback
+import weakref
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from types import GeneratorType
+from typing import Any
+
+from .errors import Error
+
+# What Python exits with if it cannot flush a standard stream.
+LOSS_EXIT_CODE = 120
+
+# The files that `close` would save, each with its cluster's access file.
+# They are kept by id, since fsspec hashes some files by their details.
+_writers: dict[int, tuple[weakref.ref[Any], Path]] = {}
+# The first loss that happened where no caller could catch it.
+_loss: BaseException | None = None
+# Called at the very end of the program, after its files are saved.
+last_steps: list[Callable[[], None]] = []
+
+
+def is_clean_exit(error: BaseException | None) -> bool:
+    """Whether a `with` block that ended with `error` ran to its end, or left by `sys.exit(0)`."""
+    return error is None or (isinstance(error, SystemExit) and error.code in (None, 0))
+
+
+def is_failure(error: BaseException | None) -> bool:
+    """A generator that has yielded its last item may still end by `GeneratorExit`, as it does under `zip`."""
+    return not is_clean_exit(error) and not isinstance(error, GeneratorExit)
+
+
+def note_loss(error: BaseException) -> None:
+    global _loss
+    if _loss is None:
+        _loss = error
+
+
+@contextlib.contextmanager
+def noting_loss() -> Iterator[None]:
+    """For a finalizer, whose exception Python only prints."""
+    try:
+        yield
+    except Exception as error:
+        note_loss(error)
+        raise
+
+
+def take_loss() -> BaseException | None:
+    global _loss
+    loss, _loss = _loss, None
+    return loss
+
+
+def save_at_end(file: Any, access_file: Path) -> None:
+    _writers[id(file)] = weakref.ref(file, functools.partial(_writers.pop, id(file))), access_file
+
+
+def forget(file: Any) -> None:
+    """For a file whose writer has been told that it cannot be saved."""
+    _writers.pop(id(file), None)
+
+
+def save_open_files(access_file: Path | None = None) -> bool:
+    """Closes the open files of one cluster, or of all. Returns whether there were any."""
+    if not _writers:
+        return False
+    alive = [reference() for reference, its in _writers.copy().values() if access_file in (None, its)]
+    files = [file for file in alive if file is not None and not file.closed]
+    wrappers = _find_wrappers() if files else {}
+    met: set[int] = set()
+
+    def close(item: Any) -> None:
+        if id(item) in met:
+            return
+        met.add(id(item))
+        for wrapper in wrappers.get(id(item), []):
+            close(wrapper)
+        try:
+            item.close()
+        except Exception as error:
+            print(f"tablestack: cannot save {item!r}, which was left open", file=sys.__stderr__)
+            traceback.print_exc(file=sys.__stderr__)
+            note_loss(error)
+
+    for file in files:
+        close(file)
+    return bool(files)
+
+
+def _find_wrappers() -> dict[int, list[Any]]:
+    """Maps an object's id to the objects that hold it and that Python would close on collecting them.
+
+    A `GzipFile`, `ZipFile` or `TextIOWrapper` keeps its last bytes until it is closed, so it must be closed before its file.
+    """
+    objects = gc.get_objects()
+    kinds = {id(kind): kind for kind in map(type, objects)}
+    closing = {key for key, kind in kinds.items() if hasattr(kind, "__del__") and hasattr(kind, "close")}
+    wrappers = collections.defaultdict(list)
+    for item in objects:
+        if id(type(item)) in closing and not (isinstance(item, GeneratorType) and item.gi_running):
+            for part in gc.get_referents(item):
+                for held in list(part.values()) if type(part) is dict else [part]:
+                    wrappers[id(held)].append(item)
+    return wrappers
+
+
+class _FailsAtExit:
+    """Python only prints an exception at exit. A standard stream that cannot be flushed changes the exit code."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream = stream
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    def flush(self) -> None:
+        self._stream.flush()
+        if sys.is_finalizing():
+            raise Error("some work was lost")
+
+
+def end_program() -> bool:
+    """Returns whether anything was lost."""
+    save_open_files()
+    while last_steps:
+        last_steps.pop()()
+    return take_loss() is not None
+
+
+class _LastHook:
+    """Any `atexit` hook may still write to a file, as that of `logging` does, and hooks that were registered earlier run later.
+
+    Python drops its hooks once it has called them all, so this one does its work when it is dropped.
+    """
+
+    def __call__(self) -> None:
+        pass
+
+    def __del__(self) -> None:
+        if end_program():
+            sys.stderr = _FailsAtExit(sys.__stderr__)
+
+
+def _forget_parents() -> None:
+    _writers.clear()
+    last_steps.clear()
+    take_loss()
+
+
+atexit.register(_LastHook())
+os.register_at_fork(after_in_child=_forget_parents)

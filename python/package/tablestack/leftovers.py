@@ -1,0 +1,174 @@
+"""What a function leaves behind in its interpreter. The next task must find none of it.
+
+The task's folder is emptied, and its buffers are flushed. Anything that cannot safely be undone ends the interpreter.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import functools
+import gc
+import io
+import os
+import signal
+import stat
+import sys
+import threading
+import time
+import traceback
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from . import _native, forks
+from .errors import Error
+
+# How long the threads and processes that a function leaves may go on.
+SECONDS = _native.LEFTOVER_SECONDS
+_BUFFERED = frozenset(map(id, [io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom]))
+
+
+def _has_threads_to_join() -> bool:
+    main = threading.main_thread()
+    return threading.active_count() > 1 and any(
+        not it.daemon and it is not main for it in threading.enumerate()
+    )
+
+
+def _has_processes_to_join() -> bool:
+    module = sys.modules.get("multiprocessing.process")
+    return module is not None and any(not it.daemon for it in module.active_children())
+
+
+def must_be_joined() -> bool:
+    """Whether a thread or a Python process is left that may yet use the task."""
+    return _has_threads_to_join() or _has_processes_to_join() or forks.are_left()
+
+
+def join() -> None:
+    """Does as Python does at its exit: pools finish their work, and all but daemons are joined.
+
+    A thread may be halfway through the task's effects. The interpreter is of no use afterwards.
+    """
+
+    def give_up(*_: object) -> None:
+        raise Error(
+            f"the function returned, but a thread or process that it left still ran {SECONDS} s "
+            'later; join that, or submit the function with options(leftovers="kill")'
+        )
+
+    # A thread that gives work to a pool from now on is refused.
+    deaths: list[threading.ExceptHookArgs] = []
+    threading.excepthook = deaths.append
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(SECONDS)
+    threading._shutdown()  # type: ignore[attr-defined]
+    if _has_processes_to_join():
+        sys.modules["multiprocessing.util"]._exit_function()
+    while forks.are_left():
+        time.sleep(0.01)
+    signal.alarm(0)
+    if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
+        raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
+
+
+def has_thread_or_alarm() -> bool:
+    """Either would act in the next task, and in its name."""
+    has_threads = threading.active_count() > 1 or _thread._count() > 0
+    return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
+
+
+def may_have_processes() -> bool:
+    """Whether anything runs that was started here. Orphans go to the keeper, which leads the session."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    except ChildProcessError:
+        pass
+    try:
+        with open("/proc/{0}/task/{0}/children".format(os.getsid(0)), "rb", 0) as children:
+            return len(children.read(64).split()) > 1
+    except OSError:
+        return True
+
+
+class LocalFiles:
+    """The local files that tasks keep open. An idle interpreter is killed, which would lose their buffers."""
+
+    def __init__(self) -> None:
+        self._open: weakref.WeakSet[Any] = weakref.WeakSet()
+
+    def flush(self) -> None:
+        # The objects of earlier tasks are mostly frozen, and so are not listed again.
+        self._open.update([item for item in gc.get_objects() if id(type(item)) in _BUFFERED])
+        for file in list(self._open):
+            if _writes_to_disk(file):
+                file.flush()
+            else:
+                self._open.discard(file)
+
+
+def _writes_to_disk(file: Any) -> bool:
+    """To flush into a pipe might wait for ever."""
+    with contextlib.suppress(OSError, ValueError, AttributeError):
+        return bool(file.writable()) and stat.S_ISREG(os.fstat(file.fileno()).st_mode)
+    return False
+
+
+class Surroundings:
+    """The folder, `TMPDIR`, environment and umask with which the worker started this interpreter."""
+
+    def __init__(self) -> None:
+        self._folder, self._temporary = os.getcwd(), os.environ["TMPDIR"]
+        self._look = self._look_of_folders()
+        os.umask(umask := os.umask(0))
+        self._umask = umask
+        # Each variable's value as the next task should find it, and the variables that now differ.
+        self._expected: dict[bytes, bytes | None] = dict(os.environb)
+        self._changed: set[bytes] = set()
+        # `os.environ` makes every change through these two.
+        os.putenv, os.unsetenv = self._noting(os.putenv), self._noting(os.unsetenv)
+        # Whether a task here has set a handler for SIGTERM, even one that it took back before it returned.
+        self.has_handled_sigterm = False
+        set_handler = signal.signal
+
+        @functools.wraps(set_handler, ["__name__", "__qualname__", "__doc__"])
+        def note_handler(signalnum: int, handler: Any) -> Any:
+            self.has_handled_sigterm |= signalnum == signal.SIGTERM
+            return set_handler(signalnum, handler)
+
+        note_handler.__module__ = "signal"
+        signal.signal = note_handler
+
+    def _noting(self, change: Callable[..., None]) -> Callable[..., None]:
+        def noted(name: Any, *value: Any) -> None:
+            change(name, *value)
+            name, now = os.fsencode(name), os.fsencode(*value) if value else None
+            # What a module sets as it is imported lasts as long as the module, since the import is not repeated.
+            frames = traceback.walk_stack(sys._getframe())
+            if any(frame.f_code.co_name == "_find_and_load" for frame, _ in frames):
+                self._expected[name] = now
+            (self._changed.discard if self._expected.get(name) == now else self._changed.add)(name)
+
+        # A function that refers to it must pickle it by name.
+        noted.__module__, noted.__qualname__ = "os", change.__name__
+        return noted
+
+    def _look_of_folders(self) -> list[tuple[int, ...]]:
+        """The mode, inode and device of each."""
+        return [os.lstat(self._folder)[:3], os.lstat(self._temporary)[:3]]
+
+    def restore(self) -> bool:
+        """Returns whether the next task would find them as the first did.
+
+        A module may remember that it has set a variable, or made a file in `TMPDIR`. So those are never undone.
+        """
+        os.umask(self._umask)
+        try:
+            if self._changed or self._look_of_folders() != self._look or os.listdir(self._temporary):
+                return False
+            os.chdir(self._folder)
+        except OSError:
+            return False
+        return _native.empty_folder(self._folder)
