@@ -115,10 +115,7 @@ impl Feeder {
     pub async fn flush(&self) -> Result<(), Arc<Error>> {
         let (confirm, confirmed) = oneshot::channel();
         self.enqueue(Queued::Flush(confirm)).await?;
-        match self.unless_stalled(confirmed).await? {
-            Ok(()) => Ok(()),
-            Err(_) => Err(self.failure().await),
-        }
+        self.unless_stalled(confirmation(confirmed, self.failure())).await?
     }
 
     /// Waits until the feeder fails for good, and returns the error.
@@ -145,6 +142,18 @@ impl Feeder {
             done = waiting => Ok(done),
             Some(error) = stalled => Err(error),
         }
+    }
+}
+
+/// A flush that is queued just as the feeder fails may stay in the channel, neither confirmed nor dropped.
+async fn confirmation<E>(
+    confirmed: oneshot::Receiver<()>,
+    failure: impl Future<Output = E>,
+) -> Result<(), E> {
+    tokio::select! {
+        biased;
+        Ok(()) = confirmed => Ok(()),
+        error = failure => Err(error),
     }
 }
 
@@ -193,5 +202,20 @@ async fn send_queued(
         }
         room.add_permits(bytes);
         flushes.into_iter().for_each(|confirm| _ = confirm.send(()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_hears_of_a_refusal_unless_it_was_confirmed_first() {
+        let outcome = |confirmed| confirmation(confirmed, async { "refused" }).now_or_never();
+        let (_stranded, confirmed) = oneshot::channel();
+        assert_eq!(outcome(confirmed), Some(Err("refused")));
+        let (confirm, confirmed) = oneshot::channel();
+        confirm.send(()).unwrap();
+        assert_eq!(outcome(confirmed), Some(Ok(())));
     }
 }
