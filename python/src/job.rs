@@ -58,8 +58,16 @@ impl Needs {
         };
         let Needs { slots, priority, retries, .. } = *self;
         let after = after.iter().map(|id| Name::new(&**id)).collect();
-        let task =
-            NamedTask { id: id.into(), slots, priority, retries, after, reads, work: Encoded::new(&work) };
+        let task = NamedTask {
+            id: id.into(),
+            slots,
+            priority,
+            retries,
+            after,
+            reads,
+            work: Encoded::new(&work),
+            needs: Default::default(),
+        };
         task.check().map_err(|refusal| refusal.raise())?;
         Ok(task)
     }

@@ -32,7 +32,10 @@ fn violations(allow_reruns: bool, plant: impl FnOnce(&mut Vec<TaskReport>)) -> V
     };
     let mut tasks = (0..).zip(expected.results()).map(row).collect();
     plant(&mut tasks);
-    let workers = vec![(WorkerId(1), Worker { name: "w".into(), node: "n".into(), slots: 2 })];
+    let workers = vec![(
+        WorkerId(1),
+        Worker { name: "w".into(), node: "n".into(), slots: 2, equipment: Default::default() },
+    )];
     let mut audit = Audit::new(&expected, allow_reruns);
     audit.see_page(PartitionId(1), TaskPage { tasks, workers, next: None });
     audit.finish().violations

@@ -186,7 +186,12 @@ impl Cluster {
             due.entry((partition, SessionId { worker: WorkerId(worker), stay: 1 })).or_default();
         }
         for ((partition, session), reports) in due {
-            let worker = || Worker { name: "worker".into(), node: "node".into(), slots: SLOTS };
+            let worker = || Worker {
+                name: "worker".into(),
+                node: "node".into(),
+                slots: SLOTS,
+                equipment: Default::default(),
+            };
             let opening = (self.round == 0).then(|| Opening { worker: worker(), at: Time(1) });
             let lent = SLOTS.into();
             self.call(
@@ -201,6 +206,7 @@ impl Cluster {
                     resend_from: None,
                     renewals: 0,
                     reports,
+                    lent_amounts: Default::default(),
                 },
             );
         }

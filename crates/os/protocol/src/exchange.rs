@@ -2,7 +2,8 @@
 //!
 //! A worker *stays* at one work partition at a time, and lends it every slot that it has free. The
 //! row for that stay is a *session*. When the partition sends the worker on, the session drains: each of
-//! its slots is released as its task ends, and the worker lends it to its new partition.
+//! its slots is released as its task ends, and the worker lends it to its new partition. Memory and resources
+//! are lent and released in the same way.
 //!
 //! A worker may also ask for a *reserve*: leases that hold no slot yet. It starts those by itself as its slots come
 //! free, and [returns](Outcome::Returned) any that has waited too long.
@@ -19,8 +20,9 @@ use crate::growing::{ValueAccess, Yield};
 use crate::limits::MAX_ERROR_BYTES;
 use crate::mail::{Message, Outgoing};
 use crate::programs::Log;
+use crate::resources::{Amounts, Needs, Usage};
 use crate::tasks::{TaskRefs, Work};
-use crate::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber, Time, WorkerId};
+use crate::{JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -40,6 +42,9 @@ pub struct Exchange {
     pub opening: Option<Opening>,
     /// All slots ever lent to this session.
     pub lent: u64,
+    /// All the memory and resources ever lent to this session.
+    #[serde(with = "Since::<12>")]
+    pub lent_amounts: Amounts,
     /// How many slots' worth of reservations the worker wants at present.
     pub reserve: u32,
     /// The worker wants no more tasks from this session, and its slots back.
@@ -78,6 +83,9 @@ pub struct Report {
 pub struct Worked {
     pub started_at: Time,
     pub micros: u64,
+    /// Only a program or a function is measured.
+    #[serde(with = "Since::<12>")]
+    pub usage: Option<Usage>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +177,8 @@ pub struct Assignments {
     pub assignments: Vec<Assignment>,
     /// All slots ever given back. The worker may lend them elsewhere.
     pub released: u64,
+    /// All the memory and resources ever given back.
+    pub released_amounts: Amounts,
     /// The session has no lease left, and will grant none.
     pub drained: bool,
     /// Set once the partition has sent the worker on: where its next stay should be.
@@ -207,6 +217,7 @@ pub struct Assignment {
     pub id: Name,
     pub attempt: u32,
     pub slots: u32,
+    pub needs: Needs,
     /// Of the tasks that wait at a worker for its slots, the one with the highest priority starts first.
     pub priority: i8,
     /// It is a poison task: several workers have died while running it.

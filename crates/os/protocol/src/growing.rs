@@ -13,8 +13,9 @@ use crate::ids::{require_name, stable_hash};
 use crate::limits::MAX_NAMED_TASK_BYTES;
 use crate::mail::Body;
 use crate::path::Paths;
+use crate::resources::Needs;
 use crate::tasks::{TaskMisuse, TaskState, Work, shown_work};
-use crate::{JobId, Name, PartitionId, Path, Refusal, ensure};
+use crate::{JobId, Name, PartitionId, Path, Refusal, Since, ensure};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::masked;
 
@@ -93,6 +94,8 @@ pub struct NamedTask {
     pub reads: Paths,
     #[serde(with = "shown_work")]
     pub work: Encoded<Work>,
+    #[serde(with = "Since::<12>")]
+    pub needs: Needs,
 }
 
 impl NamedTask {
@@ -100,6 +103,7 @@ impl NamedTask {
         require_name(&self.id)?;
         self.after.iter().try_for_each(require_name)?;
         ensure(!self.after.contains(&self.id), TaskMisuse::AfterItself)?;
+        self.needs.check()?;
         ensure(self.slots > 0, TaskMisuse::NoSlots)?;
         ensure((-100..=100).contains(&self.priority), TaskMisuse::Priority)?;
         ensure(self.bytes() <= MAX_NAMED_TASK_BYTES, TaskMisuse::TooLarge)?;
@@ -109,7 +113,7 @@ impl NamedTask {
     /// About the size of its encoding.
     pub fn bytes(&self) -> usize {
         let ids: usize = [&self.id].into_iter().chain(&self.after).map(|id| id.len() + 2).sum();
-        16 + ids + self.reads.bytes() + self.work.bytes().len()
+        16 + ids + self.needs.bytes() + self.reads.bytes() + self.work.bytes().len()
     }
 }
 

@@ -43,6 +43,8 @@ pub const LOG_BYTES: usize = 256 << 10;
 pub const LOG_END_BYTES: usize = 1 << 10;
 /// How much of a program's command line is shown, and kept once it is done.
 pub const COMMAND_LINE_BYTES: usize = 4 << 10;
+/// The resources of one task or worker. It may have as many labels.
+pub const MAX_RESOURCE_NAMES: usize = 32;
 /// Tasks of one job on one partition.
 pub const MAX_TASK_NUMBER: u32 = 1 << 28;
 

@@ -3,8 +3,9 @@
 use crate::codec::{self, Encoded};
 use crate::path::Paths;
 use crate::programs::Program;
+use crate::resources::Needs;
 use crate::workers::{SetAside, Worker};
-use crate::{JobId, Name, PartitionId, Path, SessionId, TaskNumber, TaskRef, Time, WorkerId};
+use crate::{JobId, Name, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -75,6 +76,9 @@ pub struct Spec {
     pub work: Encoded<Work>,
     /// Set if `reads`, `receivers` and `work` are cut into sections.
     pub section: Option<Section>,
+    /// What it needs of its worker, beside slots.
+    #[serde(with = "Since::<12>")]
+    pub needs: Needs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

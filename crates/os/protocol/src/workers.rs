@@ -1,6 +1,7 @@
 //! Who a worker is, and how it proves that.
 
-use crate::{LeaseId, Name, SessionId, WorkerId};
+use crate::resources::Equipment;
+use crate::{LeaseId, Name, SessionId, Since, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use tablestack_schema::{Row, masked};
@@ -13,6 +14,9 @@ pub struct Worker {
     pub node: Name,
     /// How many slots it has.
     pub slots: u32,
+    /// Its memory, resources and labels.
+    #[serde(with = "Since::<12>")]
+    pub equipment: Equipment,
 }
 
 impl Worker {

@@ -24,6 +24,6 @@ impl Stopwatch {
     /// to stop its stamps for a moment now and then, and that moment is not counted.
     pub fn read(self, client: &Client) -> Worked {
         let took = self.started.elapsed().min(client.stamp().time.since(self.started_at));
-        Worked { started_at: self.started_at, micros: took.as_micros() as u64 }
+        Worked { started_at: self.started_at, micros: took.as_micros() as u64, usage: None }
     }
 }

@@ -410,8 +410,12 @@ impl<T: Task> Ledger<T> {
 
     fn open(&mut self, now: Instant, at: Time) {
         self.last_stay.stay += 1;
-        let worker =
-            Worker { name: self.name(), node: self.identity.node.clone(), slots: self.identity.slots };
+        let worker = Worker {
+            name: self.name(),
+            node: self.identity.node.clone(),
+            slots: self.identity.slots,
+            equipment: Default::default(),
+        };
         let mut session =
             Session::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now);
         if self.leaving {

@@ -392,6 +392,7 @@ impl<T: Task> Session<T> {
             resend_from: (self.heard < self.issued).then_some(self.heard),
             renewals: self.renewals,
             reports: packed.reports,
+            lent_amounts: Default::default(),
         };
         Dispatch {
             partition: self.partition,
@@ -416,6 +417,7 @@ impl<T: Task> Session<T> {
             resend_from: None,
             renewals: self.renewals,
             reports: Vec::new(),
+            lent_amounts: Default::default(),
         };
         (self.opening.is_none() && !self.fenced).then(|| Dispatch {
             partition: self.partition,

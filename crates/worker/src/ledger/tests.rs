@@ -129,6 +129,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         messages: 0,
         particulars: Default::default(),
         values: None,
+        needs: Default::default(),
     };
     let (from, upto, assignments) = (lease_ids.start, lease_ids.end, lease_ids.map(assignment).collect());
     Assignments {
@@ -142,6 +143,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         cancelled: Vec::new(),
         withdrawn: Vec::new(),
         dismissed: false,
+        released_amounts: Default::default(),
     }
 }
 

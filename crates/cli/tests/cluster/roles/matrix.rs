@@ -171,6 +171,7 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         let (key, mut line) = (WorkerKey(7), Line::open(&access, Service::Requests).await?);
         let own_session = SessionProof { session: SessionId { worker: key.worker(), stay: 1 }, key };

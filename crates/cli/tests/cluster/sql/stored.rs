@@ -154,6 +154,7 @@ fn grow_secrets(cluster: &Cluster) {
         after: Vec::new(),
         reads: Default::default(),
         work: Encoded::new(&Work::Python { call: SECRET.into() }),
+        needs: Default::default(),
     };
     let constants = vec![(ConstantId::of(SECRET.as_bytes()), Body::Inline(SECRET.into()))];
     cluster.with_client(async |client| {

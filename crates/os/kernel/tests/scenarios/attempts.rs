@@ -54,6 +54,7 @@ impl Workshop {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         self.entry(0, Some(exchange.into()))
     }
@@ -61,7 +62,8 @@ impl Workshop {
     fn hire(&mut self) -> Option<Assignment> {
         self.session.worker.0 += 1;
         let name = format!("worker-{}", self.session.worker.0);
-        let worker = Worker { name: name.as_str().into(), node: name.into(), slots: 1 };
+        let worker =
+            Worker { name: name.as_str().into(), node: name.into(), slots: 1, equipment: Default::default() };
         self.exchange(Some(Opening { worker, at: Time(1) }), Vec::new())
     }
 

@@ -27,6 +27,7 @@ fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     }
 }
 
@@ -40,7 +41,8 @@ fn start(reads: &[&str]) -> Scenario {
     };
     let tasks = (0..).zip(reads).map(task).collect();
     scenario.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 64 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 64, equipment: Default::default() };
     scenario.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
     scenario.settle(ALL);
     scenario
@@ -118,7 +120,8 @@ fn a_task_with_more_inputs_than_are_asked_for_at_once_gets_the_latest_of_each() 
         let spec = Spec { reads: paths.iter().map(String::as_str).collect(), ..Spec::default() };
         let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
         scenario.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
-        let worker = Worker { name: "worker".into(), node: "node".into(), slots: 64 };
+        let worker =
+            Worker { name: "worker".into(), node: "node".into(), slots: 64, equipment: Default::default() };
         scenario.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
         for (from, to) in [(READER, HOME), (HOME, READER)].repeat(rounds_before_a_change) {
             scenario.deliver(from, to);

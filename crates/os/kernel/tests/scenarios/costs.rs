@@ -180,7 +180,8 @@ fn the_answers_of_lookups_do_not_displace_those_of_changes() {
 #[test]
 fn a_cramped_partition_takes_only_so_many_new_workers() {
     let opening = |id| {
-        let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
+        let worker =
+            Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
         let (session, opening) =
             (SessionId { worker: WorkerId(id), stay: 1 }, Some(Opening { worker, at: Time(1) }));
         Exchange {
@@ -193,6 +194,7 @@ fn a_cramped_partition_takes_only_so_many_new_workers() {
             resend_from: None,
             renewals: 0,
             reports: vec![],
+            lent_amounts: Default::default(),
         }
     };
     let most = MAX_WORKER_ROWS / CRAMPED_DIVISOR;

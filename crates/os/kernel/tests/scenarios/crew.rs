@@ -175,7 +175,7 @@ impl Crew {
     fn exchange(&mut self, at: usize, session: SessionId, lent: u64, reports: Vec<Report>) {
         let Hand { slots, reserve, .. } = self.hands[session.worker.0 as usize];
         let name: Name = session.worker.to_string().into();
-        let worker = Worker { name: name.clone(), node: name, slots };
+        let worker = Worker { name: name.clone(), node: name, slots, equipment: Default::default() };
         let opening = Some(Opening { worker, at: Time(0) });
         let exchange = Exchange {
             session,
@@ -187,6 +187,7 @@ impl Crew {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         self.scenario.call(at, exchange).unwrap();
         self.scenario.databases[at].check().unwrap();

@@ -24,6 +24,7 @@ fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) ->
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     }
 }
 
@@ -45,7 +46,12 @@ fn start(reads: &[&str]) -> Scenario {
     let tasks = (0..3).map(|number| task(number, &[OUTPUT], 1)).collect();
     scenario.entry(READER, [Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }]);
     for partition in [WRITER, READER] {
-        let worker = Worker { name: format!("{partition}").into(), node: "node".into(), slots: 8 };
+        let worker = Worker {
+            name: format!("{partition}").into(),
+            node: "node".into(),
+            slots: 8,
+            equipment: Default::default(),
+        };
         scenario.entry(partition, [exchange(partition, Some(Opening { worker, at: Time(1) }), Vec::new())]);
     }
     scenario.settle(ALL);

@@ -78,8 +78,10 @@ impl World {
     /// A new worker comes, ends the task that it is given, says so twice, and leaves.
     fn work(&mut self, at: usize) {
         let session = SessionId { worker: WorkerId(self.calls.into()), stay: 1 };
-        let opening =
-            Opening { worker: Worker { name: "w".into(), node: "n".into(), slots: 1 }, at: Time(0) };
+        let opening = Opening {
+            worker: Worker { name: "w".into(), node: "n".into(), slots: 1, equipment: Default::default() },
+            at: Time(0),
+        };
         let exchange = |opening, leaving, reports| Exchange {
             session,
             opening,
@@ -90,6 +92,7 @@ impl World {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         self.call(at, exchange(Some(opening), false, Vec::new())).unwrap();
         let assignments = self.databases[at].os().scheduler.assignments(session, 0);
@@ -108,7 +111,16 @@ impl World {
 
 fn task(id: &str, after: Option<&str>) -> NamedTask {
     let (after, work) = (after.into_iter().map(Into::into).collect(), Encoded::from_bytes(Bytes::new()));
-    NamedTask { id: id.into(), slots: 1, priority: 0, retries: 0, after, reads: Default::default(), work }
+    NamedTask {
+        id: id.into(),
+        slots: 1,
+        priority: 0,
+        retries: 0,
+        after,
+        reads: Default::default(),
+        work,
+        needs: Default::default(),
+    }
 }
 
 fn spawn_two(assignment: &Assignment) -> Report {

@@ -20,7 +20,8 @@ fn a_task_that_reads_what_is_not_a_path_is_refused() {
 #[test]
 fn a_worker_that_lends_more_than_it_has_gets_no_session() {
     let (mut scenario, session) = (Scenario::new(1), SessionId { worker: WorkerId(1), stay: 1 });
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
     let opening = Some(Opening { worker, at: Time(1) });
     let exchange = Exchange {
         session,
@@ -32,6 +33,7 @@ fn a_worker_that_lends_more_than_it_has_gets_no_session() {
         resend_from: None,
         renewals: 0,
         reports: Vec::new(),
+        lent_amounts: Default::default(),
     };
     assert!(scenario.call(1, exchange).is_err());
     assert!(scenario.databases[1].os().scheduler.sessions.is_empty());

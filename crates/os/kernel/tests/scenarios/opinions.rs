@@ -35,7 +35,12 @@ impl Doubt {
     }
 
     fn hire(&mut self, id: u64) {
-        let worker = Worker { name: format!("w{id}").into(), node: format!("node-{id}").into(), slots: 1 };
+        let worker = Worker {
+            name: format!("w{id}").into(),
+            node: format!("node-{id}").into(),
+            slots: 1,
+            equipment: Default::default(),
+        };
         self.exchange(id, Some(Opening { worker, at: Default::default() }), Vec::new());
     }
 
@@ -61,6 +66,7 @@ impl Doubt {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         self.scenario.call(at, exchange).unwrap();
     }

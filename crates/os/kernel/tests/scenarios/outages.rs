@@ -102,7 +102,7 @@ fn a_task_is_not_blamed_for_workers_that_are_lost_after_it_has_ended() {
     for stay in 1..=u64::from(MAX_LOSSES) + 1 {
         let (session, worker) = (
             SessionId { stay, ..session_proof().session },
-            Worker { name: "w".into(), node: "n".into(), slots: 1 },
+            Worker { name: "w".into(), node: "n".into(), slots: 1, equipment: Default::default() },
         );
         let exchange = |reports| Exchange {
             session,
@@ -114,6 +114,7 @@ fn a_task_is_not_blamed_for_workers_that_are_lost_after_it_has_ended() {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         scenario.call(HERE, exchange(Vec::new())).unwrap();
         let state = scenario.databases[HERE].os().scheduler.task(JOB, 0).unwrap().state;
@@ -257,8 +258,10 @@ fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
     let scenario = &mut two_directories();
     let wide = NewTask { number: 0, id: "wide".into(), slots: 4, spec: Spec::default() };
     scenario.call(HERE, Submit { job: JOB, chunk: 0, tasks: vec![wide], edges: Vec::new() }).unwrap();
-    let (session, worker) =
-        (session_proof().session, Worker { name: "w".into(), node: "n".into(), slots: 4 });
+    let (session, worker) = (
+        session_proof().session,
+        Worker { name: "w".into(), node: "n".into(), slots: 4, equipment: Default::default() },
+    );
     let exchange = |lent, leaving, reports| Exchange {
         session,
         opening: Some(Opening { worker: worker.clone(), at: Time(0) }),
@@ -269,6 +272,7 @@ fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     };
     scenario.call(HERE, exchange(0, false, Vec::new())).unwrap();
     pass(scenario, HERE, 2);

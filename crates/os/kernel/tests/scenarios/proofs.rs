@@ -21,7 +21,8 @@ fn exchange(
     session_proof: SessionProof,
     reports: Vec<Report>,
 ) -> Option<Assignment> {
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
     let (session, opening) = (session_proof.session, Some(Opening { worker, at: Time(1) }));
     let exchange = Exchange {
         session,
@@ -33,6 +34,7 @@ fn exchange(
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     };
     scenario.call(at, exchange).unwrap();
     scenario.databases[at].os().scheduler.assignments(session, 0).pop()?.assignments.pop()
@@ -84,7 +86,16 @@ fn lease_in_growing_job(scenario: &mut Scenario, key: JobKey) -> (Assignment, us
     scenario.call(MAP, BeginJob { name: "job".into(), key, user: None }).unwrap();
     scenario.settle(&all);
     let (after, reads, work) = Default::default();
-    let tasks = vec![NamedTask { id: "task".into(), slots: 1, priority: 0, retries: 0, after, reads, work }];
+    let tasks = vec![NamedTask {
+        id: "task".into(),
+        slots: 1,
+        priority: 0,
+        retries: 0,
+        after,
+        reads,
+        work,
+        needs: Default::default(),
+    }];
     let at = home(&scenario.job().partitions, "task").0.into();
     scenario.call(at, Grow { job: JOB, additions: Additions { constants: Vec::new(), tasks } }).unwrap();
     (exchange(scenario, at, session_proof(1), Vec::new()).unwrap(), at)

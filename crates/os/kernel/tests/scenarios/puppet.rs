@@ -34,7 +34,8 @@ impl Puppet {
     }
 
     fn open(&self, scenario: &mut Scenario) {
-        let worker = Worker { name: "w".into(), node: "n".into(), slots: self.slots };
+        let worker =
+            Worker { name: "w".into(), node: "n".into(), slots: self.slots, equipment: Default::default() };
         self.exchange(scenario, Some(Opening { worker, at: Time(0) }), Vec::new());
     }
 
@@ -85,6 +86,7 @@ impl Puppet {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         };
         scenario.call(self.at, exchange).unwrap();
         self.database(scenario).check().unwrap();

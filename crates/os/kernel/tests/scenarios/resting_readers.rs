@@ -91,6 +91,7 @@ impl Readers {
             after: Vec::new(),
             reads: [path].into_iter().collect(),
             work: Default::default(),
+            needs: Default::default(),
         };
         let additions = Additions { constants: Vec::new(), tasks: ids.iter().map(task).collect() };
         self.scenario.call(HERE, Grow { job, additions }).unwrap();

@@ -9,7 +9,8 @@ use tablestack_protocol::{Refusal, SessionId, Time, WorkerId, codec};
 /// The answer of an exchange of a worker with one slot, which opens its stay if it has had none.
 fn exchange(scenario: &mut Scenario, renewals: u64, reports: Vec<Report>) -> Result<u64, Refusal> {
     let session = SessionId { worker: WorkerId(1), stay: 1 };
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
     let opening = (renewals == 0).then_some(Opening { worker, at: Time(1) });
     let exchange = Exchange {
         session,
@@ -21,6 +22,7 @@ fn exchange(scenario: &mut Scenario, renewals: u64, reports: Vec<Report>) -> Res
         resend_from: None,
         renewals,
         reports,
+        lent_amounts: Default::default(),
     };
     scenario.call(1, exchange).map(|answer| codec::decode(&answer).unwrap())
 }

@@ -14,7 +14,7 @@ const ALL: &[usize] = &[MAP, 1, 2];
 
 fn task(id: &Name, after: &[Name]) -> NamedTask {
     let (id, after, reads, work) = (id.clone(), after.to_vec(), Default::default(), Default::default());
-    NamedTask { id, slots: 1, priority: 0, retries: 0, after, reads, work }
+    NamedTask { id, slots: 1, priority: 0, retries: 0, after, reads, work, needs: Default::default() }
 }
 
 /// A new worker comes, ends the task that it is given, if any, and leaves.
@@ -33,9 +33,17 @@ fn work(scenario: &mut Scenario, at: usize, outcome: &Outcome, tasks: Vec<NamedT
         resend_from: None,
         renewals: 0,
         reports: vec![],
+        lent_amounts: Default::default(),
     };
-    let opening =
-        Opening { worker: Worker { name: "worker".into(), node: "node".into(), slots: 1 }, at: Time(1) };
+    let opening = Opening {
+        worker: Worker {
+            name: "worker".into(),
+            node: "node".into(),
+            slots: 1,
+            equipment: Default::default(),
+        },
+        at: Time(1),
+    };
     scenario.call(at, Exchange { opening: Some(opening), ..exchange.clone() }).unwrap();
     let yields = Yield { value: None, additions: Additions { constants: Vec::new(), tasks } };
     let effects = Effects { yields: Some(Box::new(yields)), ..Effects::default() };

@@ -41,7 +41,8 @@ fn write(path: &str) -> FileOp {
 }
 
 fn exchange(reports: Vec<Report>) -> Call {
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 8 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 8, equipment: Default::default() };
     let opening = Some(Opening { worker, at: Time(1) });
     Exchange {
         session: SESSION,
@@ -53,6 +54,7 @@ fn exchange(reports: Vec<Report>) -> Call {
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     }
     .into()
 }

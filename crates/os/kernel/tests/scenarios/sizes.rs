@@ -36,6 +36,7 @@ pub fn named(at: usize, prefix: &str, sizes: &[usize]) -> Additions {
             after: Vec::new(),
             reads: Default::default(),
             work,
+            needs: Default::default(),
         }
     };
     Additions { constants: Vec::new(), tasks: ids.zip(sizes).map(task).collect() }

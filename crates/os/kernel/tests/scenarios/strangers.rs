@@ -22,7 +22,16 @@ fn with_mail_for_the_stranger() -> (Scenario, usize) {
     scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
     scenario.settle(&all_but_the_stranger());
     let (after, reads, work) = Default::default();
-    let task = NamedTask { id: "task".into(), slots: 1, priority: 0, retries: 0, after, reads, work };
+    let task = NamedTask {
+        id: "task".into(),
+        slots: 1,
+        priority: 0,
+        retries: 0,
+        after,
+        reads,
+        work,
+        needs: Default::default(),
+    };
     let at = usize::from(home(&scenario.job().partitions, &task.id).0);
     let additions = Additions { constants: Vec::new(), tasks: vec![task] };
     scenario.call(at, Grow { job: JOB, additions }).unwrap();

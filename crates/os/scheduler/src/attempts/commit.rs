@@ -30,7 +30,7 @@ impl Scheduler {
         mut worked: Option<Worked>,
     ) {
         // The worker may have had its time from a store whose clock was wrong. No work ends after it is reported.
-        if let Some(Worked { started_at, micros }) = &mut worked {
+        if let Some(Worked { started_at, micros, .. }) = &mut worked {
             *started_at = cx.txn.now().before(Duration::from_micros(*micros)).min(*started_at);
         }
         let earlier = self.take_finished(session, lease_id).unwrap_or_default();

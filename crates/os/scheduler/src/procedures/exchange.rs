@@ -70,6 +70,7 @@ impl Scheduler {
         system.require_kind(PartitionKind::Work)?;
         require_name(&worker.name)?;
         require_name(&worker.node)?;
+        worker.equipment.check()?;
         ensure(self.has_room_for(system, id.worker), Refusal::Busy)?;
         ensure(!self.has_seen(id, at), SessionRefusal::Closed)?;
         ensure(lent <= worker.slots.into(), WorkerMisuse::TooManySlots)?;

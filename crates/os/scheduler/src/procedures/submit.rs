@@ -43,6 +43,7 @@ fn check_task(system: &System, NewTask { number, id, slots, spec }: &NewTask) ->
     require_name(id)?;
     ensure(*number < MAX_TASK_NUMBER, TaskMisuse::Number)?;
     ensure(*slots > 0, TaskMisuse::NoSlots)?;
+    spec.needs.check()?;
     if let Some(Section { index, count }) = spec.section {
         ensure(index < count, TaskMisuse::SectionNumber)?;
         ensure(!spec.needs_sections(), TaskMisuse::SectionTooLarge)?;

@@ -141,10 +141,10 @@ impl Default for Task {
 impl Task {
     /// The row by which SQL shows a task that is still on its way to its partition.
     pub fn arriving(task: NamedTask, state: TaskState) -> Task {
-        let NamedTask { id, slots, priority, retries, after, work, .. } = task;
+        let NamedTask { id, slots, priority, retries, after, work, needs, .. } = task;
         let after = after.iter().collect::<BTreeSet<_>>().len() as u32;
         let pending = Pending {
-            spec: Spec { priority, retries, after, work, ..Spec::default() },
+            spec: Spec { priority, retries, after, work, needs, ..Spec::default() },
             ..Pending::default()
         };
         Task { id, slots, state, fate: Fate::Pending(Arc::new(pending)), ..Task::default() }
@@ -175,7 +175,7 @@ impl Task {
         self.waited = Lapse::of(now.since(self.leased_at));
     }
 
-    pub(crate) fn note_work(&mut self, Worked { started_at, micros }: Worked) {
+    pub(crate) fn note_work(&mut self, Worked { started_at, micros, .. }: Worked) {
         self.waited = Lapse::of(started_at.since(self.leased_at));
         // A long wait is rounded down. A start that is too early would overlap the slot's last task, so the lease moves.
         self.leased_at = self.leased_at.max(started_at.before(self.waited.get().unwrap_or_default()));
@@ -341,7 +341,7 @@ mod tests {
         for waited in [0, 287, 86_400_000_287, 8_640_000_999_999] {
             let (leased_at, started_at) = (Time(1_000), Time(1_000 + waited));
             let mut task = Task { leased_at, ..Task::default() };
-            task.note_work(Worked { started_at, micros: 5 });
+            task.note_work(Worked { started_at, micros: 5, usage: None });
             assert_eq!(task.started_at(), Some(started_at));
             assert!(task.leased_at.since(leased_at) < Duration::from_secs(1));
         }

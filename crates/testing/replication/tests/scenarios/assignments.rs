@@ -14,7 +14,8 @@ pub fn idle_worker() -> Cluster {
     let open =
         cluster.call(C, PartitionId::MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }, &[]);
     cluster.answer(open).unwrap();
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
     let exchange = Exchange {
         session: session(),
         opening: Some(Opening { worker, at: cluster.stamp.time }),
@@ -25,6 +26,7 @@ pub fn idle_worker() -> Cluster {
         resend_from: None,
         renewals: 0,
         reports: Vec::new(),
+        lent_amounts: Default::default(),
     };
     let exchange = cluster.call(A, HOME, exchange, &[]);
     cluster.answer(exchange).unwrap();

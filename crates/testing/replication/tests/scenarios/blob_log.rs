@@ -113,6 +113,7 @@ fn the_bytes_that_a_dead_worker_had_staged_do_not_stay_on_the_blob_log() {
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     };
     let call = cluster.call(A, HOME, exchange, bytes);
     cluster.answer(call).unwrap();

@@ -27,6 +27,7 @@ fn heartbeat() -> Exchange {
         resend_from: None,
         renewals: 0,
         reports: Vec::new(),
+        lent_amounts: Default::default(),
     }
 }
 

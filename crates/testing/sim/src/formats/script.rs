@@ -48,7 +48,8 @@ pub fn histories() -> [(Database, Vec<Entry>); 2] {
     work.receive_from(&map);
     work.call(&Grow { job: JOB, additions: additions() });
     work.receive_from(&map);
-    let worker = Worker { name: "worker".into(), node: "node".into(), slots: 1 };
+    let worker =
+        Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
     work.call(&exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));
     work.call(&exchange(None, vec![report(0, 0, None)]));
     work.call(&exchange(None, vec![report(0, 1, Some(Outcome::Done { result: [7; 32] }))]));
@@ -101,6 +102,7 @@ fn additions() -> Additions {
         after: after.iter().map(|&id| id.into()).collect(),
         reads: Default::default(),
         work: Encoded::new(&program),
+        needs: Default::default(),
     };
     let tasks = vec![task("first", &[]), task("second", &["first"]), task("last", &["second"])];
     Additions {
@@ -120,6 +122,7 @@ fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
         resend_from: None,
         renewals: 0,
         reports,
+        lent_amounts: Default::default(),
     }
 }
 

@@ -122,5 +122,14 @@ fn writer(root: &str, number: usize, files: usize) -> NamedTask {
     let writes = (0..files).map(|file| (path(&long_path(root, format!("{number}-{file}"))), 1)).collect();
     let work = Encoded::new(&Work::Sim { sleep_ms: 0, outputs: Outputs { writes, ..Outputs::default() } });
     let (id, reads) = (Name::from(number.to_string()), Default::default());
-    NamedTask { id, slots: 1, priority: 0, retries: 0, after: Vec::new(), reads, work }
+    NamedTask {
+        id,
+        slots: 1,
+        priority: 0,
+        retries: 0,
+        after: Vec::new(),
+        reads,
+        work,
+        needs: Default::default(),
+    }
 }

@@ -27,7 +27,16 @@ impl Shuffle {
         self.plans.insert(id.clone(), Plan { after: after.clone(), replaces, children });
         let slots = *[1, 1, 1, 2, SLOTS].choose(&mut self.random).unwrap();
         let (priority, retries) = (self.random.random_range(0..2), self.random.random_range(0..2));
-        NamedTask { id, slots, priority, retries, after, reads, work: Default::default() }
+        NamedTask {
+            id,
+            slots,
+            priority,
+            retries,
+            after,
+            reads,
+            work: Default::default(),
+            needs: Default::default(),
+        }
     }
 
     pub fn open_job(&mut self) {

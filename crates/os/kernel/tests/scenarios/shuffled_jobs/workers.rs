@@ -65,7 +65,12 @@ impl Shuffle {
             }
             let name: Name = worker.to_string().into();
             let opening = Some(Opening {
-                worker: Worker { name: name.clone(), node: name, slots: SLOTS },
+                worker: Worker {
+                    name: name.clone(),
+                    node: name,
+                    slots: SLOTS,
+                    equipment: Default::default(),
+                },
                 at: self.now,
             });
             let (leaving, goes_on, resend_from, renewals) = (false, false, None, 0);
@@ -79,6 +84,7 @@ impl Shuffle {
                 resend_from,
                 renewals,
                 reports,
+                lent_amounts: Default::default(),
             };
             self.call(at, exchange).unwrap();
             self.hands[hand].stays[stay].1 = true;

@@ -48,7 +48,7 @@ impl Scenario {
     fn shift(&mut self, (id, name): (u64, &str), slots: u32, failures: u32) {
         self.stays += 1;
         let (session, lent) = (SessionId { worker: WorkerId(id), stay: self.stays }, slots.into());
-        let worker = Worker { name: name.into(), node: "node".into(), slots };
+        let worker = Worker { name: name.into(), node: "node".into(), slots, equipment: Default::default() };
         let opening = Some(Opening { worker, at: Time(1) });
         self.entry(Exchange {
             session,
@@ -60,6 +60,7 @@ impl Scenario {
             resend_from: None,
             renewals: 0,
             reports: Vec::new(),
+            lent_amounts: Default::default(),
         });
         let report = |lease_id: u32| {
             let failure =
@@ -78,6 +79,7 @@ impl Scenario {
             resend_from: None,
             renewals: 0,
             reports,
+            lent_amounts: Default::default(),
         });
         self.database.check().unwrap();
     }
