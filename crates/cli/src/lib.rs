@@ -15,6 +15,7 @@ mod issuer;
 pub mod job_file;
 mod joining;
 mod leftovers;
+mod list;
 pub mod local;
 mod local_file;
 mod logs;

@@ -5,14 +5,13 @@
 use super::{run, submit};
 use crate::global::seconds;
 use crate::input::{Input, Source};
-use crate::{Exit, Global, OrExit, output};
-use anyhow::{Context, ensure};
+use crate::{Exit, Global, OrExit, list, output};
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
-use std::io::{self, BufRead, BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_jobfile::threads;
 use tablestack_protocol::limits::MAX_ID_BYTES;
@@ -109,7 +108,7 @@ impl Args {
             }
             // All are read first, lest a list that cannot be read pass for a shorter one.
             (_, Some(path)) => {
-                let items = read_list(path).or_exit(Exit::Usage)?;
+                let items = list::read(path).or_exit(Exit::Usage)?;
                 self.check_names(items.iter().map(|(_, item)| Some(item.clone())))?;
                 Box::new(items.into_iter().map(|(number, item)| (number.to_string(), Some(item))))
             }
@@ -155,21 +154,6 @@ impl Args {
         }
         json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec})
     }
-}
-
-/// The lines that are not blank, with their numbers.
-fn read_list(path: &Path) -> anyhow::Result<Vec<(u64, String)>> {
-    let mut items = Vec::new();
-    for (number, line) in (1..).zip(tablestack_text::decode(Input::open(path)?)?.lines()) {
-        let place = || format!("cannot read line {number} of {}", path.display());
-        let line = line.with_context(place)?;
-        ensure!(!line.contains('\0'), "{}: it has a NUL; save the list as UTF-8, one item a line", place());
-        match tablestack_text::trim(&line) {
-            "" => {}
-            item => items.push((number, item.into())),
-        }
-    }
-    Ok(items)
 }
 
 fn fill(text: &str, item: Option<&str>) -> String {

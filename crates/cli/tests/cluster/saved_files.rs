@@ -38,6 +38,27 @@ fn a_list_gives_the_same_items() {
 }
 
 #[test]
+fn a_table_of_one_column_gives_its_values_and_a_wider_one_its_lines() {
+    let folder = tempfile::tempdir().unwrap();
+    let print = |name: &str, list: &str| {
+        fs::write(folder.path().join(name), list).unwrap();
+        Outcome::of(tablestack(&["exec", "--print", "--each", name, "echo", "{}"]).current_dir(&folder), b"")
+    };
+    for (name, list, items) in [
+        ("a.csv", "\"liver\"\r\n\"lung; \"\"2\"\", left\"\r\n", ["liver", "lung; \"2\", left"]),
+        ("a.CSV", "liver,,\n,,\nlung,,\n", ["liver", "lung"]),
+        ("a.csv", "liver,\n\"lung\",2\n", ["liver,", "\"lung\",2"]),
+        ("a.csv", "\"liver\";\"1\"\nlung;2\n", ["\"liver\";\"1\"", "lung;2"]),
+        ("a.txt", "\"liver\"\nlung,\n", ["\"liver\"", "lung,"]),
+    ] {
+        let printed = print(name, list).ok().text();
+        let item = |line| serde_json::from_str::<Value>(line).unwrap()["exec"]["argv"][1].clone();
+        assert_eq!(Vec::from_iter(printed.lines().map(item)), items);
+    }
+    print("a.csv", "liver\n\n\"lung\nleft\"\n").fails(2, "line 3").fails(2, "past the line's end");
+}
+
+#[test]
 fn statements_give_the_same_answers() {
     let cluster = Cluster::start(&LONE);
     for script in ways_to_save("-- a comment\nselect 'é' as a;\nselect 2 as b\n") {
