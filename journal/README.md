@@ -135,6 +135,9 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [A Snakemake job's attempts](snakemake-attempts.md) | The plugin copies `update` outputs, and a launcher brings the submitter's environment | reasoning |
 | [Removing an empty directory](removing-directories.md) | List it under a watch that any new name ends | reasoning |
 | [The mount](mount.md) | A file is a local draft until it is saved whole | reasoning |
+| [Copying trees](copying-trees.md) | Small files travel in batches, and a second run compares bytes. Three other schedules were lost in the noise | measured |
+| [Races for a file](finding-races.md) | `check` searches the graph from both sides, within a budget | measured |
+| [Decoding text](decoding-text.md) | One decoder for every file that people write, and no guessing of encodings | measured |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 

@@ -13,6 +13,8 @@ so a submission can be resumed from a compressed copy. `1.0` and `null` are hand
 | Track the field's path on every line | Not built: only a bad line is parsed again, with `serde_path_to_error` |
 | Take JSON arrays and indented JSON | Not built: blocks are cut at line ends, before parsing. The error gives the `jq` command |
 | Keep the white space around a list's item | Rejected: a trailing space is as invisible as a byte order mark. A job file can hold such an item |
+| Take a `.csv` list's lines as they are | Rejected after trying variants of a list: with all values quoted, as R writes them, each item kept its quotes. A table of one column gives its values |
+| Refuse a `.csv` list with several columns, or guess at its header | Rejected: commands split such lines themselves, and a header looks like any item |
 
 **Cost.** The example `survey` planned a night of 1M tasks (410 MB), five times each in turn. This was a development build, on 32 cores at a load of 37, so the ranges are wide.
 
