@@ -45,6 +45,20 @@ pub enum Error {
     Unsupported,
     #[error("the transaction has failed, so statements are ignored until ROLLBACK")]
     TransactionFailed,
+    #[error("there is no prepared statement {0:?}")]
+    NoStatement(String),
+    #[error("the prepared statement {0:?} exists already; close it first")]
+    StatementExists(String),
+    #[error("there is no portal or cursor {0:?}")]
+    NoPortal(String),
+    #[error("the portal or cursor {0:?} is open already; close it first")]
+    PortalExists(String),
+    #[error("the portal's statement has run already; bind it again")]
+    PortalFinished,
+    #[error("there is no parameter {0}")]
+    NoParameter(String),
+    #[error("text must be valid UTF-8, without a zero byte; convert it from its encoding")]
+    NotUtf8,
     #[error("{0}")]
     Syntax(String),
     #[error("{0}")]
@@ -79,11 +93,17 @@ impl Error {
             Error::ReadOnly | Error::ReadOnlyTransaction => "25006",
             Error::Unsupported | Error::Refused(_) => "0A000",
             Error::TransactionFailed => "25P02",
+            Error::NoStatement(_) => "26000",
+            Error::StatementExists(_) => "42P05",
+            Error::NoPortal(_) => "34000",
+            Error::PortalExists(_) => "42P03",
+            Error::NoParameter(_) => "42P02",
+            Error::NotUtf8 => "22021",
             Error::Syntax(_) => "42601",
             Error::Invalid(_) => "42000",
             Error::TooLarge(_) | Error::TooMuchText => "54000",
             Error::Execution(_) => "22000",
-            Error::Procedure(_) => "55000",
+            Error::Procedure(_) | Error::PortalFinished => "55000",
             Error::Protocol(_) => "08P01",
             Error::Forbidden(_) => FORBIDDEN,
         }

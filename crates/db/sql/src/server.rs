@@ -66,7 +66,8 @@ impl Sessions {
         self.threads.spawn(async move {
             let (reader, writer) = tokio::io::split(theirs);
             let greeting = Greeting { caller, version: (3, 0), settings: Vec::new() };
-            relay.serve(reader, writer, &greeting, &Default::default()).await
+            let (_, never_cancelled) = tokio::sync::mpsc::channel(1);
+            relay.serve(reader, writer, &greeting, never_cancelled).await
         });
         Client::over(ours)
     }

@@ -8,6 +8,14 @@ pub fn url(cluster: &Cluster) -> String {
     cluster.run(&["sql", "--url"]).ok().text().trim().into()
 }
 
+/// Runs a script of this folder against the first store.
+pub fn python(cluster: &Cluster, script: &str) -> Command {
+    let mut python = Command::new("/usr/bin/python3");
+    python.arg("-B").arg(format!("{}/tests/cluster/sql/{script}", env!("CARGO_MANIFEST_DIR")));
+    python.env("URL", url(cluster)).env("PORT", cluster.node("store-1").ports[1].to_string());
+    python
+}
+
 fn psql(url: &str, command: &str) -> Outcome {
     Outcome::of(
         Command::new("psql").args([url, "--no-psqlrc", "--no-align", "--no-password", "-c", command]),
@@ -53,7 +61,7 @@ fn psql_fetches_rows_through_a_cursor() {
     let mut session = cluster.session();
     let endless = "declare c cursor for select * from generate_series(1, 1000000000000)";
     assert_eq!(session.query(&format!("begin; {endless}; fetch 2 from c; fetch next from C")), "1\n2\n3");
-    session.fails("commit; fetch next from c", "08P01");
+    session.fails("commit; fetch next from c", "34000");
     session.fails(endless, "0A000");
     session.fails("declare c cursor with hold for select 1", "0A000");
     session.fails("begin; declare c cursor for select * into copied from tasks", "25006");
@@ -82,20 +90,17 @@ fn psycopg_passes_parameters_keeps_a_snapshot_and_cancels() {
 }
 
 #[test]
-fn a_parameter_has_one_type_in_all_its_uses() {
+fn malformed_messages_get_a_protocol_error_and_nothing_panics() {
     let cluster = Cluster::start(&["--workers=0"]);
-    let mut python = Command::new("/usr/bin/python3");
-    Outcome::of(python.arg("-").env("URL", url(&cluster)), include_bytes!("parameters_client.py")).ok();
+    Outcome::of(&mut python(&cluster, "malformed_client.py"), &[]).ok();
+    let log = cluster.log("store-1");
+    assert!(!log.contains("panicked"), "{log}");
 }
 
 #[test]
-fn malformed_messages_get_a_protocol_error_and_nothing_panics() {
-    let cluster = Cluster::start(&["--workers=0"]);
-    let mut python = Command::new("/usr/bin/python3");
-    python.arg("-").env("URL", url(&cluster)).env("PORT", cluster.node("store-1").ports[1].to_string());
-    Outcome::of(&mut python, include_bytes!("malformed_client.py")).ok();
-    let log = cluster.log("store-1");
-    assert!(!log.contains("panicked"), "{log}");
+fn a_request_to_cancel_ends_in_order_and_hits_no_later_statement() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    Outcome::of(&mut python(&cluster, "cancel_client.py"), &[]).ok();
 }
 
 #[test]

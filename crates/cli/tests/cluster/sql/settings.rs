@@ -70,3 +70,13 @@ fn the_settings_of_a_login_are_obeyed_or_refused() {
     psql("PGCLIENTENCODING", "LATIN1").fails(2, "client_encoding is always UTF8");
     psql("PGOPTIONS", "-c search_path=sys").fails(2, "search_path is always public");
 }
+
+#[test]
+fn now_is_one_instant_for_the_statements_of_one_message() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let mut session = cluster.session();
+    let both = session.query("select now(); select now()");
+    let (first, second) = both.split_once('\n').unwrap();
+    assert_eq!(first, second);
+    assert_ne!(session.query("select now()"), first);
+}

@@ -4,11 +4,12 @@ use super::types::Type;
 use super::typing;
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference, plan_err};
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::functions_table::generate_series::GenerateSeriesFunc;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, col};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, col, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use std::sync::Arc;
 
@@ -31,9 +32,15 @@ impl TableFunctionImpl for Series {
             }
             _ => return plan_err!("{NAME} takes two or three integers, or two timestamps and an interval"),
         };
-        let constants =
-            given.into_iter().zip(takes).map(|(argument, kind)| constant(scope.coerce(argument, kind)?));
-        let constants = constants.collect::<Result<Vec<_>>>()?;
+        let arguments = given.into_iter().zip(takes).map(|(argument, kind)| {
+            let is_open = matches!(argument, Expr::Placeholder(_)) && kind == Type::Int8;
+            scope.coerce(argument, if is_open { gives } else { kind })
+        });
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        if arguments.iter().any(has_parameter) {
+            return sketch(arguments, gives);
+        }
+        let constants = arguments.into_iter().map(constant).collect::<Result<Vec<_>>>()?;
         let rows =
             GenerateSeriesFunc {}.call_with_args(TableFunctionArgs::new(&constants, call.session()))?;
         // DataFusion takes two scans of one name for the same, and would run only one of two such subqueries.
@@ -42,6 +49,18 @@ impl TableFunctionImpl for Series {
         let value = typing::Scope(rows.schema()).call(gives.name(), vec![col("value")])?;
         Ok(Arc::new(ViewTable::new(rows.project([value.alias("value")])?.build()?, None)))
     }
+}
+
+fn has_parameter(argument: &Expr) -> bool {
+    argument.exists(|part| Ok(matches!(part, Expr::Placeholder(_)))).unwrap_or(false)
+}
+
+/// Stands in for a series whose parameters have no values yet. Its plan shows their types, and is never run.
+fn sketch(arguments: Vec<Expr>, gives: Type) -> Result<Arc<dyn TableProvider>> {
+    let mut tests = arguments.into_iter().map(Expr::is_null);
+    let rows = tests.try_fold(LogicalPlanBuilder::empty(false), LogicalPlanBuilder::filter)?;
+    let value = lit(ScalarValue::try_from(gives.arrow())?).alias("value");
+    Ok(Arc::new(ViewTable::new(rows.project([value])?.build()?, None)))
 }
 
 fn constant(argument: Expr) -> Result<Expr> {

@@ -1,19 +1,22 @@
 //! The store's SQL port: TLS, and a password by SCRAM. The rest of a session is [relayed](relay) to a runner.
 
+mod cancellations;
 mod relay;
 
 pub use relay::Relay;
 
 use crate::dialect::SERVER_VERSION;
+use crate::error::Error;
 use crate::runner::Greeting;
 use crate::session;
 use crate::wire::framing::{self, Stage};
 use async_trait::async_trait;
+use cancellations::Cancellations;
 use futures::SinkExt;
 use pgwire::api::auth::sasl::SASLAuthStartupHandler;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password};
 use pgwire::api::auth::{AuthSource, DefaultServerParameterProvider, LoginInfo, Password, StartupHandler};
-use pgwire::api::{ClientInfo, ConnectionHandle, ConnectionManager, PgWireConnectionState};
+use pgwire::api::{ClientInfo, PgWireConnectionState};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use pgwire::tokio::TlsAcceptor;
@@ -23,7 +26,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tablestack_net::{Access, AccessError, Gate, Lobby, Pass, QueryFiles, Seat};
 use tablestack_wire::roles::{Credential, Right};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -38,6 +41,7 @@ const RUNNER_FILES: usize = 2;
 /// Connections that have not logged in.
 const LOGINS: usize = 512;
 const LOGIN_WITHIN: Duration = Duration::from_secs(10);
+const CLOSES_WITHIN: Duration = Duration::from_secs(1);
 
 type Socket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
 type Place<'a> = (Pass, SemaphorePermit<'a>, QueryFiles);
@@ -47,8 +51,7 @@ pub struct Port {
     tls: TlsAcceptor,
     certificate: String,
     gate: Gate,
-    /// Finds the connection that a request to cancel means.
-    connections: Arc<ConnectionManager>,
+    cancellations: Cancellations,
     sessions: Semaphore,
     relay: Arc<Relay>,
 }
@@ -59,7 +62,7 @@ impl Port {
             tls: tablestack_net::password_acceptor(access)?,
             certificate: access.certificate_pem().into(),
             gate,
-            connections: Arc::default(),
+            cancellations: Cancellations::default(),
             sessions: Semaphore::new(SESSIONS),
             relay,
         })
@@ -78,31 +81,34 @@ impl Port {
     async fn serve_one(self: Arc<Self>, socket: TcpStream, seat: Seat) -> Option<()> {
         let (socket, ((pass, _place, _files), settings)) =
             seat.during(timeout(LOGIN_WITHIN, self.admit(socket))).await?.ok()??;
-        let cancellation = socket.session_extensions().get::<Arc<ConnectionHandle>>()?;
+        let cancellations = self.cancellations.register(socket.pid_and_secret_key());
         let greeting = Greeting {
             caller: pass.credential(),
             version: socket.protocol_version().version_number(),
             settings,
         };
-        // The connection can be found for cancelling as long as its codec lives.
         let parts = socket.into_parts();
-        let (reader, writer) = tokio::io::split(parts.io);
+        let (reader, mut writer) = tokio::io::split(parts.io);
         let reader = (&parts.read_buf[..]).chain(reader);
-        pass.while_valid(self.relay.serve(reader, writer, &greeting, &cancellation)).await?.ok()
+        pass.while_valid(self.relay.serve(reader, &mut writer, &greeting, cancellations)).await?.ok()?;
+        timeout(CLOSES_WITHIN, writer.shutdown()).await.ok()?.ok()
     }
 
     async fn admit(&self, socket: TcpStream) -> Option<(Socket, Admission<'_>)> {
         tablestack_net::keep_watch(&socket).ok()?;
         let mut socket = negotiate_tls(socket, Some(self.tls.clone())).await.ok()??;
         match self.log_in(&mut socket).await {
-            Ok(place) => Some((socket, place?)),
+            Ok(Some(place)) => return Some((socket, place)),
+            Ok(None) => {}
             Err(error) => {
                 tracing::debug!(%error, "turned an SQL client away");
                 let mut error = ErrorInfo::from(error);
                 error.severity = "FATAL".into();
-                socket.send(PgWireBackendMessage::ErrorResponse(error.into())).await.ok().and(None)
+                socket.send(PgWireBackendMessage::ErrorResponse(error.into())).await.ok()?;
             }
         }
+        // libpq takes a request to cancel for failed unless TLS ends with a `close_notify`.
+        socket.get_mut().shutdown().await.ok().and(None)
     }
 
     /// Returns nothing if the client wants no session.
@@ -117,9 +123,9 @@ impl Port {
             };
             match next_message(socket, stage).await? {
                 None | Some(PgWireFrontendMessage::Terminate(_)) => return Ok(None),
-                // libpq sends this without TLS. It carries its own secret.
+                // Before version 17, libpq sends this without TLS. It carries its own secret.
                 Some(PgWireFrontendMessage::CancelRequest(cancel)) => {
-                    self.connections.cancel(cancel.pid, &cancel.secret_key).await;
+                    self.cancellations.cancel(cancel.pid, &cancel.secret_key).await;
                     return Ok(None);
                 }
                 Some(_) if !socket.is_secure() => {
@@ -171,8 +177,7 @@ impl Port {
         (parameters.is_superuser, parameters.default_transaction_read_only) = (false, true);
         let mut scram = ScramAuth::new(challenge);
         scram.configure_certificate(self.certificate.as_bytes())?;
-        let handler = SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(scram);
-        Ok(handler.with_connection_manager(self.connections.clone()))
+        Ok(SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(scram))
     }
 }
 
@@ -181,8 +186,11 @@ async fn next_message(socket: &mut Socket, stage: Stage) -> PgWireResult<Option<
     let mut bytes = [0; 1 << 10];
     loop {
         let taken = framing::take(socket.read_buffer_mut(), stage);
-        if let Some(mut message) = taken.map_err(|error| refuse(error.state(), error))? {
-            return socket.codec_mut().decode(&mut message);
+        if let Some(mut frame) = taken.map_err(|error| refuse(error.state(), error))? {
+            if !frame.is_utf8 {
+                return Err(refuse(Error::NotUtf8.state(), Error::NotUtf8));
+            }
+            return socket.codec_mut().decode(&mut frame.bytes);
         }
         match socket.get_mut().read(&mut bytes).await? {
             0 => return Ok(None),

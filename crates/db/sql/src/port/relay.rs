@@ -1,16 +1,18 @@
 //! Passes a session's bytes between its client and its runner, and speaks for a runner that has died.
 
+use super::cancellations::Cancellation;
 use crate::error::Error;
 use crate::runner::{Greeting, Pool, Runner};
 use crate::wire::READS_WITHIN;
 use bytes::BytesMut;
-use pgwire::api::ConnectionHandle;
 use pgwire::error::ErrorInfo;
 use pgwire::messages::Message;
 use pgwire::messages::response::ErrorResponse;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 /// A message begins with its kind and its length, which counts itself.
@@ -34,7 +36,7 @@ impl Relay {
         mut from_client: impl AsyncRead + Unpin,
         mut to_client: impl AsyncWrite + Unpin,
         greeting: &Greeting,
-        cancellation: &ConnectionHandle,
+        cancellations: mpsc::Receiver<Cancellation>,
     ) -> io::Result<()> {
         let (mut runner, mut socket) = match self.pool.begin(greeting).await {
             Ok(begun) => begun,
@@ -52,11 +54,13 @@ impl Relay {
             sleep(LINGER).await;
         };
         let mut position = Position::default();
-        let is_orderly = tokio::select! {
-            passed = self.pass_answers(&mut from_runner, &mut to_client, &mut position) => passed.is_ok(),
-            () = upwards => false,
-            () = pass_cancellations(cancellation, &mut runner) => false,
+        let session = async {
+            tokio::select! {
+                passed = self.pass_answers(&mut from_runner, &mut to_client, &mut position) => passed.is_ok(),
+                () = upwards => false,
+            }
         };
+        let is_orderly = with_cancellations(session, cancellations, &mut runner).await;
         drop(socket);
         match self.pool.end(runner).await {
             Err(error) if is_orderly && position.is_between_messages() => {
@@ -90,10 +94,17 @@ impl Relay {
     }
 }
 
-async fn pass_cancellations(cancellation: &ConnectionHandle, runner: &mut Runner) {
-    while cancellation.start_query().await.await.is_ok() {
-        // One that has died is noticed by its other socket.
-        let _ = runner.cancel().await;
+async fn with_cancellations<T>(
+    session: impl Future<Output = T>,
+    mut cancellations: mpsc::Receiver<Cancellation>,
+    runner: &mut Runner,
+) -> T {
+    let mut session = pin!(session);
+    loop {
+        tokio::select! {
+            outcome = &mut session => return outcome,
+            Some(_request) = cancellations.recv() => runner.cancel().await,
+        }
     }
 }
 

@@ -41,6 +41,14 @@ pub struct Greeting {
 #[derive(Serialize, Deserialize)]
 pub struct Started;
 
+/// What a runner says once it has started.
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// It has carried out an [`Order`].
+    Obeyed,
+    Ended(Ending),
+}
+
 /// An error if the runner has had to end itself.
 pub type Ending = Result<(), Error>;
 

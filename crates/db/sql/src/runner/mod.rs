@@ -23,14 +23,14 @@ use crate::plan::Engine;
 use crate::session::Session;
 use crate::snapshot::Cluster;
 use crate::wire::Conversation;
-use control::{Ending, Order, Started, receive, send};
+use control::{Order, Report, Started, receive, send};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::os::unix::net;
 use std::sync::Arc;
 use std::{fs, io, thread};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::{self, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::sleep;
 
 /// A runner's main function. When this returns, the process must end.
@@ -47,17 +47,20 @@ pub fn run(catalog: &'static Catalog) -> io::Result<()> {
         let (setup, alarm) = (receive(&mut orders).await?, Arc::new(Alarm::default()));
         send(&mut reports, &Started).await?;
         let ((ended, mut endings), its_alarm) = (mpsc::channel(1), alarm.clone());
+        let reports = Mutex::new(reports);
+        let tell = async |report: Report| send(&mut *reports.lock().await, &report).await;
         let work = move || one_thread()?.block_on(serve(catalog, setup, listener, its_alarm, ended));
         let sessions = thread::Builder::new().name("sql".into()).stack_size(STACK_BYTES).spawn(work)?;
         let obey = async {
             while let Ok(Order::Cancel) = receive(&mut orders).await {
                 alarm.cancel();
+                let _ = tell(Report::Obeyed).await;
             }
         };
         let report = async {
             while endings.recv().await.is_some() {
                 // If this fails the store has gone, and no more `Order`s will come.
-                let _ = send(&mut reports, &Ending::Ok(())).await;
+                let _ = tell(Report::Ended(Ok(()))).await;
             }
             sessions.join().unwrap_or(Ok(()))
         };
@@ -66,7 +69,7 @@ pub fn run(catalog: &'static Catalog) -> io::Result<()> {
             failed = report => return failed,
             error = alarm.ring() => error,
         };
-        send(&mut reports, &Ending::Err(error)).await
+        tell(Report::Ended(Err(error))).await
     })
 }
 

@@ -1,6 +1,6 @@
 //! A store's runners: it starts them, keeps a few for the next sessions, and watches their memory.
 
-use super::control::{COMMAND, Ending, Greeting, Order, Setup, Started, receive, send};
+use super::control::{COMMAND, Ending, Greeting, Order, Report, Setup, Started, receive, send};
 use crate::error::Error;
 use crate::sync::lock;
 use std::os::fd::OwnedFd;
@@ -26,6 +26,8 @@ const OWN_BYTES: u64 = 64 << 20;
 const WEIGH_EVERY: Duration = Duration::from_millis(20);
 /// How long a runner may take to notice that its session has ended.
 const ENDS_WITHIN: Duration = Duration::from_secs(1);
+/// How long a runner may take to confirm an order. A thread that runs no query does that.
+const OBEYS_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Pool {
     setup: Setup,
@@ -40,6 +42,8 @@ pub struct Runner {
     process: Arc<Process>,
     address: SocketAddr,
     control: UnixStream,
+    /// How its session has ended, if it said so while it was being given an order.
+    ending: Option<Ending>,
 }
 
 struct Process {
@@ -72,8 +76,8 @@ impl Pool {
 
     /// Takes back a runner whose connection has been closed, or says why it died.
     pub async fn end(&self, mut runner: Runner) -> Ending {
-        match timeout(ENDS_WITHIN, receive::<Ending>(&mut runner.control)).await {
-            Ok(Ok(ending)) => ending?,
+        match timeout(ENDS_WITHIN, runner.ending()).await {
+            Ok(Some(ending)) => ending?,
             _ if runner.process.was_too_large.load(SeqCst) => return Err(Error::OutOfMemory),
             _ => return Err(Error::panicked()),
         }
@@ -103,7 +107,7 @@ impl Pool {
         let process = Process { child: child.into(), is_idle: true.into(), was_too_large: false.into() };
         let process = Arc::new(process);
         lock(&self.processes).push(process.clone());
-        let mut runner = Runner { process, address, control: asynchronous(control)? };
+        let mut runner = Runner { process, address, control: asynchronous(control)?, ending: None };
         send(&mut runner.control, &self.setup).await?;
         // A runner's memory must not be counted until it speaks: for a moment after `spawn`, it still has the
         // store's memory.
@@ -113,8 +117,28 @@ impl Pool {
 }
 
 impl Runner {
-    pub async fn cancel(&mut self) -> io::Result<()> {
-        send(&mut self.control, &Order::Cancel).await
+    /// Returns when the runner has heard, or is dead. Its session's socket tells of a death.
+    pub async fn cancel(&mut self) {
+        let obeyed = async {
+            send(&mut self.control, &Order::Cancel).await?;
+            while let Report::Ended(ending) = receive(&mut self.control).await? {
+                self.ending = Some(ending);
+            }
+            io::Result::Ok(())
+        };
+        if timeout(OBEYS_WITHIN, obeyed).await.is_err() {
+            self.ending = Some(Err(Error::Cancelled));
+            self.process.kill();
+        }
+    }
+
+    async fn ending(&mut self) -> Option<Ending> {
+        if self.ending.is_none()
+            && let Ok(Report::Ended(ending)) = receive(&mut self.control).await
+        {
+            return Some(ending);
+        }
+        self.ending.take()
     }
 }
 

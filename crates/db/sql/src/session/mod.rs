@@ -3,6 +3,7 @@
 //! Outside a transaction each query has a global snapshot of its own, and starts again by itself if that is lost
 //! before it has a row to show. A transaction keeps the snapshot of its first query, so it cannot.
 
+mod parameters;
 mod procedures;
 mod psql;
 mod settings;
@@ -13,18 +14,22 @@ mod words;
 pub use settings::of_login;
 pub use statement::{Statement, parse, quote};
 
+use crate::dialect::Type;
 use crate::error::{Error, Result};
 use crate::plan::Engine;
 use crate::snapshot::{Cluster, GlobalSnapshot};
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::ast;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use settings::Settings;
 use std::sync::Arc;
 use std::time::SystemTime;
 use tablestack_wire::roles::Credential;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 /// How often a query takes a new snapshot. Each failover costs it one.
@@ -41,8 +46,8 @@ pub struct Session {
     after_commit: Settings,
     after_rollback: Settings,
     transaction: Transaction,
-    /// When that began, which is `now()` until it ends.
-    begun_at: SystemTime,
+    /// When the transaction began, or else the exchange of messages. This is `now()` until that ends.
+    begun_at: OnceCell<SystemTime>,
 }
 
 pub enum Transaction {
@@ -59,14 +64,12 @@ pub enum Transaction {
 
 /// A statement that is ready to run.
 pub enum Planned {
-    Query(Box<LogicalPlan>),
+    /// `tag` is what the client is told that it has run.
+    Query {
+        plan: Box<LogicalPlan>,
+        tag: &'static str,
+    },
     Command(Box<Statement>),
-}
-
-pub enum Outcome {
-    Rows(Rows),
-    /// The tag of a statement that has no rows.
-    Done(&'static str),
 }
 
 impl Session {
@@ -87,7 +90,7 @@ impl Session {
             cluster,
             caller,
             transaction: Transaction::None,
-            begun_at: SystemTime::UNIX_EPOCH,
+            begun_at: OnceCell::new(),
         }
     }
 
@@ -106,6 +109,15 @@ impl Session {
         }
     }
 
+    /// Until when the rows of a query that begins now can be fetched. `statement_timeout` limits only each fetch.
+    pub fn cursor_deadline(&self) -> (Instant, Error) {
+        let longest = self.cluster.limits.timeout;
+        match self.transaction {
+            Transaction::Reading { until, .. } => (until, Error::SnapshotTooOld(longest)),
+            _ => (Instant::now() + longest, Error::SnapshotTooOld(longest)),
+        }
+    }
+
     /// Lets go of a snapshot that has been kept for as long as it may be.
     pub fn expire(&mut self) {
         if matches!(self.transaction, Transaction::Reading { until, .. } if until <= Instant::now()) {
@@ -120,11 +132,17 @@ impl Session {
         }
     }
 
-    /// Outside a transaction, no later error undoes what has been set so far.
-    pub fn keep_settings(&mut self) {
+    /// Outside `BEGIN`, the statements of one exchange of messages are an implicit transaction. After its end, no error
+    /// undoes what it has set.
+    pub fn end_implicit_transaction(&mut self) {
         if matches!(self.transaction, Transaction::None) {
             self.after_rollback = self.settings.clone();
+            self.begun_at.take();
         }
+    }
+
+    async fn now(&self) -> Result<SystemTime> {
+        self.begun_at.get_or_try_init(|| self.cluster.now()).await.copied()
     }
 
     /// What the client is told of an error.
@@ -135,42 +153,63 @@ impl Session {
         }
     }
 
-    pub async fn plan(&self, statement: Statement) -> Result<Planned> {
-        let ends_transaction = matches!(statement, Statement::Commit | Statement::Rollback);
-        let query = match statement {
-            _ if matches!(self.transaction, Transaction::Failed) && !ends_transaction => {
-                return Err(Error::TransactionFailed);
+    /// A failed transaction takes only a statement that ends it.
+    pub fn admit(&self, statement: Option<&Statement>) -> Result<()> {
+        match self.transaction {
+            Transaction::Failed if !statement.is_some_and(Statement::ends_transaction) => {
+                Err(Error::TransactionFailed)
             }
-            Statement::Query(query) => *query,
-            Statement::Show(name) => statement::constant(&name, &self.settings.show(&name)?)?,
-            command => return Ok(Planned::Command(Box::new(command))),
-        };
-        let now =
-            if let Transaction::None = self.transaction { self.cluster.now().await? } else { self.begun_at };
-        let plan = self.engine.plan(query, now).await?;
-        let only_queries =
-            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        only_queries.verify_plan(&plan).map_err(|_| Error::ReadOnly)?;
-        Ok(Planned::Query(Box::new(plan)))
-    }
-
-    pub async fn run(&mut self, planned: &Planned) -> Result<Outcome> {
-        match planned {
-            Planned::Query(plan) => self.query(plan).await.map(Outcome::Rows),
-            Planned::Command(command) => self.command(command).await.map(Outcome::Done),
+            _ => Ok(()),
         }
     }
 
-    async fn command(&mut self, command: &Statement) -> Result<&'static str> {
+    /// Checks a statement whose parameters have no values yet, and fills in the types that it gives them.
+    /// Returns its columns, if it has rows of its own.
+    pub async fn analyze(
+        &self,
+        statement: &Statement,
+        types: &mut [Option<Type>],
+    ) -> Result<Option<SchemaRef>> {
+        self.admit(Some(statement))?;
+        let query = match statement {
+            Statement::Query(query) | Statement::Declare { query, .. } => query,
+            Statement::Show(name) => &statement::constant(name, &self.settings.show(name)?)?,
+            _ => return Ok(None),
+        };
+        let plan = parameters::infer(&self.engine, query, types).await?;
+        check_only_reads(&plan)?;
+        Ok((!matches!(statement, Statement::Declare { .. })).then(|| plan.schema().inner().clone()))
+    }
+
+    pub async fn plan(&self, statement: Statement) -> Result<Planned> {
+        self.admit(Some(&statement))?;
+        if let unbound @ 1.. = statement.parameter_count()? {
+            return Err(Error::NoParameter(format!("${unbound}")));
+        }
+        let (query, tag) = match statement {
+            Statement::Query(query) if matches!(*query, ast::Statement::Explain { .. }) => {
+                (*query, "EXPLAIN")
+            }
+            Statement::Query(query) => (*query, "SELECT"),
+            Statement::Show(name) => (statement::constant(&name, &self.settings.show(&name)?)?, "SHOW"),
+            command => return Ok(Planned::Command(Box::new(command))),
+        };
+        let plan = self.engine.plan(query, self.now().await?).await?;
+        check_only_reads(&plan)?;
+        Ok(Planned::Query { plan: Box::new(plan), tag })
+    }
+
+    /// Runs a statement that has no rows, and returns its tag.
+    pub async fn command(&mut self, command: &Statement) -> Result<&'static str> {
         match command {
-            Statement::Begin { read_only } => {
+            Statement::Begin { read_only, tag } => {
                 if let Transaction::None = self.transaction {
-                    self.begun_at = self.cluster.now().await?;
+                    self.now().await?;
                     self.transaction = Transaction::Begun;
                     self.after_commit = self.settings.clone();
                 }
                 self.settings.read_only = read_only.or(self.settings.read_only);
-                Ok("BEGIN")
+                Ok(tag)
             }
             Statement::Commit | Statement::Rollback => {
                 let ended = std::mem::replace(&mut self.transaction, Transaction::None);
@@ -182,15 +221,15 @@ impl Session {
                     self.settings = self.after_commit.clone();
                 }
                 self.settings.read_only = None;
-                self.keep_settings();
+                self.end_implicit_transaction();
                 Ok(if is_undone { "ROLLBACK" } else { "COMMIT" })
             }
-            _ if matches!(self.transaction, Transaction::Failed) => Err(Error::TransactionFailed),
             Statement::Set { name, value, is_local } => self.set(name, value, *is_local).map(|()| "SET"),
             Statement::Call(_) if self.settings.is_read_only() => Err(Error::ReadOnlyTransaction),
             Statement::Call(call) => {
                 procedures::call(self.engine.catalog, &self.cluster, self.caller, call).await.map(|()| "CALL")
             }
+            Statement::Deallocate(None) => Ok("DEALLOCATE ALL"),
             Statement::Deallocate(_) => Ok("DEALLOCATE"),
             Statement::Declare { .. } if matches!(self.transaction, Transaction::None) => {
                 Err(Error::Unsupported)
@@ -199,9 +238,10 @@ impl Session {
                 self.begin_reading().await;
                 Ok("DECLARE CURSOR")
             }
-            Statement::Fetch { .. } => Ok("FETCH"),
             Statement::Close(_) => Ok("CLOSE CURSOR"),
-            Statement::Query(_) | Statement::Show(_) => unreachable!("these are planned as queries"),
+            Statement::Query(_) | Statement::Show(_) | Statement::Fetch { .. } => {
+                unreachable!("these have rows")
+            }
         }
     }
 
@@ -232,7 +272,7 @@ impl Session {
         }
     }
 
-    async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
+    pub async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
         self.begin_reading().await;
         let (cluster, isolation) = (&self.cluster, self.settings.isolation);
         match &self.transaction {
@@ -262,4 +302,10 @@ impl Session {
         let first = batches.try_next().await?;
         Ok(stream::iter(first.map(Ok)).chain(batches).boxed())
     }
+}
+
+fn check_only_reads(plan: &LogicalPlan) -> Result<()> {
+    let only_queries =
+        SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    only_queries.verify_plan(plan).map_err(|_| Error::ReadOnly)
 }

@@ -65,7 +65,9 @@ impl Settings {
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         match (name, value.to_lowercase().as_str()) {
-            ("statement_timeout", "0" | "default") => self.timeout = self.longest_timeout,
+            ("statement_timeout", value) if value == "default" || duration(value)?.is_zero() => {
+                self.timeout = self.longest_timeout
+            }
             ("statement_timeout", value) => self.timeout = duration(value)?.min(self.longest_timeout),
             ("tablestack.snapshot", "serializable" | "default") => self.isolation = Isolation::Serializable,
             #[cfg(debug_assertions)]

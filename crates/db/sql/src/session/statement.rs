@@ -1,17 +1,16 @@
 //! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
 
-use super::words;
-use super::{psql, size};
-use crate::dialect::headings;
+use super::words::{self, parser_of};
+use super::{parameters, psql, size};
+use crate::dialect::headings::{self, folded};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     self, CloseCursor, ContextModifier, Expr, FetchDirection, Ident, Set, TransactionAccessMode,
-    TransactionMode, Value, visit_expressions_mut,
+    TransactionMode,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
-use std::ops::ControlFlow;
 
 #[derive(Clone)]
 pub enum Statement {
@@ -19,6 +18,7 @@ pub enum Statement {
     Query(Box<ast::Statement>),
     Begin {
         read_only: Option<bool>,
+        tag: &'static str,
     },
     Commit,
     Rollback,
@@ -73,8 +73,11 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         Parsed::Fetch { name, direction, into: None, .. } => {
             fetch(&name, direction).ok_or(Error::Unsupported)?
         }
-        Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(cursor_name(&name)),
-        Parsed::StartTransaction { modes, .. } => Statement::Begin { read_only: is_read_only(&modes) },
+        Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(folded(&name)),
+        Parsed::StartTransaction { modes, begin, .. } => {
+            let tag = if begin { "BEGIN" } else { "START TRANSACTION" };
+            Statement::Begin { read_only: is_read_only(&modes), tag }
+        }
         Parsed::Commit { chain: false, .. } => Statement::Commit,
         Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
         Parsed::Set(Set::SingleAssignment { scope, variable, values, .. }) => {
@@ -97,9 +100,9 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
             Statement::Show(words.join("."))
         }
         Parsed::Call(call) => Statement::Call(Box::new(call)),
-        Parsed::Deallocate { name, .. } => {
-            Statement::Deallocate(Some(name.value).filter(|name| !name.eq_ignore_ascii_case("all")))
-        }
+        Parsed::Deallocate { name, .. } => Statement::Deallocate(
+            Some(folded(&name)).filter(|word| word != "all" || name.quote_style.is_some()),
+        ),
         Parsed::Set(_)
         | Parsed::Reset(_)
         | Parsed::Discard { .. }
@@ -129,8 +132,7 @@ fn with_headings(mut query: Box<ast::Query>) -> Box<ast::Statement> {
 /// Only a cursor that gives text, goes forward and ends with its transaction.
 fn declare(mut declarations: Vec<ast::Declare>) -> Option<Statement> {
     let ast::Declare { names, binary, scroll, hold, for_query, .. } = declarations.pop()?;
-    let statement =
-        Statement::Declare { cursor: cursor_name(names.first()?), query: with_headings(for_query?) };
+    let statement = Statement::Declare { cursor: folded(names.first()?), query: with_headings(for_query?) };
     (![binary, scroll, hold].contains(&Some(true))).then_some(statement)
 }
 
@@ -143,66 +145,59 @@ fn fetch(cursor: &Ident, direction: FetchDirection) -> Option<Statement> {
         FetchDirection::All | FetchDirection::ForwardAll => None,
         _ => return None,
     };
-    Some(Statement::Fetch { cursor: cursor_name(cursor), rows })
-}
-
-fn cursor_name(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+    Some(Statement::Fetch { cursor: folded(cursor), rows })
 }
 
 impl Statement {
     /// Puts an expression in the place of each of `$1`, `$2` and so on. So they are planned as constants,
     /// and a lookup by a parameter is as narrow as one by a literal.
-    pub fn bind(&self, parameters: &[String]) -> Result<Statement> {
-        let parse = |text: &String| Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_expr();
-        let parameters = parameters.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+    pub fn bind(&self, constants: &[String]) -> Result<Statement> {
+        let constants = constants.iter().map(|text| parser_of(text)?.parse_expr());
+        let constants = constants.collect::<Result<Vec<_>, _>>()?;
+        let replace = |number: usize, place: &mut Expr| *place = constants[number - 1].clone();
         let mut bound = self.clone();
-        bound.for_each_placeholder(|number, place| {
-            if let Some(parameter) = parameters.get(number - 1) {
-                *place = parameter.clone();
+        match &mut bound {
+            Statement::Query(query) | Statement::Declare { query, .. } => {
+                parameters::for_each(query, replace)
             }
-        });
+            Statement::Call(call) => parameters::for_each(call, replace),
+            _ => {}
+        }
         Ok(bound)
     }
 
-    pub fn parameter_count(&self) -> usize {
-        let mut highest = 0;
-        self.clone().for_each_placeholder(|number, _| highest = highest.max(number));
-        highest
+    pub fn parameter_count(&self) -> Result<usize> {
+        match self {
+            Statement::Query(query) | Statement::Declare { query, .. } => parameters::count(query),
+            Statement::Call(call) => parameters::count(call),
+            _ => Ok(0),
+        }
     }
 
-    fn for_each_placeholder(&mut self, mut act: impl FnMut(usize, &mut Expr)) {
-        let visit = |expression: &mut Expr| {
-            if let Expr::Value(value) = expression
-                && let Value::Placeholder(name) = &value.value
-                && let Some(number @ 1..) =
-                    name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok())
-            {
-                act(number.into(), expression);
-            }
-            ControlFlow::<()>::Continue(())
-        };
-        let _ = match self {
-            Statement::Query(query) | Statement::Declare { query, .. } => visit_expressions_mut(query, visit),
-            Statement::Call(call) => visit_expressions_mut(call, visit),
-            _ => return,
-        };
+    pub fn ends_transaction(&self) -> bool {
+        matches!(self, Statement::Commit | Statement::Rollback)
     }
 }
 
-/// The text of a string literal.
+/// The text of a string literal, which may be cast to text as a parameter is.
 pub fn text_of(expression: &Expr) -> Option<String> {
-    if let Expr::Value(value) = expression { value.value.clone().into_string() } else { None }
+    match expression {
+        Expr::Value(value) => value.value.clone().into_string(),
+        Expr::Cast { expr, data_type: ast::DataType::Text, .. } => text_of(expr),
+        _ => None,
+    }
 }
 
 pub fn quote(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// A query with one row and one column.
-pub fn constant(column: &str, value: &str) -> Result<ast::Statement> {
+/// The query that stands for a `SHOW`.
+pub fn constant(setting: &str, value: &str) -> Result<ast::Statement> {
+    let capitalized = ["DateStyle", "IntervalStyle", "TimeZone"];
+    let column = capitalized.into_iter().find(|it| it.eq_ignore_ascii_case(setting)).unwrap_or(setting);
     let text = format!("SELECT {} AS \"{column}\"", quote(value));
-    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(&text)?.parse_statement()?)
+    Ok(parser_of(&text)?.parse_statement()?)
 }
 
 impl From<ParserError> for Error {

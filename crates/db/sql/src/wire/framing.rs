@@ -4,6 +4,7 @@
 
 use crate::error::{Error, Result};
 use bytes::BytesMut;
+use std::ffi::CStr;
 
 const MAX_LOGIN_BYTES: usize = 16 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -24,8 +25,14 @@ pub enum Stage {
     Session,
 }
 
+pub struct Frame {
+    pub bytes: BytesMut,
+    /// Whether all its strings are valid. pgwire's decoder would put one replacement for any bad byte.
+    pub is_utf8: bool,
+}
+
 /// Takes the first message out of `buffer`, once all of it is there.
-pub fn take(buffer: &mut BytesMut, stage: Stage) -> Result<Option<BytesMut>> {
+pub fn take(buffer: &mut BytesMut, stage: Stage) -> Result<Option<Frame>> {
     let kind_bytes = usize::from(stage != Stage::Startup);
     let Some(&length) = buffer.get(kind_bytes..).and_then(<[u8]>::first_chunk) else { return Ok(None) };
     // The length counts itself.
@@ -35,22 +42,25 @@ pub fn take(buffer: &mut BytesMut, stage: Stage) -> Result<Option<BytesMut>> {
         return Err(Error::Protocol(format!("a message's length must be from 4 to {max}, not {length}")));
     }
     let Some(body) = buffer.get(kind_bytes + 4..kind_bytes + length) else { return Ok(None) };
-    let mut fields = Fields(body);
-    if fields.message(stage, buffer[0]).is_none() || !fields.0.is_empty() {
+    let mut fields = Fields { rest: body, is_utf8: true };
+    if fields.message(stage, buffer[0]).is_none() || !fields.rest.is_empty() {
         return Err(Error::Protocol("this message is malformed, or out of place".into()));
     }
-    Ok(Some(buffer.split_to(kind_bytes + length)))
+    Ok(Some(Frame { is_utf8: fields.is_utf8, bytes: buffer.split_to(kind_bytes + length) }))
 }
 
 /// What is left of a message's body. Each method passes over something, or finds that it is not there.
-struct Fields<'a>(&'a [u8]);
+struct Fields<'a> {
+    rest: &'a [u8],
+    is_utf8: bool,
+}
 
 impl Fields<'_> {
     fn message(&mut self, stage: Stage, kind: u8) -> Option<()> {
         match (stage, kind) {
             (Stage::Startup, _) => self.startup()?,
             (Stage::Mechanism, b'p') => self.text()?.value()?,
-            (Stage::Proof, b'p') => self.bytes(self.0.len())?,
+            (Stage::Proof, b'p') => self.bytes(self.rest.len())?,
             (Stage::Session, b'Q') => self.text()?,
             (Stage::Session, b'P') => self.text()?.text()?.list(|types| types.bytes(4))?,
             (Stage::Session, b'B') => self.text()?.text()?.formats()?.list(Self::value)?.formats()?,
@@ -65,9 +75,9 @@ impl Fields<'_> {
     fn startup(&mut self) -> Option<&mut Self> {
         if i32::from_be_bytes(self.number()?) == CANCEL_REQUEST {
             // A process's number, and a secret of four bytes or more.
-            return self.bytes(self.0.len().max(8));
+            return self.bytes(self.rest.len().max(8));
         }
-        while *self.0.first()? != 0 {
+        while *self.rest.first()? != 0 {
             self.text()?.text()?;
         }
         self.bytes(1)
@@ -89,16 +99,18 @@ impl Fields<'_> {
     }
 
     fn text(&mut self) -> Option<&mut Self> {
-        self.bytes(self.0.iter().position(|&byte| byte == 0)? + 1)
+        let text = CStr::from_bytes_until_nul(self.rest).ok()?;
+        self.is_utf8 &= text.to_str().is_ok();
+        self.bytes(text.count_bytes() + 1)
     }
 
     fn bytes(&mut self, count: usize) -> Option<&mut Self> {
-        self.0 = self.0.get(count..)?;
+        self.rest = self.rest.get(count..)?;
         Some(self)
     }
 
     fn number<const N: usize>(&mut self) -> Option<[u8; N]> {
-        let number = *self.0.first_chunk()?;
+        let number = *self.rest.first_chunk()?;
         self.bytes(N).and(Some(number))
     }
 }

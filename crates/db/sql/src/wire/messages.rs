@@ -16,21 +16,27 @@ pub struct Incoming {
     pub context: DecodeContext,
 }
 
+pub struct Received {
+    pub message: PgWireFrontendMessage,
+    pub is_utf8: bool,
+}
+
 impl Incoming {
     /// `None` once the client has gone. After an error, nothing more that it sends can be understood.
-    pub async fn next(&mut self) -> Option<Result<PgWireFrontendMessage>> {
+    pub async fn next(&mut self) -> Option<Result<Received>> {
         loop {
             match self.decode().transpose() {
-                Some(Ok(PgWireFrontendMessage::Terminate(_))) => return None,
+                Some(Ok(Received { message: PgWireFrontendMessage::Terminate(_), .. })) => return None,
                 None => self.fill().await?,
                 decoded => return decoded,
             }
         }
     }
 
-    fn decode(&mut self) -> Result<Option<PgWireFrontendMessage>> {
-        let Some(mut message) = framing::take(&mut self.buffer, Stage::Session)? else { return Ok(None) };
-        Ok(PgWireFrontendMessage::decode(&mut message, &self.context)?)
+    fn decode(&mut self) -> Result<Option<Received>> {
+        let Some(mut frame) = framing::take(&mut self.buffer, Stage::Session)? else { return Ok(None) };
+        let message = PgWireFrontendMessage::decode(&mut frame.bytes, &self.context)?;
+        Ok(message.map(|message| Received { message, is_utf8: frame.is_utf8 }))
     }
 
     /// Returns when the client has gone. Whatever it sends meanwhile is kept for [`next`](Self::next).

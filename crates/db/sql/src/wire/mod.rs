@@ -7,8 +7,8 @@ mod binary;
 mod conversation;
 pub mod framing;
 mod messages;
-mod parameters;
 mod portals;
+mod prepared;
 mod values;
 
 pub use conversation::{Conversation, READS_WITHIN};

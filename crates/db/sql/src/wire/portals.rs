@@ -1,39 +1,29 @@
-//! Prepared statements, and portals: statements with their parameters, whose rows are sent as asked for.
-//! A cursor is a portal too.
+//! Portals: statements with their parameters, whose rows are sent as the client asks for them.
+//! A cursor is a portal too. The portal whose name is empty is the protocol's *unnamed* portal.
 
 use super::messages::Outgoing;
-use super::parameters;
 use super::values::{self, Encoder, Row};
 use crate::error::{Error, Result};
-use crate::session::{Outcome, Planned, Session, Statement, parse};
+use crate::session::{Planned, Session, Statement};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Told;
-use pgwire::messages::extendedquery::{Bind, Parse, PortalSuspended};
+use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use std::collections::HashMap;
+use std::mem;
 use tokio::time::Instant;
 
 /// For each connection.
-const MAX_PREPARED: usize = 256;
 const MAX_PORTALS: usize = 16;
 
 #[derive(Default)]
-pub struct Portals {
-    prepared: HashMap<String, Prepared>,
-    portals: HashMap<String, Portal>,
-}
-
-struct Prepared {
-    /// `None` if its text is empty.
-    statement: Option<Statement>,
-    types: Vec<Type>,
-}
+pub struct Portals(HashMap<String, Portal>);
 
 pub struct Portal {
+    /// `None` if the statement's text is empty.
     planned: Option<Planned>,
-    encoder: Option<Encoder>,
+    pub columns: Option<Encoder>,
     /// As the client asked for its results. Those of a `FETCH` are the cursor's rows.
     pub formats: Vec<i16>,
     progress: Progress,
@@ -51,7 +41,8 @@ enum Progress {
 pub enum End {
     Empty,
     Command(&'static str),
-    Rows { sent: usize, is_suspended: bool },
+    Rows { tag: &'static str, sent: usize },
+    Suspended,
 }
 
 impl End {
@@ -59,200 +50,181 @@ impl End {
         let complete = |tag| Told::CommandComplete(CommandComplete::new(tag));
         match self {
             End::Empty => Told::EmptyQueryResponse(EmptyQueryResponse::new()),
-            End::Command(tag) => complete(tag.into()),
-            End::Rows { is_suspended: true, .. } => Told::PortalSuspended(PortalSuspended::new()),
-            End::Rows { sent, .. } => complete(format!("SELECT {sent}")),
+            End::Rows { tag: tag @ ("SELECT" | "FETCH"), sent } => complete(format!("{tag} {sent}")),
+            End::Command(tag) | End::Rows { tag, .. } => complete(tag.into()),
+            End::Suspended => Told::PortalSuspended(PortalSuspended::new()),
         }
     }
 }
 
 impl Portals {
-    pub async fn prepare(
-        &mut self,
-        Parse { name, query, type_oids, .. }: Parse,
-        session: &Session,
-    ) -> Result<()> {
-        let mut statements = parse(&query)?;
-        let statement = statements.pop();
-        if !statements.is_empty() {
-            return Err(Error::Syntax("only one statement can be prepared at a time".into()));
+    /// Only the unnamed portal can be replaced.
+    pub fn open(&mut self, name: String, portal: Portal) -> Result<()> {
+        if !name.is_empty() && self.0.contains_key(&name) {
+            return Err(Error::PortalExists(name));
         }
-        let count = statement.as_ref().map_or(0, Statement::parameter_count).max(type_oids.len());
-        let declared =
-            |position: usize| Type::from_oid(*type_oids.get(position)?).filter(|kind| *kind != Type::UNKNOWN);
-        let mut types: Vec<_> = (0..count).map(declared).collect();
-        if let Some(statement) = statement.clone().filter(|_| types.contains(&None))
-            && let Ok(Planned::Query(plan)) = session.plan(statement).await
-        {
-            for (position, kind) in types.iter_mut().enumerate().filter(|(_, kind)| kind.is_none()) {
-                *kind =
-                    parameters::infer(&plan, position + 1)?.and_then(|it| values::postgres_type(&it).ok());
-            }
+        if !name.is_empty() && self.0.len() >= MAX_PORTALS {
+            return Err(Error::TooLarge(format!(
+                "a connection may keep at most {MAX_PORTALS} portals and cursors; close some"
+            )));
         }
-        let types = types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT));
-        insert(&mut self.prepared, name, Prepared { statement, types: types.collect() }, MAX_PREPARED)
+        self.put_back(name, portal);
+        Ok(())
     }
 
-    pub async fn bind(&mut self, bind: Bind, session: &Session) -> Result<()> {
-        let prepared = self.prepared(bind.statement_name.as_deref().unwrap_or_default())?;
-        if bind.parameters.len() != prepared.types.len() {
-            return Err(Error::Protocol(format!("the statement takes {} parameters", prepared.types.len())));
+    /// A statement's `own` columns, or its cursor's if it is a `FETCH`.
+    pub fn columns(&self, statement: Option<&Statement>, own: &Option<Encoder>) -> Option<Encoder> {
+        match statement {
+            Some(Statement::Fetch { cursor, .. }) => self.0.get(cursor)?.columns.clone(),
+            _ => own.clone(),
         }
-        let parameters =
-            bind.parameters.iter().zip(&prepared.types).enumerate().map(|(position, (value, kind))| {
-                values::literal(
-                    value.as_deref(),
-                    kind,
-                    values::is_binary(&bind.parameter_format_codes, position),
-                )
-            });
-        let planned = prepared.plan(&parameters.collect::<Result<Vec<_>>>()?, session).await?;
-        insert(
-            &mut self.portals,
-            bind.portal_name,
-            Portal::new(planned, &bind.result_column_format_codes)?,
-            MAX_PORTALS,
-        )
-    }
-
-    pub fn declare(&mut self, cursor: &str, planned: Planned) -> Result<()> {
-        if self.portals.contains_key(cursor) {
-            return Err(Error::Invalid(format!("the cursor {cursor} is open already")));
-        }
-        insert(&mut self.portals, Some(cursor.into()), Portal::new(Some(planned), &[])?, MAX_PORTALS)
-    }
-
-    /// The columns of a portal's rows, if it has any.
-    pub fn description(&self, portal: &Portal) -> Option<Told> {
-        let source = match portal.command() {
-            Some(Statement::Fetch { cursor, .. }) => self.portals.get(cursor)?,
-            _ => portal,
-        };
-        Some(Told::RowDescription(source.encoder.as_ref()?.with_formats(&portal.formats).description()))
-    }
-
-    /// A prepared statement's types of parameter, and a portal for it in which they are all null.
-    pub async fn rehearse(&mut self, name: &str, session: &Session) -> Result<(Vec<u32>, Portal)> {
-        let prepared = self.prepared(name)?;
-        let nulls = prepared.types.iter().map(|kind| values::literal(None, kind, false));
-        let planned = prepared.plan(&nulls.collect::<Result<Vec<_>>>()?, session).await?;
-        Ok((prepared.types.iter().map(Type::oid).collect(), Portal::new(planned, &[])?))
-    }
-
-    fn prepared(&self, name: &str) -> Result<&Prepared> {
-        self.prepared
-            .get(name)
-            .ok_or_else(|| Error::Protocol(format!("there is no prepared statement {name:?}")))
     }
 
     pub fn get(&self, name: &str) -> Result<&Portal> {
-        self.portals.get(name).ok_or_else(|| no_portal(name))
+        self.0.get(name).ok_or_else(|| Error::NoPortal(name.into()))
+    }
+
+    fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
+        self.0.get_mut(name).ok_or_else(|| Error::NoPortal(name.into()))
     }
 
     pub fn take(&mut self, name: &str) -> Result<Portal> {
-        self.portals.remove(name).ok_or_else(|| no_portal(name))
+        self.0.remove(name).ok_or_else(|| Error::NoPortal(name.into()))
     }
 
     pub fn put_back(&mut self, name: String, portal: Portal) {
-        self.portals.insert(name, portal);
+        self.0.insert(name, portal);
     }
 
-    pub fn close(&mut self, is_statement: bool, name: &str) {
-        if is_statement { self.deallocate(Some(name)) } else { drop(self.portals.remove(name)) }
-    }
-
-    pub fn deallocate(&mut self, only: Option<&str>) {
-        self.prepared.retain(|name, _| only.is_some_and(|only| only != name));
+    pub fn close(&mut self, name: &str) {
+        self.0.remove(name);
     }
 
     pub fn close_all(&mut self) {
-        self.portals.clear();
+        self.0.clear();
     }
 
     pub fn next_expiry(&self) -> Option<Instant> {
-        self.portals.values().filter_map(Portal::expiry).min()
+        self.0.values().filter_map(Portal::expiry).min()
     }
 
     pub fn expire(&mut self) {
         let expired =
-            self.portals.values_mut().filter(|portal| portal.expiry().is_some_and(|at| at <= Instant::now()));
+            self.0.values_mut().filter(|portal| portal.expiry().is_some_and(|at| at <= Instant::now()));
         expired.for_each(|portal| portal.progress = Progress::Expired);
     }
 
     /// Ends the scans of those that are suspended. Whoever fetches from one gets the error.
     pub fn fail(&mut self, error: &Error) {
-        for portal in self.portals.values_mut() {
+        for portal in self.0.values_mut() {
             if let Progress::Suspended(rows, _) = &mut portal.progress {
                 *rows = stream::iter([Err(error.clone())]).boxed();
             }
         }
     }
-}
 
-fn no_portal(name: &str) -> Error {
-    Error::Protocol(format!("there is no portal or cursor {name:?}"))
-}
-
-fn insert<T>(named: &mut HashMap<String, T>, name: Option<String>, value: T, limit: usize) -> Result<()> {
-    if name.is_some() && named.len() >= limit {
-        return Err(Error::TooLarge(format!("a connection may keep at most {limit} of these; close some")));
-    }
-    named.insert(name.unwrap_or_default(), value);
-    Ok(())
-}
-
-impl Prepared {
-    async fn plan(&self, parameters: &[String], session: &Session) -> Result<Option<Planned>> {
-        let Some(statement) = &self.statement else { return Ok(None) };
-        session.plan(statement.bind(parameters)?).await.map(Some)
+    /// Runs a portal that has been taken out, and sends up to `limit` rows.
+    pub async fn execute(
+        &mut self,
+        portal: &mut Portal,
+        limit: usize,
+        session: &mut Session,
+        outgoing: &mut Outgoing,
+    ) -> Result<End> {
+        let Some(planned) = &portal.planned else { return Ok(End::Empty) };
+        session.admit(portal.command())?;
+        let is_unstarted = matches!(portal.progress, Progress::Unstarted);
+        let tag = match (planned, portal.command()) {
+            (Planned::Query { tag, .. }, _) => *tag,
+            (_, Some(Statement::Fetch { cursor, rows })) if is_unstarted => {
+                let (cursor, rows) = (self.get_mut(cursor)?, rows.unwrap_or(usize::MAX));
+                if limit == usize::MAX {
+                    let sent = cursor.send(rows, &portal.formats, session, outgoing).await?;
+                    portal.progress = Progress::Finished;
+                    portal.columns = cursor.columns.clone();
+                    return Ok(End::Rows { tag: "FETCH", sent });
+                }
+                portal.progress = cursor.split_off(rows, session).await?;
+                portal.columns = cursor.columns.clone();
+                "FETCH"
+            }
+            (_, Some(Statement::Fetch { .. })) => "FETCH",
+            (Planned::Command(_), _) if !is_unstarted => return Err(Error::PortalFinished),
+            (Planned::Command(command), _) => {
+                portal.progress = Progress::Finished;
+                return session.command(command).await.map(End::Command);
+            }
+        };
+        let sent = portal.send(limit, &portal.formats.clone(), session, outgoing).await?;
+        Ok(if sent == limit { End::Suspended } else { End::Rows { tag, sent } })
     }
 }
 
 impl Portal {
-    pub fn new(planned: Option<Planned>, formats: &[i16]) -> Result<Portal> {
-        let encoder = match &planned {
-            Some(Planned::Query(plan)) => Some(Encoder::new(plan.schema().as_arrow())?),
+    pub async fn new(statement: Option<Statement>, formats: &[i16], session: &Session) -> Result<Portal> {
+        session.admit(statement.as_ref())?;
+        let planned = match statement {
+            Some(statement) => Some(session.plan(statement).await?),
+            None => None,
+        };
+        let columns = match &planned {
+            Some(Planned::Query { plan, .. }) => {
+                Some(Encoder::new(plan.schema().as_arrow())?.with_formats(formats)?)
+            }
             _ => None,
         };
-        Ok(Portal { planned, encoder, formats: formats.into(), progress: Progress::Unstarted })
+        Ok(Portal { planned, columns, formats: formats.into(), progress: Progress::Unstarted })
     }
 
     pub fn command(&self) -> Option<&Statement> {
         if let Some(Planned::Command(command)) = &self.planned { Some(command) } else { None }
     }
 
-    /// Sends up to `limit` rows.
-    pub async fn execute(
-        &mut self,
-        session: &mut Session,
-        limit: Option<usize>,
-        formats: &[i16],
-        outgoing: &mut Outgoing,
-    ) -> Result<End> {
-        let Some(planned) = &self.planned else { return Ok(End::Empty) };
-        let (deadline, too_late) = session.deadline();
-        let (mut rows, deadline) = match std::mem::replace(&mut self.progress, Progress::Finished) {
-            Progress::Unstarted => match session.run(planned).await? {
-                Outcome::Done(tag) => return Ok(End::Command(tag)),
-                Outcome::Rows(batches) => {
-                    let rows = batches.map(|batch| values::rows(&batch?).map(stream::iter));
-                    (rows.try_flatten().boxed(), deadline)
-                }
-            },
-            Progress::Suspended(rows, deadline) => (rows, deadline),
-            Progress::Expired => return Err(too_late),
-            Progress::Finished => return Ok(End::Rows { sent: 0, is_suspended: false }),
-        };
-        let encoder = self.encoder.as_ref().expect("a query has an encoder").with_formats(formats);
-        let limit = limit.unwrap_or(usize::MAX);
-        for sent in 0..limit {
-            match rows.try_next().await? {
-                Some(row) => outgoing.send(Told::DataRow(encoder.encode(&row)?)).await?,
-                None => return Ok(End::Rows { sent, is_suspended: false }),
+    /// Starts the query, unless that has been done. Returns its columns.
+    async fn start(&mut self, session: &mut Session) -> Result<Encoder> {
+        let (until, too_late) = session.cursor_deadline();
+        match (&self.progress, &self.planned) {
+            (Progress::Unstarted, Some(Planned::Query { plan, .. })) => {
+                let rows = session.query(plan).await?.map(|batch| values::rows(&batch?).map(stream::iter));
+                self.progress = Progress::Suspended(rows.try_flatten().fuse().boxed(), until);
             }
+            (Progress::Expired, _) => return Err(too_late),
+            _ => {}
         }
-        self.progress = Progress::Suspended(rows, deadline);
-        Ok(End::Rows { sent: limit, is_suspended: true })
+        self.columns.clone().ok_or_else(|| Error::Invalid("only a query's rows can be fetched".into()))
+    }
+
+    /// Sends up to `limit` rows, and returns how many there were.
+    async fn send(
+        &mut self,
+        limit: usize,
+        formats: &[i16],
+        session: &mut Session,
+        outgoing: &mut Outgoing,
+    ) -> Result<usize> {
+        let encoder = self.start(session).await?.with_formats(formats)?;
+        let Progress::Suspended(rows, _) = &mut self.progress else { return Ok(0) };
+        for sent in 0..limit {
+            let Some(row) = rows.try_next().await? else {
+                self.progress = Progress::Finished;
+                return Ok(sent);
+            };
+            outgoing.send(Told::DataRow(encoder.encode(&row)?)).await?;
+        }
+        Ok(limit)
+    }
+
+    /// Takes the next rows out of a cursor. A `FETCH` moves its cursor past all its rows at once, even if the client
+    /// reads them a few at a time.
+    async fn split_off(&mut self, count: usize, session: &mut Session) -> Result<Progress> {
+        self.start(session).await?;
+        match &mut self.progress {
+            Progress::Suspended(rows, until) if count < usize::MAX => {
+                let taken: Vec<_> = rows.take(count).try_collect().await?;
+                Ok(Progress::Suspended(stream::iter(taken).map(Ok).boxed(), *until))
+            }
+            all => Ok(mem::replace(all, Progress::Finished)),
+        }
     }
 
     fn expiry(&self) -> Option<Instant> {

@@ -6,10 +6,10 @@ use crate::error::{Error, Result};
 use crate::session::quote;
 use bytes::{BufMut, BytesMut};
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::arrow::datatypes::Schema;
 use pgwire::api::Type;
 use pgwire::api::results::{FieldFormat, FieldInfo};
-use pgwire::messages::data::{DataRow, FORMAT_CODE_BINARY, RowDescription};
+use pgwire::messages::data::{DataRow, FORMAT_CODE_BINARY, FORMAT_CODE_TEXT, RowDescription};
 use std::fmt::Write;
 use std::sync::Arc;
 
@@ -20,18 +20,20 @@ pub struct Encoder(Arc<[FieldInfo]>);
 impl Encoder {
     pub fn new(schema: &Schema) -> Result<Encoder> {
         let fields = schema.fields().iter().map(|field| {
-            let kind = postgres_type(field.data_type())?;
+            let kind = postgres_type(dialect::Type::of(field.data_type())?);
             Ok(FieldInfo::new(heading(field.name()).into(), None, None, kind, FieldFormat::Text))
         });
         fields.collect::<Result<_>>().map(Encoder)
     }
 
-    pub fn with_formats(&self, formats: &[i16]) -> Encoder {
+    pub fn with_formats(&self, formats: &[i16]) -> Result<Encoder> {
+        check_formats(formats, self.0.len())?;
         let fields = self.0.iter().enumerate().map(|(position, field)| {
             let format = if is_binary(formats, position) { FieldFormat::Binary } else { FieldFormat::Text };
             FieldInfo::new(field.name().into(), None, None, field.datatype().clone(), format)
+                .with_type_size(size_of_type(field.datatype()))
         });
-        Encoder(fields.collect())
+        Ok(Encoder(fields.collect()))
     }
 
     pub fn description(&self) -> RowDescription {
@@ -66,9 +68,9 @@ pub fn rows(batch: &RecordBatch) -> Result<impl Iterator<Item = Result<Row>> + u
     Ok((0..batch.num_rows()).map(move |position| Ok(Row { columns: columns.clone(), position })))
 }
 
-pub fn postgres_type(data_type: &DataType) -> Result<Type> {
+pub fn postgres_type(kind: dialect::Type) -> Type {
     use dialect::Type::*;
-    Ok(match dialect::Type::of(data_type)? {
+    match kind {
         Bool => Type::BOOL,
         Int2 => Type::INT2,
         Int4 => Type::INT4,
@@ -80,7 +82,41 @@ pub fn postgres_type(data_type: &DataType) -> Result<Type> {
         Timestamp => Type::TIMESTAMP,
         Timestamptz => Type::TIMESTAMPTZ,
         Interval => Type::INTERVAL,
-    })
+    }
+}
+
+/// In bytes, or -1 if it varies.
+fn size_of_type(kind: &Type) -> i16 {
+    match *kind {
+        Type::BOOL => 1,
+        Type::INT2 => 2,
+        Type::INT4 | Type::DATE => 4,
+        Type::INT8 | Type::FLOAT8 | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+        Type::INTERVAL => 16,
+        _ => -1,
+    }
+}
+
+/// The type of a parameter that the client has declared.
+pub fn dialect_type(kind: &Type) -> Result<dialect::Type> {
+    if [Type::VARCHAR, Type::BPCHAR, Type::NAME].contains(kind) {
+        return Ok(dialect::Type::Text);
+    }
+    dialect::Type::ALL.iter().copied().find(|&it| postgres_type(it) == *kind).ok_or_else(|| unsupported(kind))
+}
+
+fn unsupported(kind: &Type) -> Error {
+    Error::Invalid(format!("a parameter cannot be of type {kind}; send it as text, without a type"))
+}
+
+pub fn check_formats(formats: &[i16], values: usize) -> Result<()> {
+    if formats.len() > 1 && formats.len() != values {
+        return Err(Error::Protocol(format!("there are {} format codes for {values} values", formats.len())));
+    }
+    match formats.iter().find(|code| ![FORMAT_CODE_TEXT, FORMAT_CODE_BINARY].contains(code)) {
+        Some(code) => Err(Error::Protocol(format!("there is no format with the code {code}"))),
+        None => Ok(()),
+    }
 }
 
 /// One code applies to all positions, and none means text.
@@ -88,23 +124,19 @@ pub fn is_binary(formats: &[i16], position: usize) -> bool {
     formats.get(if formats.len() == 1 { 0 } else { position }) == Some(&FORMAT_CODE_BINARY)
 }
 
-/// A parameter as a constant of SQL. Whatever the client sent ends up inside one quoted string.
+/// A parameter as a constant of its type. Whatever the client sent ends up inside one quoted string.
 pub fn literal(value: Option<&[u8]>, kind: &Type, is_binary: bool) -> Result<String> {
-    let unsupported = || Error::Invalid(format!("a parameter cannot be of type {kind}; send it as text"));
-    let malformed = || Error::Protocol(format!("a parameter is not a valid {kind}"));
-    let sql_type = match *kind {
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => "TEXT",
-        Type::INT2 | Type::INT4 | Type::INT8 | Type::NUMERIC | Type::FLOAT8 => kind.name(),
-        Type::BOOL | Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ | Type::INTERVAL => kind.name(),
-        _ => return Err(unsupported()),
-    };
+    let sql_type = dialect_type(kind)?;
     let text = match value {
         None => return Ok(format!("CAST(NULL AS {sql_type})")),
-        Some(_) if is_binary && *kind == Type::NUMERIC => return Err(unsupported()),
+        Some(_) if is_binary && *kind == Type::NUMERIC => return Err(unsupported(kind)),
         // PostgreSQL would ignore the spaces in some places, and not in others.
-        Some([.., b' ']) if *kind == Type::BPCHAR => return Err(unsupported()),
-        Some(bytes) if is_binary && sql_type != "TEXT" => binary::read(bytes, kind).ok_or_else(malformed)?,
-        Some(bytes) => str::from_utf8(bytes).map_err(|_| malformed())?.into(),
+        Some([.., b' ']) if *kind == Type::BPCHAR => return Err(unsupported(kind)),
+        Some(bytes) if is_binary && sql_type != dialect::Type::Text => binary::read(bytes, kind)
+            .ok_or_else(|| Error::Protocol(format!("a parameter is not a valid {kind}")))?,
+        Some(bytes) => {
+            str::from_utf8(bytes).ok().filter(|it| !it.contains('\0')).ok_or(Error::NotUtf8)?.into()
+        }
     };
-    Ok(if sql_type == "TEXT" { quote(&text) } else { format!("CAST({} AS {sql_type})", quote(&text)) })
+    Ok(format!("CAST({} AS {sql_type})", quote(&text)))
 }

@@ -2,6 +2,7 @@
 //!
 //! For a longer run, or another: `SQL_SEED=7 SQL_QUERIES=100000 cargo test --workspace --test cluster postgres -- --nocapture`.
 
+mod protocol;
 mod relational;
 mod server;
 

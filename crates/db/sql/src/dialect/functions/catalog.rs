@@ -57,7 +57,7 @@ impl Catalog {
             Error::Invalid(format!("there is no {name}({}); {advice}", types.join(", ")))
         };
         let is_cast = given.len() == 1 && Type::ALL.iter().any(|kind| kind.name() == name);
-        let is_operator = !name.starts_with(char::is_alphabetic);
+        let is_operator = !name.starts_with(char::is_alphabetic) || name == "nullif";
         let assumed = match *given {
             [Type::Unknown, known] | [known, Type::Unknown] if is_operator => &[known, known],
             [Type::Unknown] if is_cast => &[Type::Text][..],

@@ -70,21 +70,23 @@ impl Scope<'_> {
             ("string_agg", _, both @ [_, _]) => self.coerce_all(both, Type::Text),
             ("lag" | "lead", _, [value, rows, default]) => {
                 self.unify([value, default])?;
-                require_constant(name, rows)
+                self.require_constant(name, rows)
             }
             ("lag" | "lead" | "nth_value", _, [_, rows]) | ("ntile", _, [rows]) => {
-                require_constant(name, rows)
+                self.require_constant(name, rows)
             }
             ("count" | "lag" | "lead" | "first_value" | "last_value", _, [_]) | ("grouping", ..) => Ok(()),
             ("row_number" | "rank" | "dense_rank" | "percent_rank" | "cume_dist", _, []) => Ok(()),
             (_, _, all) => plan_err!("{name} does not take {} arguments", all.len()),
         }
     }
-}
 
-fn require_constant(function: &str, rows: &Expr) -> Result<()> {
-    match rows.as_literal() {
-        Some(ScalarValue::Int16(Some(1..)) | ScalarValue::Int32(Some(1..))) => Ok(()),
-        _ => not_impl_err!("{function} takes a number from 1 up, written as a constant"),
+    fn require_constant(self, function: &str, rows: &mut Expr) -> Result<()> {
+        match rows {
+            // Its value is checked when it is bound.
+            Expr::Placeholder(_) => self.coerce_all([rows], Type::Int4),
+            Expr::Literal(ScalarValue::Int16(Some(1..)) | ScalarValue::Int32(Some(1..)), _) => Ok(()),
+            _ => not_impl_err!("{function} takes a number from 1 up, written as a constant"),
+        }
     }
 }

@@ -1,0 +1,11 @@
+# Statements and portals did not follow PostgreSQL's protocol
+
+**How it showed.** After a failed Parse, the old unnamed statement ran. A second statement or portal of one name replaced the first. A simple Query ended the skipping after an error. Execute ignored its row limit on a `FETCH`.
+Invalid UTF-8 was replaced, so `'caf\xe9' = 'caf\xe8'`. `statement_timeout = '0s'` cancelled everything. A finished request to cancel hit the next statement 3 times in 300, and over TLS it ended without a `close_notify`.
+
+**Cause.** The loop had been tested only with what psql and psycopg usually send. The connection of a request to cancel was closed before the session's runner had heard the request.
+
+**Fix.** The loop follows PostgreSQL's rules and SQLSTATEs. The runner confirms a cancellation, and only then does the port end the request's connection.
+
+**Test.** `sql::postgres::protocol` sends written and random conversations to both servers, and compares every reply but notices, reports of settings and errors' wording. The random ones found that a portal must outlive its own error.
+`sql::clients::a_request_to_cancel_ends_in_order_and_hits_no_later_statement` covers cancelling.
