@@ -73,6 +73,14 @@ impl Scrub<'_> {
         }
         // A start reads whole files, and would stumble even over entries that are no longer needed.
         if mem::replace(&mut self.log_is_soiled, !log_is_whole) && log_is_whole {
+            if !self.disk.log.has_room_to_move() {
+                tracing::warn!(
+                    "the log in {} will be mended once there is room",
+                    self.disk.log.folder().display()
+                );
+                (self.log_is_soiled, self.met_damage) = (true, true);
+                return Ok(());
+            }
             // More damage may have come since the check. The next pass finds whose it is.
             self.log_is_soiled = self.found_damage(self.disk.log.move_to_new_files())?;
             if !self.log_is_soiled {

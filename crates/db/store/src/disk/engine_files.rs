@@ -1,5 +1,5 @@
-//! The file system that the log engine uses. It differs from the engine's default in two things: new files may be
-//! [spares](super::spares), and nothing but a [torn tail](super::serial) is ever cut off.
+//! The file system that the log engine uses. It differs from the engine's default in three things: new files may be
+//! [spares](super::spares), a bad sector is reported as damage, and nothing but a [torn tail](super::serial) is ever cut off.
 //!
 //! A refused cut leaves the file as it was found. So every later start finds the same damage, whenever
 //! this one ends, and the rest of the file, which may be the only copy, is still there.
@@ -9,12 +9,13 @@ use super::engine_flaws;
 use super::serial::Salt;
 use super::spares::Spares;
 use raft_engine::env::{DefaultFileSystem as Plain, FileSystem, Handle, Permission};
+use rustix::io::Errno;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-/// The kind of error with which a cut is refused.
-pub const REFUSED_CUT: io::ErrorKind = io::ErrorKind::InvalidData;
+/// The kind of error for a refused cut or a bad sector.
+pub const DAMAGE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 pub struct EngineFiles {
     pub salt: Salt,
@@ -60,7 +61,7 @@ impl Handle for EngineFile {
         if !self.is_torn_at(offset)? {
             let name = self.path.file_name().unwrap_or_default().display();
             let why = format!("what was saved in {name} cannot be read from byte {offset} on");
-            return Err(io::Error::new(REFUSED_CUT, why));
+            return Err(io::Error::new(DAMAGE, why));
         }
         self.plain.truncate(offset)
     }
@@ -71,6 +72,24 @@ impl Handle for EngineFile {
 
     fn sync(&self) -> io::Result<()> {
         self.plain.sync()
+    }
+}
+
+pub struct Reader(<Plain as FileSystem>::Reader);
+
+impl io::Read for Reader {
+    /// The engine's reader keeps only the kind of an error. The numbers that mean a bad sector all have one kind.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).map_err(|error| match error.kind() == Errno::IO.kind() {
+            true => io::Error::new(DAMAGE, "a sector cannot be read"),
+            false => error,
+        })
+    }
+}
+
+impl io::Seek for Reader {
+    fn seek(&mut self, to: io::SeekFrom) -> io::Result<u64> {
+        self.0.seek(to)
     }
 }
 
@@ -88,7 +107,7 @@ impl EngineFiles {
 
 impl FileSystem for EngineFiles {
     type Handle = EngineFile;
-    type Reader = <Plain as FileSystem>::Reader;
+    type Reader = Reader;
     type Writer = <Plain as FileSystem>::Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<EngineFile> {
@@ -112,7 +131,7 @@ impl FileSystem for EngineFiles {
     }
 
     fn new_reader(&self, file: Arc<EngineFile>) -> io::Result<Self::Reader> {
-        Plain.new_reader(file.plain.clone())
+        Plain.new_reader(file.plain.clone()).map(Reader)
     }
 
     fn new_writer(&self, file: Arc<EngineFile>) -> io::Result<Self::Writer> {

@@ -1,13 +1,14 @@
 //! Damage that the log's engine does not survive. Left alone, it would end a store at every start.
 
+use super::engine_files::DAMAGE;
 use super::listing::list;
-use crate::error::{Result, StoreError};
+use crate::error::{At, Result, StoreError};
 use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
-use std::thread;
+use std::{io, thread};
 
 /// Where a file's header has its version, and after that its alignment, which is always 0.
 const VERSION_OFFSET: u64 = 53;
@@ -70,18 +71,28 @@ fn await_lock(folder: &Path) {
     let _ = File::open(folder.join(LOCK)).and_then(|file| file.lock().and_then(|()| file.unlock()));
 }
 
-/// Does work in which the engine copies records, and panics at a damaged one. Returns whether it met none.
-pub(super) fn copy_unless_damaged(work: impl FnOnce() + Send) -> Result<bool> {
-    thread::scope(|scope| {
-        let copier = thread::Builder::new().name(COPIER.into()).spawn_scoped(scope, work);
-        Ok(copier.map_err(StoreError::NoThread)?.join().is_ok())
-    })
+/// Does work in which the engine copies records. The engine panics at any error there, so the error is read back from
+/// the panic's message.
+pub(super) fn copy(folder: &Path, work: impl FnOnce() + Send) -> Result<()> {
+    let copied = thread::scope(|scope| {
+        thread::Builder::new().name(COPIER.into()).spawn_scoped(scope, work).map(|copier| copier.join())
+    });
+    let Err(panic) = copied.map_err(StoreError::NoThread)? else { return Ok(()) };
+    let why = panic.downcast_ref::<String>().cloned().unwrap_or_default();
+    let is_of_kind = |kind: io::ErrorKind| why.contains(&format!("{kind:?}"));
+    if why.contains("Corruption(") || is_of_kind(DAMAGE) {
+        return Err(StoreError::damaged(folder, "an entry has changed, or cannot be read"));
+    }
+    let is_full = is_of_kind(io::ErrorKind::StorageFull) || why.contains("TryAgain(");
+    Err(if is_full { io::ErrorKind::StorageFull.into() } else { io::Error::other(why) }).at(folder)
 }
 
-/// Whether this panic only ends a [copy](copy_unless_damaged), which leaves the originals in use.
+/// Whether this panic only ends a [copy], which leaves the originals in use. That holds for the errors that an ordinary
+/// purge would return. A failed sync panics in another file, and ends the store.
 pub fn is_survivable(panic: &PanicHookInfo) -> bool {
     thread::current().name() == Some(COPIER)
-        && panic.payload_as_str().is_some_and(|why| why.contains("Corruption("))
+        && panic.location().is_some_and(|location| location.file().ends_with("purge.rs"))
+        && panic.payload_as_str().is_some_and(|why| why.contains("`Err` value"))
 }
 
 /// Tells the operator what a panic of the engine means. If a log that was being opened is the cause,

@@ -7,11 +7,12 @@
 //! when the disk is behind, so bytes are written twice only while it has time to spare.
 
 use super::copied::Copied;
-use super::engine_files::{EngineFiles, REFUSED_CUT};
+use super::engine_files::{DAMAGE, EngineFiles};
 use super::serial::{Salt, Serial};
 use super::spares::Spares;
 use super::{BlobLog, Span, engine_flaws};
 use crate::error::{At, Result, StoreError, is_unreadable};
+use crate::machine::free_disk;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry as Record;
@@ -174,13 +175,17 @@ impl Log {
             )?;
             Ok(records)
         };
-        // A purge can move entries from under a read, and the second try finds them.
-        match fetch().or_else(|_| fetch()) {
+        let fetched = fetch().or_else(|error| match error {
+            EntryCompacted | EntryNotFound => Err(error),
+            // A purge can move entries from under a read, even twice. So only a read that keeps purges out shows damage.
+            _ => {
+                let _no_purge = self.rewriting.lock();
+                fetch()
+            }
+        });
+        match fetched {
             Ok(records) => records.into_iter().map(|record| self.unpack(record)).collect(),
             Err(EntryCompacted | EntryNotFound) => Ok(Vec::new()),
-            Err(raft_engine::Error::Io(cause)) if is_unreadable(&cause) => {
-                Err(StoreError::damaged(&self.folder, cause))
-            }
             Err(error) => Err(translate(error, &self.folder)),
         }
     }
@@ -227,20 +232,21 @@ impl Log {
         Ok(groups.into_iter().filter_map(|group| group.try_into().ok()).map(PartitionId).collect())
     }
 
+    /// Whether the disk has room for [a copy](Self::move_to_new_files), and for a new file of each kind.
+    pub fn has_room_to_move(&self) -> bool {
+        free_disk(&self.folder).is_none_or(|free| free > self.size() as u64 + 2 * FILE_BYTES)
+    }
+
     /// Copies all entries that are still held, and gives up every file that there was. Writes wait meanwhile: unlike a
     /// purge, this could give up a file that a write has just gone to.
     pub fn move_to_new_files(&self) -> Result<()> {
         let (mut copied, _no_writes) = (self.rewriting.lock(), self.writing.lock());
-        let is_whole = engine_flaws::copy_unless_damaged(|| {
+        engine_flaws::copy(&self.folder, || {
             self.engine.purge_manager().must_rewrite_rewrite_queue();
             self.engine.purge_manager().must_rewrite_append_queue(None, None);
         })?;
         // Only a copy that has ended is known to be synced.
-        if is_whole {
-            copied.note(&self.folder)
-        } else {
-            Err(StoreError::damaged(&self.folder, "an entry has changed"))
-        }
+        copied.note(&self.folder)
     }
 
     /// Does `work` while nothing writes to the log's files.
@@ -340,7 +346,7 @@ fn pack(entry: &Entry, blob_log_is_synced: bool) -> Record {
 
 fn translate(error: raft_engine::Error, folder: &Path) -> StoreError {
     match error {
-        raft_engine::Error::Io(cause) if cause.kind() == REFUSED_CUT => StoreError::damaged(folder, cause),
+        raft_engine::Error::Io(cause) if cause.kind() == DAMAGE => StoreError::damaged(folder, cause),
         raft_engine::Error::Io(cause) => StoreError::Disk { path: folder.into(), cause },
         error @ (raft_engine::Error::TryAgain(_) | raft_engine::Error::Other(_)) => {
             StoreError::Disk { path: folder.into(), cause: io::Error::other(error) }

@@ -465,3 +465,19 @@ fn a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_drop
         2
     );
 }
+
+#[test]
+fn entries_that_keep_moving_are_not_taken_for_damaged() {
+    let disk = Disk::bootstrapped();
+    let log = Log::open(disk.folder.log(0)).unwrap();
+    let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: vec![0; 2 << 10].into() };
+    let (entries, state) = ((1..4000).map(entry).collect(), holding(0, 3999));
+    log.append(&[Write { number: 0, partition: BULK, clear: false, entries, state }], |_| unreachable!())
+        .unwrap();
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(|| (0..40).for_each(|_| log.move_to_new_files().unwrap()));
+        while !mover.is_finished() {
+            assert_eq!(log.read(BULK, 1..4000, usize::MAX).unwrap().len(), 3999);
+        }
+    });
+}
