@@ -48,6 +48,26 @@ groups:
         annotations:
           summary: "A replica on {{ $labels.instance }} differed from its leader, and takes the leader's tables. Either may have been wrong: verify recent jobs, test both stores' memory, and report it."
 
+      - alert: TablestackInvariantBroken
+        # Only the leader reports this count, so the stores' series are joined before they are compared.
+        expr: increase((max by (job, partition) (tablestack_invariants_broken_total))[1h:1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A bug has broken an invariant in partition {{ $labels.partition }}. The table `events` says which. Verify recent jobs, and report it."
+
+      - alert: TablestackDataLost
+        expr: max by (job) (tablestack_lost_values) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Some files or messages are damaged on every store. `tablestack status` names the files; write them again, or remove them."
+
+      - alert: TablestackClockSkew
+        expr: tablestack_clock_skew_seconds >= 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value }} s from the cluster's. `tablestack status` says which is wrong."
+
       - alert: TablestackClientsCutFromStore
         expr: tablestack_tunnels > 0
         for: 5m

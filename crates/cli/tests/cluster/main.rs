@@ -4,6 +4,7 @@ mod absences;
 mod bad_disk;
 mod bootstrap;
 mod catching_up;
+mod clocks;
 mod damage;
 mod driving;
 mod extremes;

@@ -3,8 +3,8 @@
 //! Nearly all of it is in the replicas' rows already, and is looked up only when somebody asks. All that
 //! is measured for this alone is the time of each commit and of each sync, and those carry many calls.
 
-use crate::machine;
 use crate::node::{Input, Node, Port};
+use crate::{Snapshots, machine};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::Database;
@@ -32,6 +32,10 @@ pub struct Readings<T> {
     pub log_bytes: u64,
     pub silent_replica_threads: u64,
     pub divergences: u64,
+    /// How many values no store has whole, as far as this one knows.
+    pub lost_values: u64,
+    /// How far the cluster's clock is from the wall clock, once a replica thread has learned the time.
+    pub clock_skew: Option<Duration>,
     pub tunnels: u64,
     pub tunnels_asked_for: u64,
     pub commits: Histogram,
@@ -83,6 +87,11 @@ impl Instruments {
                 _ => readings.silent_replica_threads += 1,
             }
         }
+        let files = readings.replicas.iter().filter_map(|replica| node.files(replica.status.partition));
+        readings.lost_values = files.map(|files| files.unverified.describe().lost).sum();
+        let (time, wall) = (Snapshots(node.clone()).now(), machine::wall_clock());
+        let is_in_touch = readings.replicas.iter().any(|replica| replica.status.leader.is_some());
+        readings.clock_skew = is_in_touch.then(|| time.since(wall).max(wall.since(time)));
         readings.replicas.sort_by_key(|replica| replica.status.partition);
         readings
     }

@@ -434,7 +434,7 @@ pub struct ReplicaStatus {
     pub applied: u64,
     /// It has gone on from an old copy, after the partition had other voters.
     pub revived: bool,
-    /// What its partition's services want an operator to know, if it leads.
+    /// What its partition's services want an operator to know, if it leads, and any warning about the clocks.
     pub alerts: Vec<Alert>,
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
     /// replica: itself, while its blob log may lack bytes that its rows refer to.

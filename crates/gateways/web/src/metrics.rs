@@ -35,7 +35,7 @@ const BOUNDS_MICROS: [u64; 16] = [
 type Metric<T, V = f64> = (&'static str, &'static str, fn(&T) -> V);
 
 #[rustfmt::skip]
-const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 14] = [
+const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 16] = [
     ("memory_bytes", "The store's resident memory.", |it| it.memory),
     ("memory_limit_bytes", "Above this, it refuses new work.", |it| Some(it.memory_limit)),
     ("disk_free_bytes", "The room on the disk of its data folder.", |it| it.free_disk),
@@ -43,6 +43,8 @@ const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 14] = [
     ("log_bytes", "The size of its logs.", |it| Some(it.log_bytes)),
     ("replica_threads_silent", "Threads for replicas that did not answer this scrape, whose figures are missing.", |it| Some(it.silent_replica_threads)),
     ("divergences_total", "Times that one of its replicas was found to differ from its leader, which only a bug or bad memory does.", |it| Some(it.divergences)),
+    ("lost_values", "Small files, blocks and messages of its partitions that are damaged on every store.", |it| Some(it.lost_values)),
+    ("clock_skew_seconds", "How far its wall clock is from the cluster's clock, in whole seconds.", |it| Some(it.clock_skew?.as_secs())),
     ("tunnels", "Connections that it passes on, for clients that cannot reach another store.", |it| Some(it.tunnels)),
     ("tunnel_requests_total", "Times that it was asked for one.", |it| Some(it.tunnels_asked_for)),
     ("map_version", "The version of the cluster's map that it has.", |it| Some(it.map.version)),

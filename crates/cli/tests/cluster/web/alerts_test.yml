@@ -12,6 +12,10 @@ tests:
       - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '1x15'}
       - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '0.2x15'}
       - {series: 'tablestack_replica_threads_silent{job="tablestack"}', values: '0x15'}
+      - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="a",partition="0"}', values: '1x3 stale'}
+      - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="b",partition="0"}', values: '_x4 1x11'}
+      - {series: 'tablestack_lost_values{job="tablestack"}', values: '0x15'}
+      - {series: 'tablestack_clock_skew_seconds{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_tunnels{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '3x7 5x7'}
@@ -40,6 +44,10 @@ tests:
       - {series: 'tablestack_replica_leader{job="tablestack",partition="1"}', values: '0x15'}
       - {series: 'tablestack_replica_lag_seconds{job="tablestack",partition="0"}', values: '60x15'}
       - {series: 'tablestack_replica_threads_silent{job="tablestack"}', values: '1x15'}
+      - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="a",partition="0"}', values: '1x3 stale'}
+      - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="b",partition="0"}', values: '_x4 2x11'}
+      - {series: 'tablestack_lost_values{job="tablestack"}', values: '2x15'}
+      - {series: 'tablestack_clock_skew_seconds{job="tablestack"}', values: '5x15'}
       - {series: 'tablestack_tunnels{job="tablestack"}', values: '3x15'}
       - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '1x15'}
       - {series: 'tablestack_replica_term{job="tablestack",partition="0"}', values: '0+2x15'}
@@ -61,6 +69,9 @@ tests:
           - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
           - {labels: '{alertname="TablestackTooFewCopies"}', value: 1}
           - {labels: '{alertname="TablestackReplicaLags"}', value: 1}
+          - {labels: '{alertname="TablestackInvariantBroken"}', value: 1}
+          - {labels: '{alertname="TablestackDataLost"}', value: 1}
+          - {labels: '{alertname="TablestackClockSkew"}', value: 1}
           - {labels: '{alertname="TablestackClientsCutFromStore"}', value: 1}
           - {labels: '{alertname="TablestackReplicaThreadSilent"}', value: 1}
           - {labels: '{alertname="TablestackElectionsRepeat"}', value: 1}

@@ -11,14 +11,23 @@
 //! machine whose clock is wrong changes nothing. A store that hears no other goes on from the end of its log, and so is
 //! behind until it does. Only a cluster's sole store believes its own wall clock.
 //!
+//! The clock never goes back, so it would keep whatever it gained from the fastest monotonic clock, and NTP speeds
+//! those up to correct a wall clock. So each store [brakes](brake) its clock while that is ahead of the wall clocks.
+//! Leases and timeouts count ticks of the monotonic clock, and snapshots count epochs, so braking changes neither.
+//!
 //! The stores cannot know one thing: how long they were all down, if the cluster's clock was ahead of their
 //! wall clocks. Work that ran meanwhile would seem too short. So when no store has kept the time, clients
 //! may bring the clock to [`OUTAGE`] beyond the end of the log, and no further.
 
+mod brake;
+#[cfg(test)]
+mod tests;
+
+use brake::Brake;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::cluster::{Alert, ClusterMap};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time};
 
@@ -28,6 +37,16 @@ const OUTAGE: Duration = Duration::from_secs(15);
 const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A replica thread asks others for their clocks no more often than this.
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(10);
+/// A wall clock that has not been heard for this long no longer shows whether the clock is ahead.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// The clock may be this far ahead of the wall clocks without being braked.
+const TOLERATED: Duration = Duration::from_millis(50);
+/// Another store's wall clock seems behind by the time that its message took. Up to this much is put down to that.
+const LATENESS: Duration = Duration::from_millis(400);
+/// A larger lead is kept. To lose it would make all durations too short for more than a week.
+const LARGEST_BRAKED: Duration = Duration::from_secs(86_400);
+/// Operators are warned of clocks that differ by more than this.
+const WARNED_OF: Duration = Duration::from_secs(1);
 
 /// A replica thread's clock, as each of its messages tells it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,7 +58,9 @@ pub(crate) struct Reading {
 
 #[derive(Default)]
 pub(crate) struct Clock {
+    /// It is ahead of the time by all that the brake has taken off.
     running: tablestack_wire::Clock,
+    brake: Brake,
     started_at: Duration,
     /// What each store's wall clock showed when `now` was zero here, this store's among them, and when that was heard.
     wall_origins: BTreeMap<NodeId, (Time, Duration)>,
@@ -54,12 +75,17 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn stamp(&self, now: Duration) -> Stamp {
-        self.running.stamp(now)
+        let stamp = self.running.stamp(now);
+        Stamp { time: stamp.time.before(self.brake.lost(now)), ..stamp }
+    }
+
+    fn move_up(&mut self, stamp: Stamp, now: Duration) {
+        self.running.hear(Stamp { time: stamp.time.after(self.brake.lost(now)), ..stamp }, now);
     }
 
     /// Moves the clock up to a stamp that came from a store or from the log.
     pub fn hear(&mut self, stamp: Stamp, now: Duration) {
-        self.running.hear(stamp, now);
+        self.move_up(stamp, now);
         self.has_kept_time |= now >= self.started_at + OUTAGE;
     }
 
@@ -100,7 +126,14 @@ impl Clock {
         }
     }
 
-    fn on_wall_clock(&mut self, map: &ClusterMap, here: NodeId, store: NodeId, wall: Time, now: Duration) {
+    pub fn on_wall_clock(
+        &mut self,
+        map: &ClusterMap,
+        here: NodeId,
+        store: NodeId,
+        wall: Time,
+        now: Duration,
+    ) {
         self.wall_origins.insert(store, (wall.before(now), now));
         if wall <= self.stamp(now).time {
             return;
@@ -114,6 +147,57 @@ impl Clock {
         if let Some(time) = seconded.or(is_alone.then_some(wall)) {
             self.hear(Stamp { time, ..Stamp::default() }, now);
         }
+    }
+
+    /// Brakes the clock, or lets it run. This is called at each beat.
+    pub fn regulate(&mut self, map: &ClusterMap, here: NodeId, now: Duration) {
+        let lead = self.agreed_wall(map, here, now).map(|wall| self.stamp(now).time.since(wall));
+        let lead = lead.filter(|&lead| lead <= LARGEST_BRAKED).unwrap_or_default();
+        self.brake.set(lead.saturating_sub(TOLERATED), now);
+    }
+
+    /// The latest time that the wall clocks support if any one of them is wrong: the second highest, or the higher of two.
+    fn agreed_wall(&self, map: &ClusterMap, here: NodeId, now: Duration) -> Option<Time> {
+        let &(own, _) = self.wall_origins.get(&here)?;
+        let counts =
+            |node, heard_at| node == here || now < heard_at + FORGOTTEN_AFTER && !map.is_removed(node);
+        let known = self.wall_origins.iter().filter(|&(&node, &(_, at))| counts(node, at));
+        let mut origins: Vec<_> = known.map(|(_, &(origin, _))| origin).collect();
+        origins.sort_unstable();
+        let agreed = match origins[..] {
+            [_] if map.members().nth(1).is_none() => own,
+            [] | [_] => return None,
+            [_, agreed] | [.., agreed, _] => agreed,
+        };
+        Some(own.clamp(agreed, agreed.after(LATENESS)).after(now))
+    }
+
+    /// Warns if the clock differs from this store's wall clock, and says which of the two is wrong.
+    pub fn alert(&self, map: &ClusterMap, here: NodeId, now: Duration) -> Option<Alert> {
+        let Reading { stamp: Stamp { time, .. }, wall, .. } = self.read(here, now);
+        if time.since(wall).max(wall.since(time)) <= WARNED_OF {
+            return None;
+        }
+        let (kind, subject, detail) = match time.since(self.agreed_wall(map, here, now)?) {
+            lead if lead > LARGEST_BRAKED => (
+                "clock_ahead",
+                "the cluster's clock".into(),
+                "it is over a day ahead of the stores' wall clocks, and stays so. If those are right, new files and \
+                 tasks are dated in the future",
+            ),
+            lead if lead > WARNED_OF => (
+                "clock_ahead",
+                "the cluster's clock".into(),
+                "it is over a second ahead of the stores' wall clocks, so new files and tasks are dated in the \
+                 future. It runs an eighth slow until they have caught up; `select now()` shows it",
+            ),
+            _ => (
+                "clock_skew",
+                map.stores.get(&here)?.name.clone(),
+                "its wall clock differs from the cluster's by over a second; check NTP on the stores' machines",
+            ),
+        };
+        Some(Alert { kind: kind.into(), subject, detail: detail.into() })
     }
 
     /// Refuses a call that must come after something of which this replica thread has not heard.
@@ -144,93 +228,7 @@ impl Clock {
     fn make_up_for_outage(&mut self, claimed: Time, now: Duration) {
         if !self.has_kept_time {
             let latest = self.stopped_at.after(OUTAGE);
-            self.running.hear(Stamp { time: claimed.min(latest), ..Stamp::default() }, now);
+            self.move_up(Stamp { time: claimed.min(latest), ..Stamp::default() }, now);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tablestack_wire::cluster::Store;
-
-    const TODAY: Time = Time(1_800_000_000_000_000);
-    const YEAR: Duration = Duration::from_secs(365 * 86_400);
-    const START: Duration = Duration::ZERO;
-    const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-
-    fn map() -> ClusterMap {
-        ClusterMap::bootstrap(NODES.map(|node| Store::new(node, &node.to_string(), "")).into(), 3, 1, 1)
-    }
-
-    fn start(node: NodeId, wall: Time) -> Clock {
-        let mut clock = Clock::default();
-        clock.start(&map(), node, wall, START);
-        clock
-    }
-
-    #[test]
-    fn one_wrong_wall_clock_changes_nothing() {
-        for wrong in [TODAY.after(YEAR), TODAY.before(YEAR)] {
-            let mut clocks = [start(NODES[0], wrong), start(NODES[1], TODAY), start(NODES[2], TODAY)];
-            for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)] {
-                let reading = clocks[from].read(NODES[from], START);
-                clocks[to].on_reading(&map(), NODES[to], NODES[from], reading, START);
-            }
-            assert_eq!(clocks.map(|clock| clock.stamp(START).time), [TODAY; 3]);
-        }
-    }
-
-    #[test]
-    fn nor_does_it_where_each_partition_has_one_replica() {
-        let map = ClusterMap { copies: 1, ..map() };
-        let mut clock = Clock::default();
-        clock.start(&map, NODES[0], TODAY.after(YEAR), START);
-        assert_eq!(clock.stamp(START).time, Time::default());
-        clock.on_reading(&map, NODES[0], NODES[1], start(NODES[1], TODAY).read(NODES[1], START), START);
-        assert_eq!(clock.stamp(START).time, TODAY);
-    }
-
-    #[test]
-    fn a_store_that_is_left_alone_believes_its_own() {
-        let mut clock = start(NODES[0], TODAY);
-        clock.review(&map(), NODES[0], START);
-        assert_eq!(clock.stamp(START).time, Time::default());
-        clock.review(&map().abandon(&NODES[1..], &[]).unwrap(), NODES[0], START);
-        assert_eq!(clock.stamp(START).time, TODAY);
-    }
-
-    #[test]
-    fn a_wall_clock_that_is_no_longer_heard_seconds_no_other() {
-        for (later, expected) in [(STALE_AFTER, TODAY), (STALE_AFTER / 2, TODAY.after(YEAR))] {
-            let mut clock = start(NODES[0], TODAY);
-            for (node, at) in [(NODES[1], START), (NODES[2], later)] {
-                clock.on_reading(&map(), NODES[0], node, start(node, TODAY.after(YEAR)).read(node, at), at);
-            }
-            assert_eq!(clock.stamp(later).time, expected.after(later));
-        }
-    }
-
-    #[test]
-    fn a_client_makes_up_for_an_outage_only_so_far_and_only_if_no_store_kept_the_time() {
-        let claim = |clock: &mut Clock, time| {
-            clock.require_reached(Stamp { time, ..Stamp::default() }, START).is_ok()
-        };
-        let restart = || {
-            let mut clock = start(NODES[0], TODAY.before(YEAR));
-            clock.hear(Stamp { time: TODAY, ..Stamp::default() }, START);
-            clock.recall(TODAY);
-            clock
-        };
-        let mut clock = restart();
-        assert!(claim(&mut clock, TODAY.after(OUTAGE / 3)));
-        assert!(!claim(&mut clock, TODAY.after(YEAR)) && !claim(&mut clock, TODAY.after(2 * OUTAGE)));
-        assert_eq!(clock.stamp(START).time, TODAY.after(OUTAGE));
-
-        let (mut clock, mut running) = (restart(), start(NODES[1], TODAY.before(YEAR)));
-        running.hear(Stamp { time: TODAY, ..Stamp::default() }, OUTAGE);
-        clock.on_reading(&map(), NODES[0], NODES[1], running.read(NODES[1], OUTAGE), START);
-        assert!(!claim(&mut clock, TODAY.after(OUTAGE / 3)));
-        assert_eq!(clock.stamp(START).time, TODAY);
     }
 }

@@ -94,6 +94,11 @@ impl ReplicaThread {
         self.cx.clock.start(&self.cx.map, self.cx.node, wall, now);
     }
 
+    /// The host calls this now and then, because a wall clock can be set while the store runs.
+    pub fn set_wall_clock(&mut self, now: Duration, wall: Time) {
+        self.cx.clock.on_wall_clock(&self.cx.map, self.cx.node, self.cx.node, wall, now);
+    }
+
     /// The stamp for a response that the host makes itself.
     pub fn stamp(&self, now: Duration) -> Stamp {
         self.cx.clock.stamp(now)
@@ -327,6 +332,7 @@ impl ReplicaThread {
             // Beats that were lost in a pause are never made up. Each tick comes with a beat.
             self.next_beat = self.ticker.next.min(now + cx.config.beat);
             cx.pace.review(now);
+            cx.clock.regulate(&cx.map, cx.node, now);
             cx.cadence.review(&cx.config);
         }
         if cx.beat && (!cx.has_greeted || cx.lacks_answers) {
@@ -409,10 +415,12 @@ impl ReplicaThread {
     }
 
     pub fn status(&self) -> Vec<ReplicaStatus> {
+        let skew = self.cx.clock.alert(&self.cx.map, self.cx.node, self.cx.now);
         let status = |replica: &Replica| {
             let mut status = replica.status();
             let is_alarmed = self.is_alarmed() && replica.leader.is_some();
             status.alerts.extend(is_alarmed.then(|| Alert::out_of_step(status.partition)));
+            status.alerts.extend(skew.clone());
             status
         };
         self.replicas.values().map(status).collect()

@@ -7,15 +7,16 @@ mod io_threads;
 
 use crate::disk::{Bulk, ReplicaThreadDisk};
 use crate::error::{Result, StoreError};
+use crate::machine::wall_clock;
 use crate::node::{Input, Node, Outbox, Report, SnapshotReply};
 use crate::sockets::{Links, send_checkpoint};
 use crate::tidy;
 use io_threads::{DiskWork, IoThreads, Save};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tablestack_replica::{ConnectionId, Effect, ReplicaThread};
-use tablestack_wire::{PartitionId, Time};
+use tablestack_wire::PartitionId;
 
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -83,6 +84,9 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
         host.filled.drain(..).for_each(|outbox| outbox.wake());
         if now >= reported + REPORT_INTERVAL {
             reported = now;
+            // In this order, a pause between the two readings cannot make the wall clock seem ahead.
+            let wall = wall_clock();
+            host.replica_thread.set_wall_clock(origin.elapsed(), wall);
             let replica_thread = &host.replica_thread;
             *port.report.lock() = Report {
                 stamp: replica_thread.stamp(now),
@@ -172,9 +176,4 @@ impl Host<'_> {
     fn save(&mut self, work: Save) {
         self.disk_work.push(DiskWork::Save(work));
     }
-}
-
-fn wall_clock() -> Time {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Time(since_1970.as_micros() as u64)
 }

@@ -1,0 +1,53 @@
+//! The cluster's clock follows the stores' wall clocks, and `status` says when it does not.
+
+use crate::harness::*;
+use std::process::Command;
+use std::time::SystemTime;
+
+fn restart_with_clocks_ahead(cluster: &Cluster, stores: &[&str], seconds: i64) {
+    let (library, source) =
+        (cluster.path("clock.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/attacks/clock.c"));
+    Outcome::of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]), &[]).ok();
+    cluster.kill(stores);
+    let mut up = cluster.command(&["up", "--dir", &cluster.path("")]);
+    Outcome::of(up.env("LD_PRELOAD", library).env("CLOCK_AHEAD", seconds.to_string()), &[]).ok();
+    cluster.await_health();
+}
+
+fn is_warned_of(cluster: &Cluster, kind: &str, subject: &str) -> bool {
+    cluster.status()["alerts"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .any(|it| it["kind"] == kind && it["subject"] == subject)
+}
+
+#[test]
+fn a_clock_that_is_ahead_comes_back_while_work_goes_on() {
+    let cluster = Cluster::start(&["--workers=1"]);
+    // It can seem less than it is, by the time that the answer takes.
+    let lead = || {
+        let now: f64 = cluster.session().query("select extract(epoch from now())").parse().unwrap();
+        now - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+    };
+    restart_with_clocks_ahead(&cluster, &STORES[..2], 2);
+    // The third store keeps the time while the others get right clocks again.
+    eventually("the third store is outvoted", || is_warned_of(&cluster, "clock_skew", "store-3"));
+    cluster.kill(&STORES[..2]);
+    cluster.heal();
+
+    let night = cluster.run(&["generate", "night", "--tasks=300", "--seed=1"]).ok().stdout;
+    cluster.run_with_input(&["run", "-", "--name=night"], &night).ok();
+    cluster.run_with_input(&["verify", "-", "--name=night"], &night).ok();
+    eventually("the lead is gone", || lead() < 0.5 && cluster.status()["alerts"][0].is_null());
+    assert_eq!(cluster.session().query("select count(*) from tasks where state = 'done'"), "300");
+}
+
+#[test]
+fn status_warns_while_the_clusters_clock_is_ahead() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    restart_with_clocks_ahead(&cluster, &STORES, 3600);
+    cluster.kill(&STORES);
+    cluster.heal();
+    eventually("status warns", || is_warned_of(&cluster, "clock_ahead", "the cluster's clock"));
+}
