@@ -68,8 +68,13 @@ impl Service for Scheduler {
                     self.report_all_again();
                 }
             }
-            Occasion::Begin if cx.txn.has_ticked() => self.close_drained_sessions(cx.txn),
-            Occasion::Begin | Occasion::Upgraded { .. } => {}
+            Occasion::Begin => {
+                self.activity.note(cx.txn.now(), self.parts.values());
+                if cx.txn.has_ticked() {
+                    self.close_drained_sessions(cx.txn);
+                }
+            }
+            Occasion::Upgraded { .. } => {}
             Occasion::Tick => {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);
@@ -77,7 +82,6 @@ impl Service for Scheduler {
                 self.review_stranded(cx.txn);
                 self.review_outages(cx.txn);
                 self.continue_rechecks();
-                self.activity.note(cx.txn.now(), self.parts.values());
             }
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {

@@ -1,5 +1,6 @@
 //! Scenario tests of a few partitions. Each test decides what every entry holds, and when batches arrive.
 
+mod activity;
 mod answers;
 mod attempts;
 mod backpressure;

@@ -38,7 +38,8 @@ pub struct Second {
 }
 
 impl Activity {
-    /// Closes the current second, if `now` lies in a later one.
+    /// Closes the current second, if `now` lies in a later one. Each entry does this before it changes anything, so all
+    /// partitions count their busy slots at one instant, and a slot that moves between them is counted once.
     pub(crate) fn note<'a>(&mut self, now: Time, parts: impl Iterator<Item = &'a Shared<Part>>) {
         let now = Time(now.0 / SECOND * SECOND);
         if now == self.began {

@@ -10,7 +10,7 @@ use tablestack_sql::{Result, view};
 view! {
     /// One row for each of a partition's last 1,000 seconds in which it had a task running or done.
     ACTIVITY = "activity", scanned(work_partitions, seconds) |row: (PartitionId, &(Time, Second))| {
-        /// When the second began. Its row appears at the partition's first tick after its end.
+        /// When the second began. Its row appears just after its end.
         at: Timestamp = row.1.0,
         /// The partition.
         partition_id: Integer = row.0.0,
