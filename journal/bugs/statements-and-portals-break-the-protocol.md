@@ -9,3 +9,7 @@ Invalid UTF-8 was replaced, so `'caf\xe9' = 'caf\xe8'`. `statement_timeout = '0s
 
 **Test.** `sql::postgres::protocol` sends written and random conversations to both servers, and compares every reply but notices, reports of settings and errors' wording. The random ones found that a portal must outlive its own error.
 `sql::clients::a_request_to_cancel_ends_in_order_and_hits_no_later_statement` covers cancelling.
+
+**asyncpg.** It sends every parameter in binary, which was refused for a `numeric`. Its pools clean a connection with `CLOSE ALL` and `RESET ALL`, which were refused too.
+Adding `RESET` showed that `SET … = DEFAULT` forgot the login's value, so it could lift a timeout or a read-only mode from `PGOPTIONS`.
+The comparison `asyncpg_gets_postgresqls_types_and_rows` then found that our binary `numeric` kept zero digits at its end, so asyncpg wrote the same number differently.

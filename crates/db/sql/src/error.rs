@@ -39,8 +39,8 @@ pub enum Error {
     #[error("a read-only transaction can call no procedure")]
     ReadOnlyTransaction,
     #[error(
-        "there are only queries, EXPLAIN, BEGIN, COMMIT, ROLLBACK, SET name = value, SHOW name, CALL, \
-         and cursors that go forward inside a transaction"
+        "there are only queries, EXPLAIN, BEGIN, COMMIT, ROLLBACK, SET name = value, RESET, SHOW name, \
+         CALL, and cursors that go forward inside a transaction"
     )]
     Unsupported,
     #[error("the transaction has failed, so statements are ignored until ROLLBACK")]

@@ -71,6 +71,9 @@ CONVERSATIONS = [
     [parse("select 1, 2, 3"), bind(results=[0, 1])],
     [describe("X"), SYNC, close("X")],
     [query("start transaction; show timezone")],
+    [CURSOR, parse(FIVE), bind(portal="p"), query("close all"), execute("p")],
+    [CURSOR, query("close all; fetch 1 from c")],
+    [query("reset timezone; set datestyle to default; reset application_name; reset all")],
     *[[query(f"set statement_timeout = '{zero}'"), query(FIVE)] for zero in ["0s", "0 ms", "00"]],
 ]
 

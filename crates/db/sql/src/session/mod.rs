@@ -79,9 +79,7 @@ impl Session {
         caller: Credential,
         given: &[(String, String)],
     ) -> Session {
-        let mut settings = Settings::new(cluster.limits.timeout);
-        // The port has let no login in whose settings fail.
-        given.iter().for_each(|(name, value)| drop(settings.set(name, value)));
+        let settings = Settings::new(cluster.limits.timeout).with_defaults(given);
         Session {
             after_commit: settings.clone(),
             after_rollback: settings.clone(),
@@ -225,6 +223,10 @@ impl Session {
                 Ok(if is_undone { "ROLLBACK" } else { "COMMIT" })
             }
             Statement::Set { name, value, is_local } => self.set(name, value, *is_local).map(|()| "SET"),
+            Statement::Reset(name) => {
+                let names = name.as_deref().map_or(settings::OF_THE_SESSION.into(), |name| vec![name]);
+                names.into_iter().try_for_each(|name| self.set(name, "default", false)).map(|()| "RESET")
+            }
             Statement::Call(_) if self.settings.is_read_only() => Err(Error::ReadOnlyTransaction),
             Statement::Call(call) => {
                 procedures::call(self.engine.catalog, &self.cluster, self.caller, call).await.map(|()| "CALL")
@@ -238,6 +240,7 @@ impl Session {
                 self.begin_reading().await;
                 Ok("DECLARE CURSOR")
             }
+            Statement::Close(None) => Ok("CLOSE CURSOR ALL"),
             Statement::Close(_) => Ok("CLOSE CURSOR"),
             Statement::Query(_) | Statement::Show(_) | Statement::Fetch { .. } => {
                 unreachable!("these have rows")

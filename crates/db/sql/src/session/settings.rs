@@ -4,11 +4,15 @@ use crate::dialect::SERVER_VERSION;
 use crate::error::{Error, Result};
 use crate::snapshot::Isolation;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Drivers set these when they connect. None would change an answer.
 const WITHOUT_EFFECT: [&str; 4] =
     ["application_name", "client_min_messages", "default_transaction_isolation", "transaction_isolation"];
+/// The settings that can change, and that outlast a transaction.
+pub const OF_THE_SESSION: [&str; 3] =
+    ["statement_timeout", "tablestack.snapshot", "default_transaction_read_only"];
 /// What a login has beside its settings.
 const OF_THE_LOGIN: [&str; 2] = ["user", "database"];
 
@@ -20,6 +24,8 @@ pub struct Settings {
     pub read_only: Option<bool>,
     read_only_by_default: bool,
     longest_timeout: Duration,
+    /// The login's settings, to which `DEFAULT` and `RESET` go back.
+    defaults: Arc<BTreeMap<String, String>>,
 }
 
 /// The settings among a login's parameters, and in its `options`. None is dropped: one that cannot be met is an error.
@@ -56,7 +62,14 @@ impl Settings {
             read_only: None,
             read_only_by_default: false,
             longest_timeout: timeout,
+            defaults: Arc::default(),
         }
+    }
+
+    pub fn with_defaults(mut self, given: &[(String, String)]) -> Settings {
+        // The port has let no login in whose settings fail.
+        given.iter().for_each(|(name, value)| drop(self.set(name, value)));
+        Settings { defaults: Arc::new(given.iter().cloned().collect()), ..self }
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -64,7 +77,8 @@ impl Settings {
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
-        match (name, value.to_lowercase().as_str()) {
+        let default = self.defaults.get(name).filter(|_| value.eq_ignore_ascii_case("default"));
+        match (name, default.map_or(value, String::as_str).to_lowercase().as_str()) {
             ("statement_timeout", value) if value == "default" || duration(value)?.is_zero() => {
                 self.timeout = self.longest_timeout
             }
@@ -75,6 +89,7 @@ impl Settings {
             ("transaction_read_only", value) => self.read_only = Some(switch(value)?),
             ("default_transaction_read_only", value) => self.read_only_by_default = switch(value)?,
             (_, value) if changes_nothing(name, value) || self.show(name)?.eq_ignore_ascii_case(value) => {}
+            (_, "default") => {}
             _ => {
                 return Err(Error::Invalid(format!(
                     "{name} is always {}, and cannot be {value}",

@@ -27,6 +27,8 @@ pub enum Statement {
         value: String,
         is_local: bool,
     },
+    /// Of one setting, or of all.
+    Reset(Option<String>),
     Show(String),
     Call(Box<ast::Function>),
     /// Of one prepared statement, or of all.
@@ -41,10 +43,15 @@ pub enum Statement {
         cursor: String,
         rows: Option<usize>,
     },
-    Close(String),
+    /// Of one cursor, or of all.
+    Close(Option<String>),
 }
 
+/// How a pool of asyncpg cleans a connection. No session here has advisory locks or listens, so two parts are left out.
+const POOLS_CLEANING: &str = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
+
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let text = if text == POOLS_CLEANING { "CLOSE ALL; RESET ALL" } else { text };
     let translated = psql::translate(text);
     let text = translated.as_deref().unwrap_or(text);
     size::check_text(text)?;
@@ -73,7 +80,12 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         Parsed::Fetch { name, direction, into: None, .. } => {
             fetch(&name, direction).ok_or(Error::Unsupported)?
         }
-        Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(folded(&name)),
+        Parsed::Close { cursor: CloseCursor::Specific { name } } => Statement::Close(Some(folded(&name))),
+        Parsed::Close { cursor: CloseCursor::All } => Statement::Close(None),
+        Parsed::Reset(ast::ResetStatement { reset }) => Statement::Reset(match reset {
+            ast::Reset::ALL => None,
+            ast::Reset::ConfigurationParameter(name) => Some(name.to_string().to_lowercase()),
+        }),
         Parsed::StartTransaction { modes, begin, .. } => {
             let tag = if begin { "BEGIN" } else { "START TRANSACTION" };
             Statement::Begin { read_only: is_read_only(&modes), tag }
@@ -104,14 +116,12 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
             Some(folded(&name)).filter(|word| word != "all" || name.quote_style.is_some()),
         ),
         Parsed::Set(_)
-        | Parsed::Reset(_)
         | Parsed::Discard { .. }
         | Parsed::Commit { .. }
         | Parsed::Rollback { .. }
         | Parsed::Savepoint { .. }
         | Parsed::Prepare { .. }
         | Parsed::Execute { .. }
-        | Parsed::Close { .. }
         | Parsed::ShowTables { .. } => return Err(Error::Unsupported),
         _ => return Err(Error::ReadOnly),
     })

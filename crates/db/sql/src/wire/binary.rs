@@ -10,6 +10,8 @@ const MICROS_TO_2000: i64 = 946_684_800_000_000;
 const DAYS_TO_2000: i32 = 10_957;
 const DAYS_FROM_YEAR_1_TO_2000: i32 = 730_120;
 const NEGATIVE: i16 = 0x4000;
+/// No `numeric` of the dialect has so many digits. The limit keeps eight bytes from becoming a huge text.
+const LONGEST: i32 = 100;
 
 pub fn write(value: Value<&str>, kind: &Type, out: &mut BytesMut) {
     match value {
@@ -34,18 +36,44 @@ pub fn write(value: Value<&str>, kind: &Type, out: &mut BytesMut) {
 }
 
 /// Digits of base 10,000, after their number, the position of the first, the sign and the scale.
+/// Neither the first digit nor the last is a zero.
 fn write_numeric(text: &str, out: &mut BytesMut) {
     let unsigned = text.trim_start_matches('-');
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let (before, after) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
     let digits = format!("{whole:0>before$}{fraction:0<after$}");
     let sign = if text.starts_with('-') { NEGATIVE } else { 0 };
-    for word in [(digits.len() / 4) as i16, (before / 4) as i16 - 1, sign, fraction.len() as i16] {
+    let value = |four: &[u8]| four.iter().fold(0, |sum, digit| 10 * sum + i16::from(digit - b'0'));
+    let mut words: Vec<_> = digits.as_bytes().chunks(4).map(value).skip_while(|&word| word == 0).collect();
+    let weight = if words.is_empty() { 0 } else { words.len() as i16 - (after / 4) as i16 - 1 };
+    while words.pop_if(|word| *word == 0).is_some() {}
+    for word in [words.len() as i16, weight, sign, fraction.len() as i16].into_iter().chain(words) {
         out.put_i16(word);
     }
-    for four in digits.as_bytes().chunks(4) {
-        out.put_i16(four.iter().fold(0, |sum, digit| 10 * sum + i16::from(digit - b'0')));
+}
+
+/// The text has as many places as the scale says. It may be no number that the dialect takes.
+fn read_numeric(bytes: &[u8]) -> Option<String> {
+    let (words, []) = bytes.as_chunks() else { return None };
+    let words: Vec<_> = words.iter().map(|&word| i32::from(i16::from_be_bytes(word))).collect();
+    let &[count, weight @ ..LONGEST, sign, scale @ 0..LONGEST, ref digits @ ..] = &words[..] else {
+        return None;
+    };
+    if usize::try_from(count) != Ok(digits.len()) || !digits.iter().all(|it| (0..10_000).contains(it)) {
+        return None;
     }
+    let sign = match sign as i16 {
+        0 => "",
+        NEGATIVE => "-",
+        _ => return None,
+    };
+    let four = |power: i32| {
+        let digit = usize::try_from(weight - power).ok().and_then(|position| digits.get(position));
+        format!("{:04}", digit.unwrap_or(&0))
+    };
+    let whole: String = (0..=weight).rev().map(four).collect();
+    let fraction: String = (1..=(scale + 3) / 4).map(|place| four(-place)).collect();
+    Some(format!("{sign}{:0>1}.{}", whole.trim_start_matches('0'), &fraction[..scale as usize]))
 }
 
 /// A parameter's text.
@@ -61,6 +89,7 @@ pub fn read(bytes: &[u8], kind: &Type) -> Option<String> {
         Type::INT4 => int4(bytes)?.to_string(),
         Type::INT8 => int8(bytes)?.to_string(),
         Type::FLOAT8 => float8_from_sql(bytes).ok()?.to_string(),
+        Type::NUMERIC => read_numeric(bytes)?,
         Type::DATE => date32_to_datetime(int4(bytes)?.checked_add(DAYS_TO_2000)?)?.date().to_string(),
         Type::INTERVAL => {
             let (micros, days, months) =

@@ -188,12 +188,14 @@ impl Conversation {
         let end = self.portals.execute(portal, limit, &mut self.session, &mut self.outgoing).await?;
         match portal.command() {
             Some(Statement::Deallocate(name)) => self.statements.deallocate(name.as_deref())?,
-            Some(Statement::Commit | Statement::Rollback) => self.portals.close_all(),
+            Some(Statement::Commit | Statement::Rollback | Statement::Close(None)) => {
+                self.portals.close_all()
+            }
             Some(Statement::Declare { cursor, query }) => {
                 let query = Some(Statement::Query(query.clone()));
                 self.portals.open(cursor.clone(), Portal::new(query, &[], &self.session).await?)?
             }
-            Some(Statement::Close(cursor)) => drop(self.portals.take(cursor)?),
+            Some(Statement::Close(Some(cursor))) => drop(self.portals.take(cursor)?),
             _ => {}
         }
         Ok(end)

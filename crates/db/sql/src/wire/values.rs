@@ -129,7 +129,6 @@ pub fn literal(value: Option<&[u8]>, kind: &Type, is_binary: bool) -> Result<Str
     let sql_type = dialect_type(kind)?;
     let text = match value {
         None => return Ok(format!("CAST(NULL AS {sql_type})")),
-        Some(_) if is_binary && *kind == Type::NUMERIC => return Err(unsupported(kind)),
         // PostgreSQL would ignore the spaces in some places, and not in others.
         Some([.., b' ']) if *kind == Type::BPCHAR => return Err(unsupported(kind)),
         Some(bytes) if is_binary && sql_type != dialect::Type::Text => binary::read(bytes, kind)

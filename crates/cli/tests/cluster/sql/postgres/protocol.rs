@@ -20,3 +20,8 @@ fn statements_and_portals_get_postgresqls_replies_message_by_message() {
 fn a_parameter_has_postgresqls_type_in_every_statement() {
     compare("parameters_client.py");
 }
+
+#[test]
+fn asyncpg_gets_postgresqls_types_and_rows() {
+    compare("asyncpg_client.py");
+}
