@@ -6,7 +6,7 @@
 
 **Fix.** A reading counts for a second, and not at all from a removed store. `now()` is the cluster's time, by which the rows are dated.
 
-**Test.** `clock.rs` in `crates/db/replica`, and `sql::instants::now_is_the_clusters_time_also_at_a_store_whose_clock_is_wrong`.
+**Test.** `clock/tests.rs` in `crates/db/replica`, and `sql::instants::now_is_the_clusters_time_also_at_a_store_whose_clock_is_wrong`.
 
 **Cost.** A query asks its own store for the time, which is one local round trip.
 

@@ -12,7 +12,18 @@ import asyncpg
 
 TWENTY = "generate_series(1, 20) g(n)"
 NOON = datetime(2027, 3, 4, 12, 0, 0, 250, timezone(timedelta(hours=9)))
-NUMBERS = ["0", "0.00", "-0.5", "1.50", "10000", "1e8", "1e-9", "12345.00060", "9" * 34, "0." + "0" * 39 + "1"]
+NUMBERS = [
+    "0",
+    "0.00",
+    "-0.5",
+    "1.50",
+    "10000",
+    "1e8",
+    "1e-9",
+    "12345.00060",
+    "9" * 34,
+    "0." + "0" * 39 + "1",
+]
 
 QUERIES = [
     *[("select $1::numeric, $1::text, $1 > 1", Decimal(number)) for number in NUMBERS],
@@ -27,7 +38,12 @@ QUERIES = [
     ("select $1, coalesce($2, 7)", "it's \\", None),
     (f"select n from {TWENTY} where n >= $1 and n <= $2 and $1 <= $2 order by n", 9, 10),
     (f"select sum(n), avg(n) from {TWENTY} having avg(n) > $1 and count(*) > $2", 10, 10),
-    (f"select lag(n, $1, $2) over (order by n), ntile($3) over (order by n) from {TWENTY} order by n", 2, 0, 3),
+    (
+        f"select lag(n, $1, $2) over (order by n), ntile($3) over (order by n) from {TWENTY} order by n",
+        2,
+        0,
+        3,
+    ),
     ("select round(1.25, $1), substr($2, $3, $4), repeat($2, $3), lpad($2, $4)", 1, "abcd", 2, 5),
     ("select n from generate_series(1, $1) g(n) order by n", 3),
     ("with a as (select $1::int) select $1 > '9'", 10),
@@ -36,7 +52,10 @@ QUERIES = [
 
 async def answer(connection, query, *values):
     statement = await connection.prepare(query)
-    types = [it.name for it in statement.get_parameters()], [it.type.name for it in statement.get_attributes()]
+    types = (
+        [it.name for it in statement.get_parameters()],
+        [it.type.name for it in statement.get_attributes()],
+    )
     async with connection.transaction():
         in_parts = [tuple(row) async for row in statement.cursor(*values, prefetch=2)]
     return types, in_parts, [tuple(row) for row in await statement.fetch(*values)]
@@ -51,7 +70,9 @@ async def fetching(connection):
 async def answers(*url, **where):
     seen = {}
     # A pool resets a connection each time that it gets the connection back.
-    async with asyncpg.create_pool(*url, min_size=1, max_size=1, server_settings={"statement_timeout": "50s"}, **where) as pool:
+    async with asyncpg.create_pool(
+        *url, min_size=1, max_size=1, server_settings={"statement_timeout": "50s"}, **where
+    ) as pool:
         for case in QUERIES:
             async with pool.acquire() as connection:
                 seen[repr(case)] = await answer(connection, *case)
@@ -68,5 +89,9 @@ async def answers(*url, **where):
 
 theirs = asyncio.run(answers(host=os.environ["POSTGRES"].split()[0].removeprefix("host="), user="postgres"))
 ours = asyncio.run(answers(os.environ["URL"].removesuffix("&channel_binding=require")))
-differences = [f"{case}: {ours[case]}, and not {theirs[case]}" for case in theirs if repr(ours[case]) != repr(theirs[case])]
+differences = [
+    f"{case}: {ours[case]}, and not {theirs[case]}"
+    for case in theirs
+    if repr(ours[case]) != repr(theirs[case])
+]
 assert not differences, "\n".join(differences)

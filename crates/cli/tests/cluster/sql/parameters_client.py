@@ -14,7 +14,10 @@ ANSWERED = [
     (f"select n from {TWENTY} where n >= $x and n <= $y and $x <= $y order by n", "9", "10"),
     (f"select n from {TWENTY} where n * 1.0 < $x and n * 1.0 >= $x / 2 order by n", "9"),
     ("with a as (select $x::int) select $x > '9'", "10"),
-    ("with a as (select $x::int), b as (select * from a) select $x > '9' union select false order by 1", "10"),
+    (
+        "with a as (select $x::int), b as (select * from a) select $x > '9' union select false order by 1",
+        "10",
+    ),
     ("select (with a as (select $x::int) select 1), $x > '9'", "10"),
     ("select $x::float8, $x / 2", "5"),
     ("select $x + 1.0, $x / 2", "5"),
@@ -42,17 +45,37 @@ ANSWERED = [
     ("select $x between 1 and 7.5, $x / 2", "5"),
     (f"select n from {TWENTY} where n > $x order by n limit $x offset $y", "3", "1"),
     (f"select n from {TWENTY} where n in ($x, $y) order by n", "3", "04"),
-    (f"select string_agg(n::text, $x order by n), percentile_cont($y) within group (order by n) from {TWENTY}", ",", ".5"),
-    (f"select lag(n, $x, $y) over (order by n), ntile($x) over (order by n) from {TWENTY} order by n", "2", "0"),
+    (
+        f"select string_agg(n::text, $x order by n), percentile_cont($y) within group (order by n) from {TWENTY}",
+        ",",
+        ".5",
+    ),
+    (
+        f"select lag(n, $x, $y) over (order by n), ntile($x) over (order by n) from {TWENTY} order by n",
+        "2",
+        "0",
+    ),
     (f"select lag(n, $x, $y) over (order by n), ntile($x) over (order by n) from {TWENTY} order by n", 2, 0),
     (f"select sum(n) over w from {TWENTY} window w as (partition by n / $x) order by n", "5"),
-    (f"select case when n > $x then $y else n end, coalesce($y, n), nullif(n, $x) from {TWENTY} order by 3", "9", "0"),
+    (
+        f"select case when n > $x then $y else n end, coalesce($y, n), nullif(n, $x) from {TWENTY} order by 3",
+        "9",
+        "0",
+    ),
     ("select date_trunc($x, timestamptz '2027-03-04 05:06' at time zone $y)", "day", "Asia/Tokyo"),
     ("select $x like $y, $x ~ $y, position($y in $x), trim($y from $x)", "it's", "t"),
     ("values ($x, $y), (1, 'a')", "05", "05"),
-    ("with recursive r(n) as (select $x::int union all select n + 1 from r where n < $y) select * from r", "8", "10"),
+    (
+        "with recursive r(n) as (select $x::int union all select n + 1 from r where n < $y) select * from r",
+        "8",
+        "10",
+    ),
 ]
-REFUSED = [("select 1.6 < $x::int", "1.5"), ("select $x || 'a', $x + 1", "1"), ("select $x from missing", "1")]
+REFUSED = [
+    ("select 1.6 < $x::int", "1.5"),
+    ("select $x || 'a', $x + 1", "1"),
+    ("select $x from missing", "1"),
+]
 
 
 def answer(connection, cursor_name, query, *values):

@@ -58,8 +58,22 @@ CONVERSATIONS = [
     [BEGIN, parse(FIVE), bind(), query("select 2"), execute()],
     [parse("selec"), query("select 1"), parse("select 2"), RUN, query("select 3")],
     [CURSOR, parse("select 9"), bind(portal="c"), SYNC, query("fetch 1 from c")],
-    [CURSOR, parse("fetch 3 from c"), bind(portal="p"), execute("p", 2), query("fetch 1 from c"), execute("p")],
-    [CURSOR, parse("fetch all from c"), describe("S"), bind(results=[1]), describe("P"), *[execute(rows=2)] * 4],
+    [
+        CURSOR,
+        parse("fetch 3 from c"),
+        bind(portal="p"),
+        execute("p", 2),
+        query("fetch 1 from c"),
+        execute("p"),
+    ],
+    [
+        CURSOR,
+        parse("fetch all from c"),
+        describe("S"),
+        bind(results=[1]),
+        describe("P"),
+        *[execute(rows=2)] * 4,
+    ],
     [CURSOR, describe("P", "c"), execute("c", 2), query("fetch 9 from c; close c; close c")],
     [query("select 'caf\udce9' = 'caf\udce8'"), parse("select '\udce9'"), SYNC],
     [parse("select $1"), bind(values=[b"caf\xe9"]), SYNC, bind(values=[b"a\0b"])],
@@ -77,7 +91,18 @@ CONVERSATIONS = [
     *[[query(f"set statement_timeout = '{zero}'"), query(FIVE)] for zero in ["0s", "0 ms", "00"]],
 ]
 
-STATEMENTS = [FIVE, FIVE, "select 'a', 1.5", "", "selec", "begin", "begin", "commit", "rollback", "show timezone"]
+STATEMENTS = [
+    FIVE,
+    FIVE,
+    "select 'a', 1.5",
+    "",
+    "selec",
+    "begin",
+    "begin",
+    "commit",
+    "rollback",
+    "show timezone",
+]
 STATEMENTS += [f"declare c cursor for {FIVE}", "fetch 2 from c", "fetch all from c", "deallocate s"]
 
 
@@ -124,5 +149,7 @@ for conversation in CONVERSATIONS + drawn:
     got, expected = replies(ours, conversation), replies(theirs, conversation)
     if got != expected:
         at = len(os.path.commonprefix([got, expected]))
-        differences.append(f"{conversation}\n  reply {at} on: {got[at : at + 2]}, and not {expected[at : at + 2]}")
+        differences.append(
+            f"{conversation}\n  reply {at} on: {got[at : at + 2]}, and not {expected[at : at + 2]}"
+        )
 assert not differences, "\n".join([f"{len(differences)} differ", *differences[:10]])
