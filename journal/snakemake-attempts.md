@@ -16,6 +16,8 @@ After a lost worker nobody restored it, and [the rule appended twice](bugs/snake
 
 The price is a second copy of each such output while its job is queued or running, made by the submitter.
 A first version dropped the copy when Snakemake reported success. With `--immediate-submit` that is before the task runs, so there the copy stays.
+It also left out outputs in remote storage, and a trial showed both bugs there. Their local copies are kept like any file. That was not enough: Snakemake 9.27.2 restores the local copy, and then deletes the stored object.
+So such a task runs with `--keep-incomplete`, and only the submitting Snakemake clears up, which has dropped the local copy by then.
 
 ## The environment
 

@@ -123,6 +123,9 @@ class Executor(RemoteExecutor):
         command, slots = self.format_job_exec(job), self.slots(job, widest)
         if slots < job.threads:
             command += f" --cores {slots}"
+        if any(output.is_storage for output in outputs_flagged(job, "update")):
+            # The task's Snakemake would delete the stored object when it clears up after a failure.
+            command += " --keep-incomplete"
         program = launch.program(command, self.envvars(), updates.folder, updates.paths)
         # Snakemake ends a service by killing its shell, and not what that has started.
         if self.executor_settings.leftovers == "kill" or outputs_flagged(job, "service"):

@@ -31,7 +31,7 @@ class Updates:
 
     def __init__(self, job: Any, folder: Path, backups: Path) -> None:
         self.folder = folder
-        outputs = [str(output) for output in outputs_flagged(job, "update") if not output.is_storage]
+        outputs = [str(output) for output in outputs_flagged(job, "update")]
         self.paths = [(os.path.realpath(output), backup_of(output, backups)) for output in outputs]
         if self.paths:
             folder.mkdir(parents=True)

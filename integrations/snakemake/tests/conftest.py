@@ -44,6 +44,10 @@ class Lab:
             self.started.append(subprocess.Popen(command, cwd=self.work, env=self.environment, **options))
         return self.started[-1]
 
+    def only_job(self):
+        [(name,)] = self.query("select distinct job from tasks")
+        return name
+
     def log(self):
         return (self.work / "snakemake.log").read_text()
 

@@ -92,7 +92,7 @@ def test_ctrl_c_cancels_what_waits_and_ends_what_runs(lab):
 def test_a_job_that_an_operator_cancels_fails_the_workflow(lab):
     snakemake = lab.start(ENDLESS)
     eventually((lab.work / "started").exists)
-    lab.run("tablestack", "job", "cancel", "last")
+    lab.run("tablestack", "job", "cancel", lab.only_job())
     assert snakemake.wait(DEADLINE) == 1
     assert "was cancelled" in lab.log()
 
@@ -165,5 +165,5 @@ def test_jobs_are_submitted_all_at_once_only_if_none_must_wait_for_another(lab):
     assert "rule second would not wait for rule first" in lab.log()
     assert lab.query("select count(*) from tasks") == [(0,)]
     assert lab.start(snakefile, *at_once, "--groups", "first=both", "second=both").wait(DEADLINE) == 0
-    lab.run("tablestack", "job", "wait", "last")
+    lab.run("tablestack", "job", "wait", lab.only_job())
     assert (lab.work / "second").read_text() == "one\n"

@@ -58,8 +58,28 @@ def test_an_update_that_outlives_snakemake_happens_once(lab):
     assert start_update(lab, "sleep 3600", "--immediate-submit", "--notemp").wait(DEADLINE) == 0
     eventually((lab.work / "once").exists)
     lab.kill(lab.query("select node from workers where busy > 0")[0][0])
-    lab.run("tablestack", "job", "wait", lab.query("select job from tasks")[0][0])
+    lab.run("tablestack", "job", "wait", lab.only_job())
     assert [(lab.work / name).read_text() for name in ("table", "parts/0", "new")] == UPDATED
+
+
+@pytest.mark.parametrize("mishap", ["exit 1", "sleep 3600"])
+def test_an_output_in_remote_storage_is_updated_once(lab, mishap):
+    snakefile = f"""
+        rule add:
+            input: "batch", before_update(storage.fs("remote/table"))
+            output: update(storage.fs("remote/table"))
+            shell: "echo first >> {{output}}; if mkdir once; then {mishap}; fi; echo second >> {{output}}"
+    """
+    (lab.work / "remote").mkdir()
+    (table := lab.work / "remote/table").write_text("old\n")
+    os.utime(table, (1000, 1000))
+    (lab.work / "batch").touch()
+    snakemake = lab.start(snakefile, "--retries=1")
+    if "sleep" in mishap:
+        eventually((lab.work / "once").exists)
+        lab.kill(lab.query("select node from workers where busy > 0")[0][0])
+    assert snakemake.wait(DEADLINE) == 0
+    assert table.read_text() == UPDATED[0]
 
 
 def test_ctrl_c_undoes_half_an_update(lab):
