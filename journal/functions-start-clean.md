@@ -16,6 +16,9 @@ A changed variable or a file in `TMPDIR` ends the interpreter, since a module ma
 A function that leaves processes makes its interpreter exit, and the keeper then waits as it does for a program. The interpreter cannot wait for them itself, because helpers such as
 `multiprocessing`'s resource tracker end only when it does. The wait for a SIGTERM that has reached only the function is also the programs'.
 
+The first version missed two cases, which trials found. An orphan that crashed before its function returned failed a later task instead; the interpreter therefore also exits if the keeper has reaped anything.
+And a `gzip` file that a module kept open was flushed but never finished; such a file is closed with its task.
+
 An interpreter that hides secrets has its own copy of the mounts, so a function could write under a newer mount point and not into the mount. A change of the worker's mounts therefore ends it too.
 
 ## Random generators

@@ -155,6 +155,20 @@ def test_a_process_that_crashes_after_its_function_has_returned_fails_it(executo
         executor.submit(os.system, late_crash).result()
 
 
+def test_an_orphan_that_crashes_during_a_function_fails_that_one_and_not_the_next(executor):
+    def outlive_a_crash():
+        crash = (
+            "(while kill -0 $$; do sleep 0.1; done; ulimit -c 0; exec sh -c 'kill -SEGV $$') >&2 & echo $!"
+        )
+        orphan = int(subprocess.check_output(crash, shell=True))
+        while os.path.exists(f"/proc/{orphan}"):
+            os.sched_yield()
+
+    with pytest.raises(tablestack.TaskFailed, match="left a process that was killed by signal 11"):
+        executor.submit(outlive_a_crash).result()
+    assert executor.submit(os.system, "sleep 0.1 &").result() == 0
+
+
 def test_leftovers_are_killed_on_request(executor):
     def spawn():
         return current_task().run(daemon, leftovers="kill")

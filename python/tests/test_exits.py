@@ -129,6 +129,19 @@ def test_a_task_saves_the_files_that_it_keeps_open_or_fails(lone, name, tmp_path
             executor.submit(record, f"/{name}", "into a directory").result()
 
 
+@pytest.mark.parametrize("module", ["gzip", "bz2", "lzma"])
+def test_a_compressed_local_file_that_tasks_keep_open_is_whole(executor, tmp_path, module):
+    def record(line):
+        if not hasattr(sys, "compressed"):
+            sys.compressed = __import__(module).open(tmp_path / "log", "at")
+        sys.compressed.write(line)
+
+    for line in "abc":
+        executor.submit(record, line).result()
+    with __import__(module).open(tmp_path / "log") as file:
+        assert file.read() == b"abc"
+
+
 def spawn_a_failure():
     return lambda: current_task().spawn(divmod, 1, 0)
 

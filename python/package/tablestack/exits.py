@@ -21,9 +21,9 @@ from .errors import Error
 # What Python exits with if it cannot flush a standard stream.
 LOSS_EXIT_CODE = 120
 
-# The files that `close` would save, each with its cluster's access file.
+# The files that `close` would save, each with its cluster's access file unless it is local.
 # They are kept by id, since fsspec hashes some files by their details.
-_writers: dict[int, tuple[weakref.ref[Any], Path]] = {}
+_writers: dict[int, tuple[weakref.ref[Any], Path | None]] = {}
 # The first loss that happened where no caller could catch it.
 _loss: BaseException | None = None
 # Called at the very end of the program, after its files are saved.
@@ -62,7 +62,7 @@ def take_loss() -> BaseException | None:
     return loss
 
 
-def save_at_end(file: Any, access_file: Path) -> None:
+def save_at_end(file: Any, access_file: Path | None) -> None:
     _writers[id(file)] = weakref.ref(file, functools.partial(_writers.pop, id(file))), access_file
 
 
@@ -77,7 +77,7 @@ def save_open_files(access_file: Path | None = None) -> bool:
         return False
     alive = [reference() for reference, its in _writers.copy().values() if access_file in (None, its)]
     files = [file for file in alive if file is not None and not file.closed]
-    wrappers = _find_wrappers() if files else {}
+    wrappers = find_wrappers() if files else {}
     met: set[int] = set()
 
     def close(item: Any) -> None:
@@ -98,7 +98,7 @@ def save_open_files(access_file: Path | None = None) -> bool:
     return bool(files)
 
 
-def _find_wrappers() -> dict[int, list[Any]]:
+def find_wrappers() -> dict[int, list[Any]]:
     """Maps an object's id to the objects that hold it and that Python would close on collecting them.
 
     A `GzipFile`, `ZipFile` or `TextIOWrapper` keeps its last bytes until it is closed, so it must be closed before its file.

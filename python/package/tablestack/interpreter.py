@@ -166,13 +166,14 @@ class _Interpreter:
         self._pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
         self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
+        self._processes = leftovers.Processes()
         self._is_spent = self._kills_leftovers = False
 
     def serve(self) -> None:
         while (next_task := self._worker.next()) is not None:
             began = time.monotonic()
             error, value = self._run(next_task)
-            has_processes = leftovers.may_have_processes()
+            has_processes = self._processes.need_the_keeper()
             if has_processes and error is None and not self._kills_leftovers:
                 # The interpreter exits as a program does, which stops the helpers of libraries such as
                 # `multiprocessing`. Its keeper then waits for the other processes, as for any program's.
@@ -226,11 +227,14 @@ class _Interpreter:
         return value
 
     def _save_what_is_open(self) -> None:
-        # A module that has kept one of the cluster's files would find it closed in the next task.
-        self._is_spent |= exits.save_open_files()
-        if (loss := exits.take_loss()) is not None:
+        try:
+            self._local_files.flush()
+        finally:
+            # A module that has kept one of these files would find it closed in the next task.
+            self._is_spent |= exits.save_open_files()
+            loss = exits.take_loss()
+        if loss is not None:
             raise Error(f"a file that the function left open cannot be saved: {loss}") from loss
-        self._local_files.flush()
         client.flush_all()
 
 

@@ -11,6 +11,7 @@ import functools
 import gc
 import io
 import os
+import resource
 import signal
 import stat
 import sys
@@ -21,12 +22,14 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
-from . import _native, forks
+from . import _native, exits, forks
 from .errors import Error
 
 # How long the threads and processes that a function leaves may go on.
 SECONDS = _native.LEFTOVER_SECONDS
 _BUFFERED = frozenset(map(id, [io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom]))
+# These modules' files are unreadable until they are closed.
+_COMPRESSORS = ("gzip", "bz2", "lzma", "zipfile", "compression.")
 
 
 def _has_threads_to_join() -> bool:
@@ -79,18 +82,35 @@ def has_thread_or_alarm() -> bool:
     return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
 
 
-def may_have_processes() -> bool:
-    """Whether anything runs that was started here. Orphans go to the keeper, which leads the session."""
-    try:
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return True
-    except ChildProcessError:
-        pass
-    try:
-        with open("/proc/{0}/task/{0}/children".format(os.getsid(0)), "rb", 0) as children:
-            return len(children.read(64).split()) > 1
-    except OSError:
-        return True
+class Processes:
+    """The processes that were started here. Orphans go to the keeper, which leads the session."""
+
+    def __init__(self) -> None:
+        self._keeper = "/proc/{0}/task/{0}".format(os.getsid(0))
+        self._reaped = b""
+        with contextlib.suppress(OSError):
+            self._reaped = self._faults_of_reaped()
+
+    def _faults_of_reaped(self) -> bytes:
+        """The page faults of all the children that the keeper has reaped. Every process has some."""
+        with open(f"{self._keeper}/../../stat", "rb", 0) as status:
+            return status.read().rpartition(b")")[2].split()[8]
+
+    def need_the_keeper(self) -> bool:
+        """Whether one may still run, or has ended as an orphan. Only the keeper knows if that one crashed."""
+        try:
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            return True
+        except ChildProcessError:
+            pass
+        try:
+            with open(f"{self._keeper}/children", "rb", 0) as children:
+                if len(children.read(64).split()) > 1:
+                    return True
+            has_had_children = resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt > 0
+            return has_had_children and self._faults_of_reaped() != self._reaped
+        except OSError:
+            return True
 
 
 class LocalFiles:
@@ -100,6 +120,7 @@ class LocalFiles:
         self._open: weakref.WeakSet[Any] = weakref.WeakSet()
 
     def flush(self) -> None:
+        """A compressed file needs more than that, and is left for `exits.save_open_files` to close."""
         # The objects of earlier tasks are mostly frozen, and so are not listed again.
         self._open.update([item for item in gc.get_objects() if id(type(item)) in _BUFFERED])
         for file in list(self._open):
@@ -107,6 +128,11 @@ class LocalFiles:
                 file.flush()
             else:
                 self._open.discard(file)
+        if self._open:
+            wrappers = exits.find_wrappers()
+            for file in self._open:
+                if any(type(it).__module__.startswith(_COMPRESSORS) for it in wrappers.get(id(file), [])):
+                    exits.save_at_end(file, None)
 
 
 def _writes_to_disk(file: Any) -> bool:
