@@ -138,6 +138,9 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Copying trees](copying-trees.md) | Small files travel in batches, and a second run compares bytes. Three other schedules were lost in the noise | measured |
 | [Races for a file](finding-races.md) | `check` searches the graph from both sides, within a budget | measured |
 | [Decoding text](decoding-text.md) | One decoder for every file that people write, and no guessing of encodings | measured |
+| [The order of a mount's saves](mount-order.md) | The later write wins, and a save that an outage puts off holds back its session | reasoning |
+| [Locks across mounts](mount-locks.md) | Rows under a lease, whose expiry fences the holder's changes | reasoning |
+| [`ctime`, and the times of directories](mount-times.md) | `stat` compares a digest of the names, so tasks pay nothing | reasoning |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 

@@ -9,13 +9,14 @@ The price shows in appends: one line added to a file of 400 MiB took 1.3 s.
 
 **Two writers.** With "the last to close wins", an append on one machine silently undoes a confirmed append on
 another. So a save names the version that it began from (`FileOp::Expect`). An append that has lost is done again on the
-winner, an edit fails with `ESTALE`, and only a writer that emptied the file wins regardless.
+winner, an edit fails with `ESTALE`, and only a writer that emptied the file wins, unless [its save is late](mount-order.md).
+[Locks](mount-locks.md) have their own entry.
 
 **Looking up.** Any time for which Linux may remember a file's name would break "opened afterwards, anywhere, shows it". So
 files have none. Nor have directories, since [another may take the name](bugs/mount-rm-in-moved-directory-deletes-other-files.md).
 
 **Times.** A version's time of creation is its time of modification, and `FileOp::SetTime` sets it, so no row has grown.
-Modes would have added to every file's row, and are not kept.
+Modes would have added to every file's row, and are not kept. [`ctime` and directories' times](mount-times.md) came later.
 
 **`rmdir`.** To list and then delete could take a file that was confirmed in between, so the directory is
 [watched while it is listed](removing-directories.md).

@@ -5,6 +5,7 @@ use anyhow::Context;
 use std::path::{self, PathBuf};
 use std::{env, io};
 use tablestack_mount::{Mount, Settings};
+use tablestack_protocol::roles::Right;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Show the cluster's files as a folder, until SIGTERM or Ctrl-C
@@ -30,6 +31,8 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let (settings, folder) = (args.settings().or_exit(Exit::Usage)?, args.folder.display());
     block_on(async {
         let client = global.client().await?;
+        let settings =
+            Settings { may_write: global.access()?.credential()?.role.may(Right::Write), ..settings };
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let mut told_to_stop =
@@ -52,12 +55,12 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
                 unmounted => unmounted.with_context(|| format!("cannot unmount {folder}"))?,
             }
-            eprintln!("unmounted; this ends when nothing in it is open, or at a second signal");
+            eprintln!("unmounted; this ends when nothing in it is open or unsaved, or at a second signal");
             told_to_stop().await;
             anyhow::Ok(())
         };
         tokio::select! { biased; ended = served => ended?, ended = stopped => ended? }
-        let lost = unsaved.count() as u64;
+        let lost = unsaved.report() as u64;
         anyhow::ensure!(lost == 0, "the changes to {} could not be saved", output::counted(lost, "file"));
         Ok(())
     })
@@ -72,6 +75,12 @@ impl Args {
         tempfile::tempfile_in(&scratch).with_context(|| format!("cannot write in {}", scratch.display()))?;
         anyhow::ensure!(!scratch.canonicalize()?.starts_with(folder), "--scratch must lie outside the mount");
         let (read_only, allow_other) = (self.read_only, self.allow_other);
-        Ok(Settings { scratch, cache_bytes: (self.cache as usize) << 20, read_only, allow_other })
+        Ok(Settings {
+            scratch,
+            cache_bytes: (self.cache as usize) << 20,
+            read_only,
+            allow_other,
+            may_write: true,
+        })
     }
 }

@@ -39,6 +39,11 @@ impl<'a> Files<'a> {
         self.merge(directory, None)
     }
 
+    /// Whether a directory has been deleted, by itself or with an ancestor. The second case shows after a moment.
+    pub async fn is_deleted(self, directory: Inode) -> Result<bool> {
+        Ok(self.0.read(directory.maker(), List { directory, after: None, limit: 1 }).await?.is_gone)
+    }
+
     fn merge(self, directory: Inode, path: Option<Path>) -> impl Stream<Item = Result<Entry>> + use<'a> {
         let merge =
             Merge { client: self.0, directory, path, cursors: vec![Cursor::new(directory.maker(), None)] };
@@ -104,8 +109,7 @@ impl Merge<'_> {
         if matches!(&self.cursors[..], [maker] if maker.is_vouched_for) {
             return Ok(());
         }
-        let look = List { directory: self.directory, after: None, limit: 1 };
-        let is_gone = self.client.read(self.directory.maker(), look).await?.is_gone;
+        let is_gone = self.client.files().is_deleted(self.directory).await?;
         // After an unsafe recovery, a maker may not know a directory that still has its name.
         if is_gone && self.client.files().stat(path).await?.inode != self.directory {
             return Err(Error::refused(FileError::Changed(path.to_string())));

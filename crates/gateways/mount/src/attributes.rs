@@ -3,7 +3,9 @@
 use crate::Volume;
 use crate::entries::{Entry, Kind};
 use crate::errors::Result;
-use fuser::{Errno, FileAttr, FileHandle, FileType, TimeOrNow};
+use crate::file::Caller;
+use crate::process::Thread;
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, TimeOrNow};
 use rustix::process::{getegid, geteuid};
 use std::time::{Duration, UNIX_EPOCH};
 use tablestack_protocol::Time;
@@ -27,27 +29,33 @@ pub struct Changes {
 }
 
 impl Entry {
+    /// The attributes for an answer that introduces the entry. `fuser` takes FUSE's node number from their inode
+    /// number. They are valid for no time, so `stat` asks again, and gets the real number.
+    pub fn introduction(&self) -> FileAttr {
+        FileAttr { ino: self.number, ..self.attributes() }
+    }
+
     pub fn attributes(&self) -> FileAttr {
-        let (kind, size, time) = match &self.kind {
-            Kind::Directory { time } => (FileType::Directory, 0, *time.lock()),
+        let (kind, size, times, is_nameless) = match &self.kind {
+            Kind::Directory(directory) => (FileType::Directory, 0, directory.times(), false),
             Kind::File(file) => {
                 let status = file.status.lock();
-                (FileType::RegularFile, status.size, status.time)
+                (FileType::RegularFile, status.size, (status.time, status.changed_at), status.is_nameless)
             }
         };
-        let time = UNIX_EPOCH + Duration::from_micros(time.0);
+        let [time, changed_at] = [times.0, times.1].map(|time| UNIX_EPOCH + Duration::from_micros(time.0));
         FileAttr {
-            ino: self.number,
+            ino: INodeNo(self.identity.0),
             size,
             blocks: size.div_ceil(512),
             atime: time,
             mtime: time,
-            ctime: time,
+            ctime: changed_at,
             crtime: time,
             kind,
             perm: MODE,
             // For a directory, 1 tells `find` that its subdirectories are not counted.
-            nlink: u32::from(!self.is_removed()),
+            nlink: u32::from(!self.is_removed() && !is_nameless),
             uid: geteuid().as_raw(),
             gid: getegid().as_raw(),
             rdev: 0,
@@ -58,23 +66,26 @@ impl Entry {
 }
 
 impl Volume {
-    pub async fn change(&self, entry: &Entry, changes: Changes) -> Result<()> {
+    pub async fn change(&self, thread: Thread, entry: &Entry, changes: Changes) -> Result<()> {
         changes.check_ownership()?;
         let time = changes.time.map(cluster_time).transpose()?;
-        if let Kind::Directory { time: known } = &entry.kind {
+        if time.is_some() || changes.size.is_some() {
+            self.await_backlog(thread, Some(entry).filter(|it| it.has_changes_to_save())).await?;
+        }
+        if let Kind::Directory(directory) = &entry.kind {
             if let Some(at) = time {
-                let time = self.set_time(entry, at).await?;
-                *known.lock() = time;
+                let node = self.set_time(thread, entry, at).await?;
+                directory.record(self, Some(node.created_at)).await?;
             }
             return Ok(());
         }
         let mut file = self.lock(entry).await?;
         match (changes.size, changes.handle) {
-            (Some(size), Some(handle)) => file.resize(handle, size)?,
-            (Some(size), None) => return file.truncate(size, time.flatten()).await,
+            (Some(size), Some(handle)) => file.resize(Caller { handle, thread }, size)?,
+            (Some(size), None) => return file.truncate(thread, size, time.flatten()).await,
             (None, _) => {}
         }
-        if let Some(at) = time { file.set_time(at).await } else { Ok(()) }
+        if let Some(at) = time { file.set_time(thread, at).await } else { Ok(()) }
     }
 }
 

@@ -11,10 +11,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use tablestack_client::files::File;
 use tablestack_client::{Client, Result};
-use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{Node, VersionId};
+use tablestack_protocol::files::{Appends, Node, VersionId};
 use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::{Path, Time};
 use tokio::sync::OnceCell;
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -23,13 +23,24 @@ const BLOCKS_AHEAD: u64 = 8;
 /// One version of a file. Its bytes never change, so what is cached of them is never stale.
 pub struct Version {
     pub id: VersionId,
+    pub time: Time,
+    pub changed_at: Time,
+    pub appends: Appends,
+    pub was_saved_under_lock: bool,
     file: File,
 }
 
 impl Version {
     pub fn new(client: &Client, path: &Path, node: &Node) -> Arc<Version> {
         let content = node.content.clone().unwrap_or(Content::Empty);
-        Arc::new(Version { id: VersionId::of(node), file: client.files().open_content(path, content) })
+        Arc::new(Version {
+            id: VersionId::of(node),
+            time: node.created_at,
+            changed_at: node.changed_at(),
+            appends: node.appends(),
+            was_saved_under_lock: node.signature().is_some_and(|it| it & crate::file::UNDER_LOCK != 0),
+            file: client.files().open_content(path, content),
+        })
     }
 
     pub fn size(&self) -> u64 {

@@ -12,10 +12,15 @@ use crate::Volume;
 use crate::cache::{BLOCK, Version};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use std::os::unix::fs::FileExt;
+use rustix::fs::{AtFlags, CWD, linkat};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 use tablestack_client::Result;
+use tempfile::TempPath;
 
 pub struct Draft {
     pub base: Arc<Version>,
@@ -78,13 +83,47 @@ impl Draft {
         Ok(())
     }
 
-    /// A new draft: the version `base`, followed by this draft's unsaved appends, up to `end`.
-    pub async fn rebased(&self, volume: &Volume, base: Arc<Version>, end: u64) -> Result<Draft> {
+    /// A new draft: the version `base`, followed by these bytes of this draft.
+    pub async fn appended_to(&self, volume: &Volume, base: Arc<Version>, bytes: Range<u64>) -> Result<Draft> {
+        let (end, mut draft) = (base.size(), Draft::new(base));
+        self.copy(volume, bytes, &mut draft, end).await.map(|()| draft)
+    }
+
+    /// A new draft: the version `base`, with these parts of this draft in their places.
+    pub async fn patched_onto(
+        &self,
+        volume: &Volume,
+        base: Arc<Version>,
+        patches: &[Range<u64>],
+    ) -> Result<Draft> {
         let mut draft = Draft::new(base);
-        for start in (self.saved..end).step_by(BLOCK as usize) {
-            draft.write(volume, draft.size, &self.read(volume, start, BLOCK.min(end - start)).await?).await?;
+        for patch in patches {
+            self.copy(volume, patch.clone(), &mut draft, patch.start).await?;
         }
         Ok(draft)
+    }
+
+    async fn copy(&self, volume: &Volume, bytes: Range<u64>, to: &mut Draft, offset: u64) -> Result<()> {
+        for start in bytes.clone().step_by(BLOCK as usize) {
+            let block = self.read(volume, start, BLOCK.min(bytes.end - start)).await?;
+            to.write(volume, offset + start - bytes.start, &block).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the local file a name in the scratch folder. Also returns the offset from which the file has the bytes.
+    pub fn keep(&mut self, volume: &Volume) -> io::Result<(TempPath, u64)> {
+        let source = format!("/proc/self/fd/{}", self.local(volume)?.as_raw_fd());
+        fs::set_permissions(&source, fs::Permissions::from_mode(0o600))?;
+        let mut names = tempfile::Builder::new();
+        names.prefix("tablestack-unsaved-");
+        let link = |name: &Path| Ok(linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+        if let Ok(linked) = names.make_in(&volume.scratch, link) {
+            return Ok((linked.into_temp_path(), self.shared));
+        }
+        // Not every file system can name a file that has no name.
+        let copy = names.tempfile_in(&volume.scratch)?.into_temp_path();
+        fs::copy(&source, &copy).map(|_| (copy, self.shared))
     }
 
     fn local(&mut self, volume: &Volume) -> io::Result<&fs::File> {

@@ -5,7 +5,9 @@
 //!
 //! A file keeps its number through all the versions that are saved from here. A version from elsewhere gets a new
 //! number, so that Linux never mixes their pages. So one place can have several entries, while the older are open.
+//! Programs never see these numbers: `stat` and listings give the identity as the inode number.
 
+use crate::directory_times::Directory;
 use crate::errors::Result;
 use crate::file::File;
 use fuser::{Errno, INodeNo};
@@ -26,7 +28,7 @@ pub struct Entry {
 }
 
 pub enum Kind {
-    Directory { time: Mutex<Time> },
+    Directory(Directory),
     File(Box<File>),
 }
 
@@ -48,6 +50,13 @@ impl Entry {
 
     pub fn is_removed(&self) -> bool {
         self.number != INodeNo::ROOT && self.place.lock().is_none()
+    }
+
+    /// The path by which the entry is known here, or as much of its end as is known. Another machine may have moved
+    /// one of its directories since.
+    pub fn last_path(&self) -> Path {
+        let name = || Path::of_any_length(&format!("/{}", self.place()?.name)).ok();
+        self.path().ok().or_else(name).unwrap_or_else(Path::root)
     }
 
     pub fn path(&self) -> Result<Path> {
@@ -103,7 +112,7 @@ pub struct Entries {
 
 impl Entries {
     pub fn new() -> Entries {
-        let kind = Kind::Directory { time: Mutex::default() };
+        let kind = Kind::Directory(Directory::new(Inode::ROOT, Time::default()));
         let root =
             Arc::new(Entry { number: INodeNo::ROOT, identity: Inode::ROOT, place: Mutex::new(None), kind });
         let by_number = HashMap::from([(INodeNo::ROOT, (root, 1))]);

@@ -4,6 +4,8 @@ use fuser::Errno;
 use tablestack_client::Error;
 use tablestack_client::files::Unreadable;
 use tablestack_protocol::files::FileError;
+use tablestack_protocol::locks::LockRefusal;
+use tablestack_protocol::refusal::Reason;
 use tablestack_protocol::{Path, Refusal};
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -12,6 +14,8 @@ pub type Result<T> = std::result::Result<T, Failure>;
 pub enum Failure {
     Plain(Errno),
     Cluster(Error),
+    /// An earlier save of the same session still waits for the cluster.
+    BehindBacklog,
 }
 
 impl Failure {
@@ -45,6 +49,22 @@ impl Failure {
         error.named()
     }
 
+    pub fn is<R: Reason + PartialEq>(&self, reason: R) -> bool {
+        matches!(self, Failure::Cluster(error) if error.is(reason))
+    }
+
+    /// Whether the same call may succeed once the cluster is back.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Failure::BehindBacklog => true,
+            Failure::Plain(_) | Failure::Cluster(Error::Rejected(_)) => false,
+            Failure::Cluster(Error::Refused(refusal)) => {
+                matches!(refusal, Refusal::UploadExpired | Refusal::Expired | Refusal::Busy)
+            }
+            Failure::Cluster(error) => error.is_unavailable(),
+        }
+    }
+
     /// Whether another version has taken the place of the one that was being read or changed.
     pub fn was_replaced(&self) -> bool {
         let Failure::Cluster(error) = self else { return false };
@@ -54,6 +74,7 @@ impl Failure {
     pub fn report(self) -> Errno {
         let error = match self {
             Failure::Plain(errno) => return errno,
+            Failure::BehindBacklog => return Errno::EIO,
             Failure::Cluster(error) => error,
         };
         if let Some(error) = error.named() {
@@ -64,10 +85,15 @@ impl Failure {
             Error::Refused(Refusal::Full(_)) => Errno::ENOSPC,
             Error::Refused(Refusal::Forbidden { .. }) | Error::Rejected(_) => Errno::EACCES,
             error if has_changed_while_read(&error) => Errno::ESTALE,
+            error if error.is(LockRefusal::TooMany) => Errno::ENOLCK,
             Error::Local(error) => error.into(),
             _ => Errno::EIO,
         }
     }
+}
+
+pub fn unless_stale(outcome: Result<()>) -> Result<()> {
+    outcome.or_else(|failure| if failure.is_stale() { Ok(()) } else { Err(failure) })
 }
 
 fn has_changed_while_read(error: &Error) -> bool {
@@ -84,6 +110,7 @@ fn of_file(error: &FileError) -> Errno {
         FileError::Root => Errno::EPERM,
         FileError::Changed(_) => Errno::ESTALE,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
+        FileError::TooLate => Errno::EIO,
     }
 }
 

@@ -9,30 +9,38 @@
 //! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows.
 //! - `file` is one file: opening, writing and closing it, and `file::saving` makes its next version. Its bytes are in
 //!   its `draft`, or in the `cache`.
-//! - `locks` are those of `flock` and `fcntl`.
-//! - `attributes` are what `stat` says, and `errors` chooses each errno.
+//! - `locks` are those of `flock` and `fcntl`, which the mount holds in the cluster under a `lease`.
+//! - `process` reads what `/proc` says of a caller.
+//! - `attributes` and `directory_times` are what `stat` says, and `errors` chooses each errno.
 
 mod attributes;
 mod cache;
+mod directory_times;
 mod draft;
 mod entries;
 mod errors;
 mod file;
+mod lease;
 mod locks;
 mod names;
+mod process;
 mod requests;
 
 use cache::Cache;
 use entries::Entries;
-use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use file::Backlog;
+use fuser::{Config, FileHandle, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
 use locks::Locks;
 use parking_lot::Mutex;
+use process::Thread;
 use requests::Requests;
+use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use tablestack_client::Client;
+use tablestack_protocol::Time;
 use tokio::sync::RwLock;
 
 pub struct Settings {
@@ -43,11 +51,16 @@ pub struct Settings {
     pub read_only: bool,
     /// Lets every user of the machine use it, with the rights of whoever mounted it.
     pub allow_other: bool,
+    /// Whether the credentials may write files.
+    pub may_write: bool,
 }
 
 /// What all requests share.
 struct Volume {
     client: Client,
+    /// A random number, which tells this mount's saves from others'.
+    id: u64,
+    may_write: bool,
     scratch: PathBuf,
     cache: Cache,
     entries: Mutex<Entries>,
@@ -56,10 +69,22 @@ struct Volume {
     paths: RwLock<()>,
     /// Shared by the requests that are being answered.
     answering: Arc<RwLock<()>>,
-    locks: Mutex<Locks>,
+    locks: Locks,
+    /// The handles that are open for both reading and writing, each with its process and its entry.
+    editors: Mutex<HashMap<FileHandle, (Thread, INodeNo)>>,
+    backlog: Backlog,
+    notifier: OnceLock<Notifier>,
+    saves: AtomicU64,
     files_opened: AtomicU64,
-    /// How often changes were lost with no call left that could fail for it.
+    /// How many drafts the cluster has refused for good.
     losses: AtomicUsize,
+}
+
+impl Volume {
+    /// The present, by the cluster's clock.
+    fn now(&self) -> Time {
+        self.client.stamp().time
+    }
 }
 
 /// A folder that is mounted. Requests wait until it is [served](Mount::serve).
@@ -71,11 +96,17 @@ pub struct Unsaved(Arc<Volume>);
 impl Mount {
     /// Requests will be answered on the present runtime.
     pub fn new(client: Client, folder: &Path, settings: Settings) -> io::Result<Mount> {
-        let Settings { scratch, cache_bytes, read_only, allow_other } = settings;
+        let Settings { scratch, cache_bytes, read_only, allow_other, may_write } = settings;
         let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
-        let (paths, answering, locks, files_opened, losses) = Default::default();
+        let (paths, answering, locks, editors, notifier, saves, files_opened, losses) = Default::default();
         let volume = Arc::new(Volume {
+            id: client.random(),
             client,
+            may_write,
+            editors,
+            backlog: Backlog::default(),
+            notifier,
+            saves,
             scratch,
             cache,
             entries,
@@ -89,7 +120,10 @@ impl Mount {
         config.mount_options = vec![MountOption::FSName("tablestack".into()), MountOption::NoAtime];
         config.mount_options.extend(read_only.then_some(MountOption::RO));
         config.acl = if allow_other { SessionACL::All } else { SessionACL::Owner };
-        Session::new(Requests::new(volume.clone()), folder, &config).map(|session| Mount(session, volume))
+        let session = Session::new(Requests::new(volume.clone()), folder, &config)?;
+        volume.notifier.get_or_init(|| session.notifier());
+        tokio::spawn(file::keep_retrying(Arc::downgrade(&volume)));
+        Ok(Mount(session, volume))
     }
 
     pub fn unsaved(&self) -> Unsaved {
@@ -113,16 +147,23 @@ impl Unsaved {
         let _answered = self.0.answering.write().await;
         let files = self.0.entries.lock().files();
         for entry in files {
-            if let Ok(mut file) = self.0.lock(&entry).await {
-                file.release_all().await;
+            let writers = self.0.lock(&entry).await.map(|file| file.writers()).unwrap_or_default();
+            for handle in writers {
+                let _ = self.0.release(&entry, handle).await;
             }
         }
+        // A lease that cannot be ended expires.
+        let leases = self.0.locks.leases();
+        futures::future::join_all(leases.iter().map(|lease| lease.set(Some(Vec::new())))).await;
     }
 
-    /// How many files have lost changes without any program being told, or would if the mount ended now.
-    pub fn count(&self) -> usize {
-        let files = self.0.entries.lock().files();
-        self.0.losses.load(Ordering::Relaxed)
-            + files.iter().filter(|entry| entry.has_changes_to_save()).count()
+    /// The mount is ending. Logs the files that are still unsaved, and returns how many have lost changes in all.
+    pub fn report(&self) -> usize {
+        let mut files = self.0.entries.lock().files();
+        files.retain(|entry| entry.has_changes_to_save());
+        for entry in &files {
+            tracing::error!("the last changes to {} are lost: the mount was stopped", entry.last_path());
+        }
+        self.0.losses.load(Ordering::Relaxed) + files.len()
     }
 }

@@ -5,18 +5,19 @@
 
 use crate::Volume;
 use crate::cache::Version;
+use crate::directory_times::Directory;
 use crate::entries::{ChildName, Entry, Kind};
-use crate::errors::{Failure, Result};
-use crate::file::{File, Locked};
+use crate::errors::{Failure, Result, unless_stale};
+use crate::file::{File, Locked, STALL};
+use crate::process::Thread;
 use fuser::{Errno, FileType};
-use futures::TryStreamExt;
-use parking_lot::Mutex;
+use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_client::Error;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node};
-use tablestack_protocol::{Name, Path, Time};
+use tablestack_protocol::{Inode, Name, Path, Time};
 
 impl Volume {
     pub async fn look_up(&self, place: &ChildName) -> Result<Arc<Entry>> {
@@ -44,7 +45,7 @@ impl Volume {
             // This machine is to see its own appends, and also what another has saved. Only a new version has both.
             drop(paths);
             for entry in behind {
-                self.lock(&entry).await?.save_appends().await;
+                self.lock(&entry).await?.save_appends().await?;
             }
             has_saved_appends = true;
         }
@@ -76,30 +77,50 @@ impl Volume {
         if node.first_version() == entry.identity { Ok((path, node)) } else { Err(Errno::ESTALE.into()) }
     }
 
+    /// The newest version of a file, wherever its directory has been moved. The caller shares `paths`.
+    pub async fn newest_version(&self, entry: &Entry) -> Result<Node> {
+        let ChildName { parent, name } = entry.place().ok_or(Errno::ESTALE)?;
+        match self.newest(entry).await {
+            Err(failure) if failure.is_stale() => {}
+            found => return Ok(found?.1),
+        }
+        let (files, directory) = (self.client.files(), parent.identity);
+        let found = files.transact(&entry.last_path(), vec![FileOp::Peek { directory, name }]).await;
+        match found.map_err(Error::harmless)?.filter(|node| node.first_version() == entry.identity) {
+            // A deleted directory's names linger for a while.
+            Some(node) if !files.is_deleted(directory).await? => Ok(node),
+            _ => Err(Errno::ESTALE.into()),
+        }
+    }
+
     /// Fails with `ESTALE` if another machine has moved or removed the directory.
     pub async fn require_in_place(&self, directory: &Entry) -> Result<()> {
         let _paths = self.paths.read().await;
         self.newest(directory).await.map(drop)
     }
 
-    pub async fn list(&self, directory: &Entry) -> Result<Vec<(Name, FileType)>> {
+    pub async fn list(&self, directory: &Entry) -> Result<Vec<(Name, FileType, Inode)>> {
         // Programs take `ENOENT` for the end of a listing.
         let path = directory.path().map_err(|_| Errno::ESTALE)?;
         let kind =
             |node: &Node| if node.is_directory() { FileType::Directory } else { FileType::RegularFile };
         let entries = self.client.files().list_found(&path, directory.identity);
-        let listed = entries.map_ok(|entry| (entry.name, kind(&entry.node))).try_collect().await;
+        let parent = directory.place().map_or(Inode::ROOT, |place| place.parent.identity);
+        let dots = [(".", directory.identity), ("..", parent)]
+            .map(|(name, inode)| Ok((name.into(), FileType::Directory, inode)));
+        let entries = entries.map_ok(|entry| (entry.name, kind(&entry.node), entry.node.first_version()));
+        let listed = stream::iter(dots).chain(entries).try_collect().await;
         listed.map_err(|error| Failure::from(error).or_stale())
     }
 
-    pub async fn make_directory(&self, place: &ChildName) -> Result<Arc<Entry>> {
-        self.make(place, |path| FileOp::MakeDirectory { path, existing_ok: false }).await
+    pub async fn make_directory(&self, thread: Thread, place: &ChildName) -> Result<Arc<Entry>> {
+        self.make(thread, place, |path| FileOp::MakeDirectory { path, existing_ok: false }).await
     }
 
     /// Unless it is `exclusive`, a file that another machine has just made will do.
-    pub async fn make_file(&self, place: &ChildName, exclusive: bool) -> Result<Arc<Entry>> {
+    pub async fn make_file(&self, thread: Thread, place: &ChildName, exclusive: bool) -> Result<Arc<Entry>> {
         match self
-            .make(place, |path| FileOp::Write { path, content: NewContent::Empty, replace: false })
+            .make(thread, place, |path| FileOp::Write { path, content: NewContent::Empty, replace: false })
             .await
         {
             Err(failure) if !exclusive && matches!(failure.refusal(), Some(FileError::Exists(_))) => {
@@ -109,24 +130,33 @@ impl Volume {
         }
     }
 
-    pub async fn remove_file(&self, place: &ChildName) -> Result<()> {
+    pub async fn remove_file(&self, thread: Thread, place: &ChildName) -> Result<()> {
+        self.await_backlog(thread, None).await?;
         let doomed = self.entries.lock().at(place);
         let _doomed = self.prepare_to_lose(&doomed).await?;
         let _paths = self.paths.read().await;
-        self.remove(place, vec![FileOp::Delete { path: place.path()?, recursive: false }]).await
+        self.remove(thread, place, vec![FileOp::Delete { path: place.path()?, recursive: false }]).await
     }
 
-    pub async fn remove_directory(&self, place: &ChildName) -> Result<()> {
+    pub async fn remove_directory(&self, thread: Thread, place: &ChildName) -> Result<()> {
+        self.await_backlog(thread, None).await?;
         let _paths = self.paths.read().await;
-        self.remove(place, self.client.files().removal_if_empty(&place.path()?).await?).await
+        self.remove(thread, place, self.client.files().removal_if_empty(&place.path()?).await?).await
     }
 
-    pub async fn rename(&self, from: &ChildName, to: &ChildName, replace: bool) -> Result<()> {
+    pub async fn rename(
+        &self,
+        thread: Thread,
+        from: &ChildName,
+        to: &ChildName,
+        replace: bool,
+    ) -> Result<()> {
+        self.await_backlog(thread, None).await?;
         let [moved, doomed] = [from, to].map(|place| self.entries.lock().at(place));
         // Whoever writes a file and then renames it wants it to appear whole. A writer whom another machine has
         // overtaken hears of that when it closes.
         for entry in moved.iter().filter(|entry| entry.file().is_ok()) {
-            unless_stale(self.lock(entry).await?.sync(None).await)?;
+            unless_stale(self.lock(entry).await?.sync(thread, None).await)?;
         }
         let is_directory = moved.iter().any(|entry| entry.file().is_err());
         let _doomed = self.prepare_to_lose(&doomed).await?;
@@ -137,13 +167,13 @@ impl Volume {
             FileOp::Peek { directory: to.parent.identity, name: to.name.clone() },
         ];
         let rename = vec![FileOp::Rename { from: source, to: target.clone(), replace }];
-        let found = match self.transact(&[to, from], [&looks[..], &rename].concat()).await {
+        let found = match self.transact(thread, &[to, from], [&looks[..], &rename].concat()).await {
             // A directory may take the place of an empty one.
             Err(failure)
                 if replace && is_directory && matches!(failure.refusal(), Some(FileError::Exists(_))) =>
             {
                 let removal = self.client.files().removal_if_empty(&target).await?;
-                self.transact(&[to, from], [looks, removal, rename].concat()).await?
+                self.transact(thread, &[to, from], [looks, removal, rename].concat()).await?
             }
             found => found?,
         };
@@ -157,8 +187,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Sets an entry's time to `at`, or to the present if that is `None`. Returns the time that was set.
-    pub async fn set_time(&self, entry: &Entry, at: Option<Time>) -> Result<Time> {
+    /// Sets an entry's time to `at`, or to the present if that is `None`. Returns the changed node.
+    pub async fn set_time(&self, thread: Thread, entry: &Entry, at: Option<Time>) -> Result<Node> {
         let _paths = self.paths.read().await;
         let (path, mut inode) = (entry.path()?, entry.version());
         loop {
@@ -167,30 +197,41 @@ impl Volume {
                 FileOp::SetTime { path: path.clone(), at },
                 FileOp::Stat { path: path.clone() },
             ];
-            match self.client.files().transact(&path, ops).await.map_err(Failure::from) {
+            match self.fenced(thread, ops, |ops| self.client.files().transact(&path, ops)).await {
                 Err(failure) if failure.was_replaced() => inode = self.newest(entry).await?.1.inode,
-                found => return Ok(found.map_err(Failure::or_stale)?.ok_or(Errno::EIO)?.created_at),
+                found => return Ok(found.map_err(Failure::or_stale)?.ok_or(Errno::EIO)?),
             }
         }
     }
 
-    async fn make(&self, place: &ChildName, op: impl FnOnce(Path) -> FileOp) -> Result<Arc<Entry>> {
+    async fn make(
+        &self,
+        thread: Thread,
+        place: &ChildName,
+        op: impl FnOnce(Path) -> FileOp,
+    ) -> Result<Arc<Entry>> {
+        self.await_backlog(thread, None).await?;
         let _paths = self.paths.read().await;
         let path = place.new_path()?;
         let ops = vec![op(path.clone()), FileOp::Stat { path: path.clone() }];
-        let node = self.transact(&[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
+        let node = self.transact(thread, &[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
         Ok(self.entries.lock().add(place, node.inode, self.kind_of(&path, &node, Some(Instant::now()))))
     }
 
-    async fn remove(&self, place: &ChildName, removal: Vec<FileOp>) -> Result<()> {
+    async fn remove(&self, thread: Thread, place: &ChildName, removal: Vec<FileOp>) -> Result<()> {
         let ops = [vec![FileOp::Stat { path: place.path()? }], removal].concat();
-        let removed = self.transact(&[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
+        let removed = self.transact(thread, &[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
         self.entries.lock().remove(place, removed.first_version());
         Ok(())
     }
 
     /// Runs `ops` near the first of these places, unless the directory of one is no longer at its path.
-    async fn transact(&self, places: &[&ChildName], ops: Vec<FileOp>) -> Result<Vec<Option<Node>>> {
+    async fn transact(
+        &self,
+        thread: Thread,
+        places: &[&ChildName],
+        ops: Vec<FileOp>,
+    ) -> Result<Vec<Option<Node>>> {
         let (mut guards, mut directories) = (Vec::new(), Vec::new());
         for place in places {
             guards.extend(place.guard()?);
@@ -198,11 +239,35 @@ impl Volume {
         }
         let (files, path) = (self.client.files(), places[0].path()?);
         // A directory's names stay where it is made. Those at the top would otherwise all be on the root's partition.
-        let found = match ops.first() {
-            Some(FileOp::MakeDirectory { .. }) => files.transact_within(&path, [guards, ops].concat()).await,
-            _ => files.transact_for_all(&path, [guards, ops].concat()).await,
+        let (makes_directory, ops) =
+            (matches!(ops.first(), Some(FileOp::MakeDirectory { .. })), [guards, ops].concat());
+        let found = match makes_directory {
+            true => self.fenced(thread, ops, |ops| files.transact_within(&path, ops)).await,
+            false => self.fenced(thread, ops, |ops| files.transact_for_all(&path, ops)).await,
         };
-        found.map_err(|error| directories.iter().fold(error.into(), Failure::within))
+        found.map_err(|failure| directories.iter().fold(failure, Failure::within))
+    }
+
+    /// Has `run` make a transaction that fails if the thread has lost a lock. A stalled transaction is made again
+    /// only for a thread that still waits, so it cannot undo what followed a timeout or a kill.
+    async fn fenced<T, F: Future<Output = tablestack_client::Result<T>>>(
+        &self,
+        thread: Thread,
+        ops: Vec<FileOp>,
+        run: impl Fn(Vec<FileOp>) -> F,
+    ) -> Result<T> {
+        let (fence, mut patience) = (self.locks.fence(thread, None), 2 * STALL);
+        loop {
+            let guards = fence.step()?.into_iter().chain([FileOp::Before(self.now().after(patience))]);
+            match run(guards.chain(ops.clone()).collect()).await {
+                Err(error) if error.is(FileError::TooLate) && thread.is_dying() => {
+                    return Err(Errno::EINTR.into());
+                }
+                Err(error) if error.is(FileError::TooLate) => fence.renew().await?,
+                outcome => return Ok(outcome?),
+            }
+            patience *= 2;
+        }
     }
 
     /// Locks a file that is about to be deleted or replaced, so that it is not opened or saved until its name has gone.
@@ -219,14 +284,8 @@ impl Volume {
 
     fn kind_of(&self, path: &Path, node: &Node, saved_at: Option<Instant>) -> Kind {
         match node.is_directory() {
-            true => Kind::Directory { time: Mutex::new(node.created_at) },
-            false => Kind::File(
-                File::new(Version::new(&self.client, path, node), node.created_at, saved_at).into(),
-            ),
+            true => Kind::Directory(Directory::new(node.inode, node.created_at)),
+            false => Kind::File(File::new(Version::new(&self.client, path, node), saved_at).into()),
         }
     }
-}
-
-fn unless_stale(outcome: Result<()>) -> Result<()> {
-    outcome.or_else(|failure| if failure.is_stale() { Ok(()) } else { Err(failure) })
 }

@@ -9,8 +9,9 @@
 //! - `tables` has the rows, and in [`Names`] the one path by which a name changes.
 //! - `messages` and `sharing` move rows between partitions.
 //! - `transaction` plans, parks and applies.
-//! - `procedures` is the service as clients call it, and [`Namespace`] as other services do.
+//! - `procedures` and `directory_times` are the service as clients call it, and [`Namespace`] as other services do.
 
+mod directory_times;
 mod invariants;
 mod messages;
 mod namespace;
@@ -24,7 +25,7 @@ pub use namespace::{Attempt, Inputs, Namespace, Unapplied};
 pub use tables::*;
 
 use tablestack_engine::{Occasion, Service, Stored, System, Txn};
-use tablestack_protocol::files::{List, Transact};
+use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
 
@@ -32,8 +33,13 @@ const REVIEW_STALLS_EVERY_TICKS: u64 = 10;
 
 impl Service for Files {
     const ID: ServiceId = FILES;
-    const PROCEDURES: &[Stored<Files>] =
-        &[Stored::call::<Transact>(), Stored::read::<List>(), Stored::message::<FileMessage>()];
+    const PROCEDURES: &[Stored<Files>] = &[
+        Stored::call::<Transact>(),
+        Stored::read::<List>(),
+        Stored::call::<DateDirectory>(),
+        Stored::read::<GetDirectoryTimes>(),
+        Stored::message::<FileMessage>(),
+    ];
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {

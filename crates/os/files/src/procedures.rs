@@ -13,7 +13,7 @@ use tablestack_protocol::files::{FileMisuse, FileOp, List, Listing, Node, Transa
 use tablestack_protocol::limits::{LIGHT_WEIGHT, PAGE_ROWS, PARKED_CHANGES_WEIGHT, PARKED_LOOKUPS_WEIGHT};
 use tablestack_protocol::procedure::CallId;
 use tablestack_protocol::procedures::weight_of_ops;
-use tablestack_protocol::{Inode, PartitionId, Refusal, ensure};
+use tablestack_protocol::{PartitionId, Refusal, ensure};
 
 const CALL_EXPIRES_AFTER: Duration = Duration::from_secs(10);
 /// A call that has linked an upload cannot be made anew. So it stays for as long as its caller could learn its answer.
@@ -155,8 +155,7 @@ impl Query<Files> for List {
         let more = names.len() > limit;
         names.truncate(limit);
         let spread = files.spreads.get(&self.directory).cloned();
-        let is_known =
-            self.directory == Inode::ROOT || spread.is_some() || files.visits.contains(&self.directory);
-        Ok(Listing { names, more, is_gone: self.directory.maker() == system.here() && !is_known, spread })
+        let is_gone = self.directory.maker() == system.here() && !files.knows(self.directory);
+        Ok(Listing { names, more, is_gone, spread })
     }
 }

@@ -1,4 +1,4 @@
-//! The operating system: five services, put together as one application of the database.
+//! The operating system: six services, put together as one application of the database.
 //!
 //! This is the one place that says what each service can reach. The scheduler gets the [`Namespace`] and the [`Post`],
 //! which are ways to call the file and mail services. Every other service gets only its own tables and the transaction.
@@ -13,6 +13,7 @@ use tablestack_cluster::Cluster;
 use tablestack_engine::Application;
 use tablestack_files::Files;
 use tablestack_jobs::Jobs;
+use tablestack_locks::Locks;
 use tablestack_mail::Mail;
 use tablestack_scheduler::{Context, Scheduler};
 use tablestack_tables::Tables;
@@ -31,6 +32,9 @@ pub struct Os {
     pub jobs: Jobs,
     #[tables]
     pub scheduler: Scheduler,
+    #[tables]
+    #[since(12)]
+    pub locks: Locks,
 }
 
 /// The services, from the bottom up.
@@ -46,6 +50,7 @@ pub static OS: LazyLock<Application> = LazyLock::new(|| {
                 (scheduler, Context { txn, files: files.into(), mail: (&*mail).into() })
             },
         )
+        .service(|os| &os.locks, |os, txn| (&mut os.locks, txn))
         .upgrading()
         .build()
 });

@@ -3,7 +3,7 @@
 use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
-use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, TaskRef, Time, limits};
+use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, Since, TaskRef, Time, ensure, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_schema::Row;
@@ -16,7 +16,7 @@ pub struct Node {
     pub inode: Inode,
     /// Where its bytes are. A directory has none.
     pub content: Option<Content>,
-    /// When it was made, unless a client has set another time. A file never changes, so it has no other.
+    /// When it was made, unless a client has set another time.
     pub created_at: Time,
     /// The task that wrote it, the file of which it is a later version, or the watch on it.
     pub mark: Mark,
@@ -43,6 +43,30 @@ pub struct Revision {
     pub writer: Option<(JobId, TaskRef)>,
     /// See [`FileOp::Sign`].
     pub signature: Option<u64>,
+    /// When a client last moved this version or set its time, if one has.
+    #[serde(with = "Since::<12>")]
+    pub changed_at: Option<Time>,
+    /// See [`Node::appends`].
+    #[serde(with = "Since::<12>")]
+    pub appends: Option<Box<Appends>>,
+}
+
+/// The run of appends that has led to a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appends {
+    /// When the file last had any other change than an append. A mount gives the time of the write, not of its save.
+    pub since: Time,
+    /// Whether that change may have depended on the earlier bytes. Otherwise it replaced them all.
+    pub follows_edit: bool,
+    /// The latest [signature](FileOp::Sign) of each mount that has appended since, oldest first.
+    pub signatures: Vec<u64>,
+}
+
+impl Appends {
+    /// An empty run.
+    pub fn after(since: Time, follows_edit: bool) -> Appends {
+        Appends { since, follows_edit, signatures: Vec::new() }
+    }
 }
 
 impl Node {
@@ -67,6 +91,33 @@ impl Node {
 
     pub fn signature(&self) -> Option<u64> {
         if let Mark::Revision(revision) = &self.mark { revision.signature } else { None }
+    }
+
+    /// When this version was saved, or a client moved it or set its time. Nobody can set this time back.
+    pub fn changed_at(&self) -> Time {
+        let noted = if let Mark::Revision(revision) = &self.mark { revision.changed_at } else { None };
+        noted.unwrap_or(self.created_at)
+    }
+
+    /// The appends that have led to this version. For a version that was written whole, the run is empty.
+    pub fn appends(&self) -> Appends {
+        let noted = if let Mark::Revision(revision) = &self.mark { revision.appends.clone() } else { None };
+        noted.map_or(Appends::after(self.created_at, false), |appends| *appends)
+    }
+
+    /// The same node, with `now` as its [time of change](Node::changed_at) if it is a file.
+    pub fn changed(self, now: Time) -> Node {
+        if self.is_directory() {
+            return self;
+        }
+        let revision = Revision {
+            first: self.first_version(),
+            writer: self.writer(),
+            signature: self.signature(),
+            changed_at: Some(now),
+            appends: Some(Box::new(self.appends())),
+        };
+        Node { mark: Mark::Revision(Box::new(revision)), ..self }
     }
 
     pub fn watch(&self) -> Option<u64> {
@@ -136,6 +187,9 @@ pub enum FileOp<C = NewContent> {
         #[serde(deserialize_with = "any_length")]
         path: Path,
         signature: u64,
+        /// How the version came about. Without this, it counts as written whole at the present time.
+        #[serde(with = "Since::<12>")]
+        appends: Option<Box<Appends>>,
     },
     /// Fails unless the path names a version of the file whose [first](Node::first_version) this is. It also fails from
     /// `until` on, so that a call which its sender has given up cannot undo what was saved since.
@@ -144,6 +198,9 @@ pub enum FileOp<C = NewContent> {
         path: Path,
         first: Inode,
         until: Time,
+        /// If given, the file must have had nothing but appends since this time.
+        #[serde(with = "Since::<12>")]
+        unedited_since: Option<Time>,
     },
     /// Like `Expect`, but it also fails if a restore has given the inode to other bytes.
     ExpectVersion {
@@ -151,6 +208,11 @@ pub enum FileOp<C = NewContent> {
         path: Path,
         version: VersionId,
     },
+    /// The later steps look for the last name of each path in this directory, wherever the directory has moved. They
+    /// can make no new name, since the directory may have been deleted.
+    InDirectory(Inode),
+    /// Fails from this time on. A holder of [locks](crate::locks) gives the time at which its lease expires.
+    Before(Time),
 }
 
 /// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
@@ -203,7 +265,7 @@ impl<C> FileOp<C> {
 
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         let (first, second) = match self {
-            FileOp::Peek { .. } => (None, None),
+            FileOp::Peek { .. } | FileOp::InDirectory(_) | FileOp::Before(_) => (None, None),
             FileOp::Rename { from, to, .. } => (Some(from), Some(to)),
             FileOp::Write { path, .. }
             | FileOp::MakeDirectory { path, .. }
@@ -220,7 +282,6 @@ impl<C> FileOp<C> {
         first.into_iter().chain(second)
     }
 
-    /// Paths are checked as they are decoded. This checks the one name that is not part of a path.
     /// The same step, with its content converted if it has any.
     pub fn convert<D, E>(self, convert: impl FnOnce(C) -> Result<D, E>) -> Result<FileOp<D>, E> {
         Ok(match self {
@@ -234,9 +295,13 @@ impl<C> FileOp<C> {
             FileOp::Peek { directory, name } => FileOp::Peek { directory, name },
             FileOp::Expect { path, inode } => FileOp::Expect { path, inode },
             FileOp::SetTime { path, at } => FileOp::SetTime { path, at },
-            FileOp::ExpectFile { path, first, until } => FileOp::ExpectFile { path, first, until },
+            FileOp::ExpectFile { path, first, until, unedited_since } => {
+                FileOp::ExpectFile { path, first, until, unedited_since }
+            }
+            FileOp::InDirectory(directory) => FileOp::InDirectory(directory),
+            FileOp::Before(time) => FileOp::Before(time),
             FileOp::ExpectVersion { path, version } => FileOp::ExpectVersion { path, version },
-            FileOp::Sign { path, signature } => FileOp::Sign { path, signature },
+            FileOp::Sign { path, signature, appends } => FileOp::Sign { path, signature, appends },
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
         })
@@ -246,8 +311,15 @@ impl<C> FileOp<C> {
         if let FileOp::Write { content, .. } = self { Some(content) } else { None }
     }
 
+    /// Paths are checked as they are decoded. This checks the other fields that have a length.
     pub fn check(&self) -> Result<(), Refusal> {
-        if let FileOp::Peek { name, .. } = self { limits::PATH_PART.check(name.len()) } else { Ok(()) }
+        match self {
+            FileOp::Peek { name, .. } => limits::PATH_PART.check(name.len()),
+            FileOp::Sign { appends: Some(appends), .. } => {
+                ensure(appends.signatures.len() <= limits::MAX_APPENDERS, FileMisuse::TooManySignatures)
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -276,6 +348,8 @@ refusals! {
         Changed(String),
         #[error("{0}: directory not empty")]
         NotEmpty(String),
+        #[error("the change came after its deadline")]
+        TooLate,
     }
 }
 
@@ -285,6 +359,8 @@ refusals! {
         NoSuchDirectory,
         #[error("{0}")]
         BadPath(String),
+        #[error("a file has too many signatures")]
+        TooManySignatures,
     }
 }
 
@@ -305,6 +381,32 @@ pub struct Listing {
     /// Only the directory's maker says so: it has been deleted, and its names are being freed.
     pub is_gone: bool,
     pub spread: Option<Arc<Spread>>,
+}
+
+/// The times that mounts show for a directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]
+pub struct DirectoryTimes {
+    /// A hash of the directory's names and their inodes, as a mount last listed them.
+    pub digest: u64,
+    /// When a mount first saw those names, unless a program has set another time.
+    pub modified_at: Time,
+    /// When a mount first saw those names, or a program set the time.
+    pub changed_at: Time,
+}
+
+/// Records a directory's times at its maker, and returns those that hold. Times that are recorded for the same digest
+/// stay, unless the call `overrides` them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DateDirectory {
+    pub directory: Inode,
+    pub times: DirectoryTimes,
+    pub overrides: bool,
+}
+
+/// Reads what [`DateDirectory`] has recorded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDirectoryTimes {
+    pub directory: Inode,
 }
 
 /// How a busy directory's names are divided among partitions. It never changes once made.

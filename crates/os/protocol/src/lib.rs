@@ -7,7 +7,7 @@
 //! The modules, from the bottom up:
 //!
 //! - [`limits`], [`ids`], [`path`], [`planted`], [`resources`] and `workers` are the words that services share.
-//! - [`admin`], [`files`], [`jobs`], [`programs`], [`mail`] and [`tasks`] each have one subject.
+//! - [`admin`], [`files`], [`jobs`], [`locks`], [`programs`], [`mail`] and [`tasks`] each have one subject.
 //! - [`command_line`], [`growing`] and [`interpreter`] build on tasks.
 //! - [`exchange`] is how a worker and a partition talk, and [`sections`] cuts up what is too long for that.
 //! - [`procedures`] numbers them all.
@@ -22,6 +22,7 @@ pub mod ids;
 pub mod interpreter;
 pub mod jobs;
 pub mod limits;
+pub mod locks;
 pub mod mail;
 pub mod path;
 pub mod planted;

@@ -29,6 +29,8 @@ pub const MAX_OPINIONS: usize = 16;
 /// So many workers that die together with their partition's leader count as one. That is nearly always an
 /// outage, but the task may be what takes their machine down.
 pub const OUTAGES_IN_A_LOSS: u8 = 10;
+/// A mount loses its locks on a file if it does not renew them for this long.
+pub const LOCK_LEASE: Duration = Duration::from_secs(15);
 
 pub const MAX_ID_BYTES: usize = 200;
 pub const MAX_PATH_BYTES: usize = 4096;
@@ -81,6 +83,14 @@ pub const PARKED_LOOKUPS_WEIGHT: usize = 2 << 20;
 pub const PARKED_CHANGES_WEIGHT: usize = 32 << 20;
 /// The workers that one partition knows of: those that are there, or were lately.
 pub const MAX_WORKER_ROWS: usize = 32 << 10;
+/// The pairs of a mount and a file that it has locked, on one partition.
+pub const MAX_LOCK_LEASES: usize = 16 << 10;
+/// The locks under those leases.
+pub const MAX_LOCK_ROWS: usize = 32 << 10;
+/// The locks that one mount holds on one file.
+pub const MAX_LOCKS_ON_FILE: usize = 1 << 10;
+/// The mounts whose latest appends a file remembers.
+pub const MAX_APPENDERS: usize = 64;
 /// A named mailbox with this many messages pushes back on its senders.
 pub const MAILBOX_MESSAGES: u64 = 1 << 20;
 
@@ -90,6 +100,7 @@ tablestack_wire::limits! {
     MESSAGE: "a message", MAX_MESSAGE_BYTES, "bytes", "put a file, and send its path";
     STATE: "a receiver's state", MAX_STATE_BYTES, "bytes", "keep the rest in a file";
     LOOKUPS: "a request", PAGE_ROWS, "lookups", "send it in several";
+    LOCKS: "a mount", MAX_LOCKS_ON_FILE, "locks on one file", "lock fewer, longer ranges";
     EFFECTS: "an attempt", MAX_STAGED_BYTES, "bytes of effects", "split the task";
     ROOM: "an attempt", MIN_ROOM_BYTES, "bytes of effects, for what its stores have left of their --memory-limit",
         "split the task, or give the stores more memory";

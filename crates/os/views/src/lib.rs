@@ -13,7 +13,7 @@ mod mail;
 mod scheduler;
 mod services;
 
-use files::{contents, namespace, parked};
+use files::{contents, locks, namespace, parked};
 use scheduler::{activity, dependencies, drain, ids, logs, tasks, workers, workforce};
 use tablestack_kernel::OS;
 use tablestack_sql::Catalog;
@@ -55,6 +55,7 @@ pub fn catalog() -> Catalog {
         .question::<namespace::Subdirectories>()
         .question::<Sent<namespace::NodesOf>>()
         .view(&parked::PARKED)
+        .view(&locks::LOCKS)
         .view(&cluster::NODES)
         .view(&cluster::PARTITION_LOAD)
 }

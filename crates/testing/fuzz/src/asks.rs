@@ -13,7 +13,7 @@ use tablestack_protocol::frames::Ask;
 use tablestack_protocol::mail::{RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::{CallId, Invocation};
 use tablestack_protocol::roles::{Right, Role};
-use tablestack_protocol::{NodeId, PartitionId, Time};
+use tablestack_protocol::{Inode, NodeId, PartitionId, Time};
 
 pub const STORE: NodeId = NodeId(1);
 pub const BULK: PartitionId = PartitionId(WORK_PARTITIONS + 1);
@@ -115,6 +115,8 @@ impl Client {
             | Call::RemoveMailbox(RemoveMailbox { mailbox }) => return work.map().home_of(mailbox),
             Call::Submit(_) | Call::Grow(_) | Call::Transact(_) | Call::TouchUploads(_) => {}
             Call::DrainWorker(_) => {}
+            Call::SetLocks(set) => set.id.file = Inode::new(work.here(), set.id.file.0 % 2),
+            Call::DateDirectory(date) => date.directory = Inode::new(work.here(), date.directory.0 % 8),
             _ => return PartitionId::MAP,
         }
         work.here()

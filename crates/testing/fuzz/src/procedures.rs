@@ -9,11 +9,12 @@ use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
 use tablestack_protocol::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
-use tablestack_protocol::files::{List, Transact};
+use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
 use tablestack_protocol::jobs::{
     AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
+use tablestack_protocol::locks::{FindConflict, SetLocks};
 use tablestack_protocol::mail::{ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
@@ -56,12 +57,12 @@ any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
     Abandon, TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
-    HoldUnsureSaves, TouchJob
+    HoldUnsureSaves, TouchJob, SetLocks, DateDirectory
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
-    IsLive
+    IsLive, FindConflict, GetDirectoryTimes
 );
 
 impl Call {

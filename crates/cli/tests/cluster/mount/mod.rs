@@ -3,6 +3,8 @@
 //! Any process that this one starts would close, and so save, the files that this one has open. So all
 //! that opens files runs in a process of its own: a shell, or a scenario of `scenarios.py`.
 
+mod locking;
+mod saving;
 mod sharing;
 
 use crate::driving::Background;
@@ -32,8 +34,8 @@ impl Mount {
             report_untested("to open /dev/fuse");
             return None;
         }
-        let process =
-            cluster.command(&arguments).env("TABLESTACK_LOG", "error").stderr(Stdio::null()).spawn();
+        let log = File::create(format!("{folder}.log")).unwrap();
+        let process = cluster.command(&arguments).stderr(log).spawn();
         let mut mount = Mount { folder, process: process.unwrap() };
         eventually("it is mounted", || {
             assert!(mount.process.try_wait().unwrap().is_none(), "the mount has failed");

@@ -184,7 +184,8 @@ def former_parent_removed():
     fails(errno.ESTALE, lambda: os.stat("file", dir_fd=inner))
     fails(errno.ESTALE, lambda: os.unlink("file", dir_fd=inner))
     os.write(writer, b"late")
-    fails(errno.ESTALE, os.close, writer)
+    os.close(writer)
+    assert (THERE / "inner/file").read_bytes() == b"late"
 
 
 def buried():

@@ -11,6 +11,7 @@ import struct
 import subprocess
 import sys
 import time
+import traceback
 from pathlib import Path
 
 from scenarios import HERE, THERE, fails, outcome
@@ -122,7 +123,11 @@ def path_taken_there():
         vacate(there)
         (there / "file").write_bytes(b"tuesday")
         os.write(monday, b"monday")
-        fails(errno.ESTALE, os.close, monday)
+        if vacate is move_directory:
+            os.close(monday)
+            assert Path(f"{there}-old/file").read_bytes() == b"monday"
+        else:
+            fails(errno.ESTALE, os.close, monday)
         fails(errno.ESTALE, os.utime, idle, (1, 1))
         assert (here / "file").read_bytes() == (there / "file").read_bytes() == b"tuesday"
 
@@ -233,6 +238,8 @@ def in_child(action):
     if (child := os.fork()) == 0:
         try:
             os._exit(0 if action() else 1)
+        except Exception:
+            traceback.print_exc()
         finally:
             os._exit(2)
     return lambda: os.waitpid(child, 0)[1] == 0
@@ -360,4 +367,5 @@ def lost_page():
     assert (THERE / "file").read_bytes() == b"older"
 
 
-globals()[sys.argv[1]]()
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()

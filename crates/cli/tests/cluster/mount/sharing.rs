@@ -6,19 +6,27 @@ use std::fs;
 use std::io::{Read, Write};
 use std::process::Command;
 
-const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mount/sharing.py");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/mount");
+
+#[track_caller]
+fn play(name: &str, flags: &[&str]) -> Option<(Mount, Cluster)> {
+    play_from("sharing.py", name, flags)
+}
 
 /// `flags` are for the first mount, which is returned. It goes before its cluster.
 #[track_caller]
-fn play(name: &str, flags: &[&str]) -> Option<(Mount, Cluster)> {
+pub(super) fn play_from(script: &str, name: &str, flags: &[&str]) -> Option<(Mount, Cluster)> {
     let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
     let scratch = cluster.path("scratch");
     fs::create_dir(&scratch).unwrap();
     let here = Mount::new(&cluster, "here", &[&["--scratch", &scratch], flags].concat())?;
     let there = Mount::new(&cluster, "there", &[])?;
     let mut python = Command::new("python3");
-    python.args(["-B", SCENARIOS, name, &here.folder, &there.folder]);
+    python.args(["-B", &format!("{FOLDER}/{script}"), name, &here.folder, &there.folder]);
     python.args(STORES.map(|store| cluster.node(store).pid.unwrap().to_string()));
+    python
+        .env("TABLESTACK", env!("CARGO_BIN_EXE_tablestack"))
+        .env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
     Outcome::of(python.env("MOUNT_PID", here.process.id().to_string()), b"").ok();
     Some((here, cluster))
 }

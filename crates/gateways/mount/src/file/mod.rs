@@ -1,30 +1,41 @@
 //! One file, shared by all who have it open here.
 //!
 //! They share one draft, but each writer answers for its own changes: its `close` saves them, or fails. Changes
-//! whose writer has been told of a failure, and has left, are never saved on their own account.
+//! that the cluster has refused for good are never saved on their own account.
 
+mod appends;
+mod backlog;
+mod catching_up;
+mod closing;
+mod due;
 mod saving;
 mod status;
+
+pub use appends::UNDER_LOCK;
+pub use backlog::{Backlog, RETRY, keep_retrying};
+pub use due::STALL;
 
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
 use crate::entries::Entry;
 use crate::errors::{Failure, Result};
+use crate::lease::Fence;
+use crate::process::Thread;
+use appends::Append;
+use due::Due;
 use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
 use saving::Attempt;
 use status::{Change, Status};
-use std::collections::HashMap;
-use std::path::PathBuf;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 use tablestack_protocol::Time;
+use tempfile::TempPath;
 use tokio::sync::{RwLock, RwLockWriteGuard};
-
-/// Linux may cut one `write` into several requests, at multiples of this.
-const PAGE: u64 = 4096;
 
 /// A handle's number tells this, so that a reader's `close` need not wait for the file's lock.
 pub fn only_reads(handle: FileHandle) -> bool {
@@ -42,8 +53,22 @@ struct State {
     writers: HashMap<FileHandle, Writer>,
     /// The time that the next version is to have, if it was set after the last write.
     time: Option<Time>,
-    /// Where an append began of which more may be on its way, and whose it is.
-    unfinished: Option<(u64, Caller)>,
+    last_append: Option<Append>,
+    /// Whether Linux may have another size for the file, since the draft has caught up with another machine.
+    end_has_moved: bool,
+    /// The unsaved changes in place to parts of the file that this mount had locked.
+    patches: Vec<Range<u64>>,
+    /// Whether the draft has any other unsaved change.
+    has_unlocked_change: bool,
+    /// The leases under which the unsaved changes were made.
+    fence: Fence,
+    /// The thread whose leases were last added, and the count of [grants](crate::locks::Locks::grants) then.
+    fenced_for: Option<(Thread, u64)>,
+    /// When the draft was last changed.
+    written_at: Time,
+    due: Option<Due>,
+    /// The draft's name in the scratch folder, while it waits for the cluster.
+    copy: Option<TempPath>,
     /// Why the draft lacks a page that was written through a map. Linux says so once, perhaps to nobody.
     lost_page: Option<Errno>,
     /// The saves that got no answer, since the last that did.
@@ -52,6 +77,7 @@ struct State {
 
 #[derive(Default)]
 struct Writer {
+    opener: Thread,
     has_emptied: bool,
     changes: Changes,
 }
@@ -62,31 +88,36 @@ enum Changes {
     #[default]
     Saved,
     Unsaved,
-    /// They are not saved, and a `close` has said so. A copy of the descriptor may try again.
-    Refused,
+    /// The cluster has refused them, and a `close` has said why. A copy of the descriptor may try again.
+    Refused(Errno),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Caller {
     pub handle: FileHandle,
-    pub thread: u32,
+    pub thread: Thread,
 }
 
 #[derive(Clone, Copy)]
 pub enum Where {
     At(u64),
-    End,
+    /// The file is open with `O_APPEND`, and Linux gives this offset.
+    End(u64),
     /// The page was written through a map, and Linux does not know whose.
     Mapped(u64),
 }
 
 impl File {
-    pub fn new(version: Arc<Version>, time: Time, saved_at: Option<Instant>) -> File {
+    pub fn new(version: Arc<Version>, saved_at: Option<Instant>) -> File {
         let status = Status {
             version: version.id,
             signature: None,
             size: version.size(),
-            time,
+            time: version.time,
+            changed_at: version.changed_at,
+            is_nameless: false,
+            has_stale_pages: false,
+            looked_at: Instant::now(),
             change: None,
             has_failed: false,
             saved_at,
@@ -97,8 +128,23 @@ impl File {
 
 impl State {
     fn new(version: Arc<Version>) -> State {
-        let (readers, writers, time, unfinished, lost_page, in_doubt) = Default::default();
-        State { draft: Draft::new(version), readers, writers, time, unfinished, lost_page, in_doubt }
+        State {
+            draft: Draft::new(version),
+            readers: 0,
+            writers: HashMap::new(),
+            time: None,
+            last_append: None,
+            end_has_moved: false,
+            patches: Vec::new(),
+            has_unlocked_change: false,
+            fence: Fence::default(),
+            fenced_for: None,
+            written_at: Time::default(),
+            due: None,
+            copy: None,
+            lost_page: None,
+            in_doubt: Vec::new(),
+        }
     }
 
     fn is_open(&self) -> bool {
@@ -113,10 +159,8 @@ impl State {
 impl Caller {
     /// Whether `other` need not save what this caller has written, since this one has a `close` of its own to come.
     fn closes_apart_from(self, other: Caller) -> bool {
-        // A thread that Linux cannot name has the number 0.
-        let threads = PathBuf::from(format!("/proc/{}/task", self.thread));
-        let is_other_process = || !threads.join(other.thread.to_string()).exists() && threads.exists();
-        self.handle != other.handle || other.thread != 0 && is_other_process()
+        let is_other_process = || !self.thread.has_ended() && self.thread.process() != other.thread.process();
+        self.handle != other.handle || other.thread != Thread::UNKNOWN && is_other_process()
     }
 }
 
@@ -130,11 +174,15 @@ pub struct Locked<'a> {
 
 impl Volume {
     pub async fn read(&self, entry: &Entry, offset: u64, len: u32) -> Result<Vec<u8>> {
-        let state = &entry.file()?.state;
-        let read = async || Ok(state.read().await.draft.read(self, offset, len.into()).await?);
-        match read().await {
-            Err(failure) if self.lock(entry).await?.recovers_from(&failure).await => read().await,
-            bytes => bytes,
+        loop {
+            let state = entry.file()?.state.read().await;
+            let version = state.draft.base.id;
+            let bytes = state.draft.read(self, offset, len.into()).await.map_err(Failure::from);
+            drop(state);
+            match bytes {
+                Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => {}
+                bytes => return bytes,
+            }
         }
     }
 
@@ -145,76 +193,108 @@ impl Volume {
 }
 
 impl Locked<'_> {
-    pub fn open(&mut self, writes: bool, empties: bool) -> Result<FileHandle> {
+    pub fn open(&mut self, thread: Thread, writes: bool, empties: bool) -> Result<FileHandle> {
         if self.entry.is_removed() && !self.state.is_open() || self.status.lock().has_failed {
             // That has happened since it was looked up. Linux looks again.
             return Err(Errno::ESTALE.into());
         }
+        if empties && self.state.draft.size > 0 && thread.is_dying() {
+            // The program was killed while it waited for the name, and its successor may have written the file since.
+            return Err(Errno::EINTR.into());
+        }
+        self.volume.require_no_writer_since_lock(thread, self.entry, &self.state.draft.base)?;
         let handle =
             FileHandle(2 * self.volume.files_opened.fetch_add(1, Ordering::Relaxed) + u64::from(writes));
         if !writes {
             self.state.readers += 1;
             return Ok(handle);
         }
-        self.state.writers.insert(handle, Writer::default());
-        if empties && let Err(failure) = self.resize(handle, 0) {
+        self.state.writers.insert(handle, Writer { opener: thread, ..Writer::default() });
+        if empties && let Err(failure) = self.resize(Caller { handle, thread }, 0) {
             self.state.writers.remove(&handle);
             return Err(failure);
         }
         Ok(handle)
     }
 
-    pub async fn write(&mut self, caller: Caller, at: Where, bytes: &[u8]) -> Result<()> {
-        let start =
-            if let Where::At(start) | Where::Mapped(start) = at { start } else { self.state.draft.size };
-        let mut written = self.state.draft.write(self.volume, start, bytes).await.map_err(Failure::from);
-        if let Err(failure) = &written
-            && self.recovers_from(failure).await
-        {
-            written = self.state.draft.write(self.volume, start, bytes).await.map_err(Failure::from);
-        }
+    pub async fn write(&mut self, caller: Caller, mut at: Where, bytes: &[u8]) -> Result<()> {
         match at {
-            Where::At(_) => written.map(|()| self.note_edit(caller.handle)),
-            Where::End => written.map(|()| self.note_append(caller, start)),
+            Where::End(offset) if offset == self.state.draft.size => self.state.end_has_moved = false,
+            // Only the offset tells that the call had `RWF_NOAPPEND`.
+            Where::End(offset) if !self.state.end_has_moved => at = Where::At(offset),
+            // Linux names any one of the writers, so the page counts as written under the locks of them all.
             Where::Mapped(_) => {
-                self.note_edit(caller.handle);
+                let openers = HashSet::<Thread>::from_iter(self.state.writers.values().map(|it| it.opener));
+                for opener in openers {
+                    self.add_fence(self.volume.locks.fence(opener, None));
+                }
+            }
+            // Linux has put the bytes into the wrong pages. It keeps those locked until this write is answered.
+            Where::End(_) => {
+                let (notifier, number) = (self.volume.notifier.get().cloned(), self.entry.number);
+                tokio::task::spawn_blocking(move || notifier.map(|it| it.inval_inode(number, 0, 0)));
+            }
+            Where::At(_) => {}
+        }
+        let written = self.write_to_draft(caller.thread, at, bytes).await;
+        match at {
+            Where::At(_) => {
+                let start = written?;
+                self.note_patch(start..start + bytes.len() as u64);
+                self.note_edit(caller.handle, start < self.state.draft.saved);
+            }
+            Where::End(_) => {
+                self.state.note_append(caller, written?);
+                self.state.has_unlocked_change = true;
+                self.note(caller.handle, Change::Appended);
+            }
+            Where::Mapped(_) => {
+                self.state.has_unlocked_change = true;
+                self.note_edit(caller.handle, true);
                 self.state.writers.values_mut().for_each(|writer| writer.changes = Changes::Unsaved);
-                written.map_err(|failure| (*self.state.lost_page.insert(failure.report())).into())
+                written.map_err(|failure| *self.state.lost_page.insert(failure.report()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns where the bytes begin.
+    async fn write_to_draft(&mut self, thread: Thread, at: Where, bytes: &[u8]) -> Result<u64> {
+        loop {
+            self.require_leases(thread)?;
+            let draft = &mut self.state.draft;
+            let start = if let Where::At(start) | Where::Mapped(start) = at { start } else { draft.size };
+            let version = draft.base.id;
+            match draft.write(self.volume, start, bytes).await.map_err(Failure::from) {
+                Err(failure) if self.recovers_from(&failure, version).await => {}
+                written => return written.map(|()| start),
             }
         }
     }
 
-    pub fn resize(&mut self, handle: FileHandle, size: u64) -> Result<()> {
+    pub fn resize(&mut self, Caller { handle, thread }: Caller, size: u64) -> Result<()> {
+        self.require_leases(thread)?;
         self.state.draft.resize(self.volume, size)?;
         if size == 0 {
-            self.state.lost_page = None;
+            (self.state.lost_page, self.state.due) = (None, None);
             self.state.writers.entry(handle).and_modify(|writer| writer.has_emptied = true);
         }
-        self.note_edit(handle);
+        self.state.has_unlocked_change = true;
+        self.note_edit(handle, false);
         Ok(())
     }
 
-    /// Resizes and saves a file that the caller has not opened.
-    pub async fn truncate(&mut self, size: u64, time: Option<Time>) -> Result<()> {
-        let handle = self.open(true, false)?;
-        let mut outcome = self.resize(handle, size);
-        if outcome.is_ok() {
-            self.state.time = time;
-            outcome = self.close(Caller { handle, thread: 0 }).await;
-        }
-        self.release(handle).await;
-        outcome
-    }
-
     /// Sets the file's time to `at`, or to the present if that is `None`.
-    pub async fn set_time(&mut self, at: Option<Time>) -> Result<()> {
-        let time = if self.state.has_save_to_come() || self.entry.is_removed() {
+    pub async fn set_time(&mut self, thread: Thread, at: Option<Time>) -> Result<()> {
+        let times = if self.state.has_save_to_come() || self.entry.is_removed() {
             self.state.time = at;
-            at.unwrap_or(self.volume.client.stamp().time)
+            (at.unwrap_or(self.volume.now()), self.volume.now())
         } else {
-            self.volume.set_time(self.entry, at).await?
+            let node = self.volume.set_time(thread, self.entry, at).await?;
+            (node.created_at, node.changed_at())
         };
-        self.status.lock().time = time;
+        let mut status = self.status.lock();
+        (status.time, status.changed_at) = times;
         Ok(())
     }
 
@@ -226,98 +306,50 @@ impl Locked<'_> {
         Ok(())
     }
 
-    /// Saves every writer's changes, for a rename, or an `fsync` of `handle`. Linux lets no `write` be half done meanwhile.
-    pub async fn sync(&mut self, handle: Option<FileHandle>) -> Result<()> {
-        let is_due = |(&other, writer): (&FileHandle, &Writer)| match writer.changes {
-            Changes::Saved => false,
-            Changes::Unsaved => true,
-            Changes::Refused => Some(other) == handle,
-        };
-        if self.state.writers.iter().any(is_due) { self.save(None).await } else { Ok(()) }
+    /// Ties the draft to the locks under which this thread changes it. Fails if one of them has expired.
+    fn require_leases(&mut self, thread: Thread) -> Result<()> {
+        let current = Some((thread, self.volume.locks.grants()));
+        if self.state.fenced_for != current {
+            let fence = self.volume.locks.fence(thread, Some(self.entry.identity));
+            fence.step()?;
+            self.add_fence(fence);
+            self.state.fenced_for = current;
+        }
+        self.state.fence.step().map(drop)
     }
 
-    /// Saves the appends that are whole. If that fails, their writers try again and are told.
-    pub async fn save_appends(&mut self) {
-        if self.entry.has_appends_to_save() {
-            let _ = self.save(self.state.unfinished.map(|(start, _)| start)).await;
-        }
+    fn add_fence(&mut self, fence: Fence) {
+        let leases = &mut self.state.fence.0;
+        leases.retain(|lease| lease.is_lost() || !lease.locks().is_empty());
+        leases.extend(fence.0.into_iter().filter(|lease| lease.drafts.lock().insert(self.entry.number)));
     }
 
-    /// One copy of a writer's descriptor is being closed. Somebody else may be in the middle of an append, which
-    /// is left out, so that no other machine's bytes land inside it.
-    pub async fn close(&mut self, caller: Caller) -> Result<()> {
-        if self.state.writers.get(&caller.handle).is_none_or(|writer| writer.changes == Changes::Saved) {
-            return Ok(());
-        }
-        let left_out = self.state.unfinished.filter(|(_, appender)| appender.closes_apart_from(caller));
-        self.state.unfinished = left_out;
-        let saved = self.save(left_out.map(|(start, _)| start)).await;
-        if saved.is_err() {
-            self.status.lock().has_failed = true;
-            self.set_changes(caller.handle, Changes::Refused);
-        } else if left_out.is_none_or(|(_, appender)| appender.handle != caller.handle) {
-            self.set_changes(caller.handle, Changes::Saved);
-        }
-        saved
-    }
-
-    /// Gives up a handle. Mapped pages can be written after `close`, so this may have to save, and nobody is
-    /// there to hear if it cannot.
-    pub async fn release(&mut self, handle: FileHandle) {
-        self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
-        let is_unsaved = self.state.writers.get(&handle).is_some_and(|it| it.changes == Changes::Unsaved);
-        let saved = if is_unsaved { self.close(Caller { handle, thread: 0 }).await } else { Ok(()) };
-        self.state.writers.remove(&handle);
-        if let Err(failure) = saved
-            && !self.state.has_save_to_come()
-        {
-            let (path, why) =
-                (self.entry.path().ok(), std::io::Error::from_raw_os_error(failure.report().code()));
-            tracing::error!(
-                "the last changes to {} are lost: {why}",
-                path.as_ref().map_or("a file", |it| it.as_str())
-            );
-            self.volume.losses.fetch_add(1, Ordering::Relaxed);
-        }
-        let mut status = self.status.lock();
-        if !self.state.writers.values().any(|it| it.has_emptied && it.changes != Changes::Saved) {
-            // Whoever writes next has not asked to replace what other machines have saved.
-            status.change = status.change.min(Some(Change::Edited));
-        }
-        if !self.state.is_open() {
-            let base = self.state.draft.base.clone();
-            *status =
-                Status { signature: None, size: base.size(), change: None, has_failed: false, ..*status };
-            *self.state = State::new(base);
+    fn drop_fence(&mut self) {
+        self.state.fenced_for = None;
+        for lease in self.state.fence.0.drain(..) {
+            lease.drafts.lock().remove(&self.entry.number);
         }
     }
 
-    pub async fn release_all(&mut self) {
-        for handle in self.state.writers.keys().copied().collect::<Vec<_>>() {
-            self.release(handle).await;
-        }
-    }
-
-    fn note_edit(&mut self, handle: FileHandle) {
-        let has_emptied = self.state.writers.get(&handle).is_some_and(|writer| writer.has_emptied);
-        self.state.unfinished = None;
+    /// A writer that goes back to change what it has saved is editing the file, even if it once emptied it. Other
+    /// machines may be editing other parts, and it must not undo those.
+    fn note_edit(&mut self, handle: FileHandle, changes_saved_bytes: bool) {
+        let is_editing = changes_saved_bytes && self.status.lock().change != Some(Change::Rewritten);
+        let has_emptied = self.state.writers.get_mut(&handle).is_some_and(|writer| {
+            writer.has_emptied &= !is_editing;
+            writer.has_emptied
+        });
+        self.state.last_append = None;
         self.note(handle, if has_emptied { Change::Rewritten } else { Change::Edited });
-    }
-
-    /// Linux does one `write` at a time, so a request from somebody else shows that the one before is over.
-    fn note_append(&mut self, caller: Caller, start: u64) {
-        let begun =
-            self.state.unfinished.filter(|(_, appender)| *appender == caller).unwrap_or((start, caller));
-        self.state.unfinished = self.state.draft.size.is_multiple_of(PAGE).then_some(begun);
-        self.note(caller.handle, Change::Appended);
     }
 
     fn note(&mut self, handle: FileHandle, change: Change) {
         self.set_changes(handle, Changes::Unsaved);
         let mut status = self.status.lock();
         status.change = status.change.max(Some(change));
-        (status.size, status.time) = (self.state.draft.size, self.volume.client.stamp().time);
-        self.state.time = None;
+        let now = self.volume.now();
+        (status.size, status.time, status.changed_at) = (self.state.draft.size, now, now);
+        (self.state.time, self.state.written_at) = (None, now);
     }
 
     fn set_changes(&mut self, handle: FileHandle, changes: Changes) {

@@ -3,146 +3,261 @@
 //! Another machine may have saved a version since the draft began. What then happens depends on the [`Change`], so
 //! that nobody's saved bytes are undone by a writer who did not mean to.
 //!
-//! Every save names the one version that it is to replace, or else its file and a deadline. So it touches no other
-//! file that has taken the path, and one that has timed out cannot land on top of a later one.
+//! [`Due`] says which save comes first. The store enforces the order: every save names the one version that it is to
+//! replace, or else its file and a deadline.
 
+use super::due::{Due, STALL};
 use super::status::{Change, Status};
-use super::{Changes, Locked};
+use super::{Changes, Locked, appends};
 use crate::cache::{BLOCK, Version};
 use crate::draft::Draft;
 use crate::errors::{Failure, Result};
+use crate::process::Thread;
 use fuser::Errno;
+use futures::StreamExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 use tablestack_client::Error;
 use tablestack_client::files::Staged;
-use tablestack_protocol::files::{FileOp, VersionId};
+use tablestack_protocol::Time;
+use tablestack_protocol::files::{Appends, FileError, FileOp};
 
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
 const BACK_OFF: Duration = Duration::from_millis(4);
 const MOST_BACK_OFFS: u32 = 64;
 
 /// One try at a save.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Attempt {
     signature: u64,
-    replaces: VersionId,
+    change: Change,
+    replaces: Arc<Version>,
     /// How far into the draft it goes.
     end: u64,
-    /// Whether it has another machine's bytes before the draft's appends.
+    /// Whether it has another machine's bytes besides the draft's changes.
     is_rebased: bool,
 }
 
 impl Locked<'_> {
+    /// Notes that a thread asks for a save, and under which locks.
+    pub(super) fn begin_save(&mut self, thread: Thread) {
+        self.state.due = Some(self.due(thread));
+        self.add_fence(self.volume.locks.fence(thread, Some(self.entry.identity)));
+    }
+
+    fn due(&self, thread: Thread) -> Due {
+        let (state, now, is_exiting) = (&self.state, self.volume.now(), thread.is_exiting());
+        let only_appends = self.status.lock().change == Some(Change::Appended);
+        let due = state.due.unwrap_or_else(|| {
+            // An append undoes nothing, so it may lie idle for any time.
+            let since = if only_appends { now } else { state.written_at };
+            let late_from = since.after(STALL);
+            // The cluster's clock may have been set back since the draft's version was saved.
+            let since = since.max(state.draft.base.appends.since);
+            Due { since, late_from, waiter: (!is_exiting && now < late_from).then_some(thread) }
+        });
+        if is_exiting && thread.was_killed() {
+            // A task's rerun may have written the file, even before this attempt woke up for its last write.
+            let since = if only_appends { due.since.min(state.written_at) } else { Time::default() };
+            return Due { since, ..due.given_up() };
+        }
+        due
+    }
+
     /// Saves the draft, less any appends from `left_out` on.
     pub(super) async fn save(&mut self, left_out: Option<u64>) -> Result<()> {
         let change = self.status.lock().change;
-        let Some(change) = change.filter(|_| !self.entry.is_removed()) else { return Ok(()) };
+        let Some(change) = change.filter(|_| !self.entry.is_removed()) else {
+            self.state.due = None;
+            return Ok(());
+        };
         if let Some(errno) = self.state.lost_page {
             return Err(errno.into());
         }
         let end = left_out.filter(|_| change == Change::Appended).unwrap_or(self.state.draft.size);
-        for races in 0.. {
-            match self.try_to_save(change, end, races > 0).await {
-                Ok(()) => break,
-                Err(failure) if failure.was_replaced() => {
-                    let longest = BACK_OFF * MOST_BACK_OFFS.min(races + 1);
-                    tokio::time::sleep(longest.mul_f64(self.volume.client.random() as f64 / u64::MAX as f64))
-                        .await;
-                }
-                Err(failure) if failure.is_stale() => {
-                    let path = self.entry.path()?;
-                    tracing::warn!(
-                        "{path} was not saved, since another machine has changed its name or its bytes"
-                    );
-                    return Err(Errno::ESTALE.into());
-                }
-                Err(failure) => return Err(failure),
+        let mut due = self.due(Thread::UNKNOWN);
+        self.state.due = None;
+        if let Err(failure) = self.race_to_save(change, end, &mut due).await {
+            self.state.due = Some(due.given_up());
+            if failure.is_stale() {
+                let path = self.entry.last_path();
+                tracing::warn!(
+                    "{path} was not saved, since another machine has changed its name or its bytes"
+                );
             }
+            return Err(failure.or_stale());
         }
-        if end == self.state.draft.size {
+        if left_out.is_none() || end == self.state.draft.size || change != Change::Appended {
             self.note_all_saved();
         }
         Ok(())
     }
 
-    /// Whether this failure came of the draft's own save having replaced its version unnoticed, which is now put right.
-    pub(super) async fn recovers_from(&mut self, failure: &Failure) -> bool {
-        let before = self.state.draft.base.id;
-        failure.was_replaced()
-            && !self.state.in_doubt.is_empty()
-            && self.newest().await.is_ok()
-            && self.state.draft.base.id != before
+    async fn race_to_save(&mut self, change: Change, end: u64, due: &mut Due) -> Result<()> {
+        let mut races = 0;
+        loop {
+            let state = &self.state;
+            let looks =
+                races > 0 || state.draft.saved != state.draft.base.size() || !state.in_doubt.is_empty();
+            let newest = if looks { self.newest().await? } else { state.draft.base.clone() };
+            due.note_progress(self.volume.now());
+            if !self.has_work(change, end, &newest, *due)? {
+                return Ok(());
+            }
+            match self.try_to_save(change, end, newest, due, looks).await {
+                Err(failure) if failure.is(FileError::TooLate) => self.state.fence.renew().await?,
+                // Another version has come, or a directory has moved. The next look tells which.
+                Err(failure @ Failure::Cluster(_)) if failure.is_stale() => {
+                    races += 1;
+                    let share = self.volume.client.random() as f64 / u64::MAX as f64;
+                    tokio::time::sleep((BACK_OFF * MOST_BACK_OFFS.min(races)).mul_f64(share)).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
-    async fn try_to_save(&mut self, change: Change, end: u64, has_lost_race: bool) -> Result<()> {
-        let (volume, base) = (self.volume, self.state.draft.base.clone());
-        let may_be_behind =
-            has_lost_race || self.state.draft.saved != base.size() || !self.state.in_doubt.is_empty();
-        let newest = if may_be_behind { self.newest().await? } else { base };
-        let (draft, in_doubt) = (&self.state.draft, &self.state.in_doubt);
-        let rebased = match change {
-            Change::Appended if end <= draft.saved => return Ok(()),
-            // Those bytes may lie under another machine's, and nothing must be appended twice.
-            Change::Appended if in_doubt.iter().any(|attempt| attempt.replaces != newest.id) => {
-                return Err(Errno::ESTALE.into());
+    /// Whether anything is left to save. Fails with `ESTALE` if the draft must not follow `newest`.
+    fn has_work(&mut self, change: Change, end: u64, newest: &Arc<Version>, due: Due) -> Result<bool> {
+        let (state, now) = (&self.state, self.volume.now());
+        let is_overtaken = due.is_overtaken_by(newest, now);
+        let has_missed =
+            |it: &Attempt| appends::has_missed(it.signature, &it.replaces.appends, &newest.appends);
+        let may_follow = match change {
+            Change::Appended if end <= state.draft.saved => return Ok(false),
+            _ if newest.id == state.draft.base.id => true,
+            // An unanswered append may lie under another machine's bytes, and nothing must be appended twice.
+            Change::Appended => {
+                (due.is_awaited() || !due.is_late(now) || !is_overtaken)
+                    && state.in_doubt.iter().all(|it| it.replaces.id == newest.id || has_missed(it))
             }
+            Change::Edited => !state.has_unlocked_change,
+            Change::Rewritten if !is_overtaken && !due.precedes_append_in(newest, now) => true,
+            // Both machines have only emptied the file, as users of a lock file do.
+            Change::Rewritten if end == 0 && newest.size() == 0 => {
+                self.show(newest.clone());
+                return Ok(false);
+            }
+            // A rival for the lock has opened the file with `>`. That must not cost the holder its bytes.
+            Change::Rewritten if newest.size() == 0 && self.holds(|lock| lock.exclusive) => true,
+            // A later rewrite came while the caller waited. All is as if this save had arrived just before that one.
+            Change::Rewritten if due.is_awaited() && is_overtaken && !newest.appends.follows_edit => {
+                tracing::warn!(
+                    "{} was written again before its save arrived; the later version stays",
+                    self.entry.last_path()
+                );
+                self.state.in_doubt.clear();
+                self.state.draft.saved = end;
+                return Ok(false);
+            }
+            Change::Rewritten => false,
+        };
+        if may_follow { Ok(true) } else { Err(Errno::ESTALE.into()) }
+    }
+
+    /// `has_looked` says that `newest` was just found in the file's directory, wherever that is now.
+    async fn try_to_save(
+        &mut self,
+        change: Change,
+        end: u64,
+        newest: Arc<Version>,
+        due: &mut Due,
+        has_looked: bool,
+    ) -> Result<()> {
+        let (volume, draft, path) = (self.volume, &self.state.draft, self.entry.last_path());
+        self.state.fence.step()?;
+        let appended = draft.saved..end;
+        let rebased = match change {
             _ if newest.id == draft.base.id => None,
-            Change::Appended => Some(draft.rebased(volume, newest.clone(), end).await?),
-            Change::Edited => return Err(Errno::ESTALE.into()),
+            Change::Appended => Some(draft.appended_to(volume, newest.clone(), appended).await?),
+            Change::Edited => Some(draft.patched_onto(volume, newest.clone(), &self.state.patches).await?),
             Change::Rewritten => None,
         };
         let (sent, size) = rebased.as_ref().map_or((draft, end), |rebased| (rebased, rebased.size));
-        let staged =
-            volume.client.files().stage(&self.entry.path()?, size, sent.blocks(volume, size)).await?;
-        let (signature, is_rebased) = (volume.client.random(), rebased.is_some());
+        let blocks = sent.blocks(volume, size).inspect(|_| due.note_progress(volume.now()));
+        let staged = volume.client.files().stage(&path, size, blocks).await?;
+        due.note_progress(volume.now());
+
         // To name one version would have a rewrite lose to a busy writer for ever, and send all its bytes each time.
-        let over_any = change == Change::Rewritten && (has_lost_race || size > BLOCK);
-        self.link(staged, Attempt { signature, replaces: newest.id, end, is_rebased }, over_any).await
+        let over_any = !due.is_overtaken_by(&newest, volume.now())
+            && change == Change::Rewritten
+            && (has_looked || size > BLOCK)
+            && !due.is_late(volume.now());
+        let count = volume.saves.fetch_add(2, Ordering::Relaxed) % (1 << appends::COUNTER_BITS);
+        let is_locked = self.state.fence.0.iter().flat_map(|lease| lease.locks()).any(|lock| lock.exclusive);
+        let signature =
+            volume.id << appends::COUNTER_BITS | count | if is_locked { appends::UNDER_LOCK } else { 0 };
+        let attempt = Attempt { signature, change, replaces: newest, end, is_rebased: rebased.is_some() };
+        self.link(staged, attempt, over_any.then_some(*due), has_looked).await
     }
 
-    async fn link(&mut self, staged: Staged, attempt: Attempt, over_any: bool) -> Result<()> {
+    async fn link(
+        &mut self,
+        staged: Staged,
+        attempt: Attempt,
+        over_any: Option<Due>,
+        by_directory: bool,
+    ) -> Result<()> {
         let _paths = self.volume.paths.read().await;
-        let (path, time) = (self.entry.path()?, self.state.time);
-        let (client, first) = (&self.volume.client, self.entry.identity);
-        let guard = match over_any {
-            true => FileOp::ExpectFile {
+        let (path, time, signature) = (self.entry.last_path(), self.state.time, attempt.signature);
+        let mut ops = Vec::from_iter(self.state.fence.step()?);
+        ops.extend(
+            self.entry.place().filter(|_| by_directory).map(|it| FileOp::InDirectory(it.parent.identity)),
+        );
+        ops.push(match over_any {
+            Some(due) => FileOp::ExpectFile {
                 path: path.clone(),
-                first,
-                until: client.stamp().time.after(client.timeout()),
+                first: self.entry.identity,
+                until: due.late_from,
+                unedited_since: Some(due.since.after(STALL)),
             },
-            false => FileOp::ExpectVersion { path: path.clone(), version: attempt.replaces },
-        };
+            None => FileOp::ExpectVersion { path: path.clone(), version: attempt.replaces.id },
+        });
+        let (before, written_at) = (&attempt.replaces.appends, self.state.written_at);
+        let appends = Some(Box::new(match attempt.change {
+            Change::Appended => appends::extended(before, signature),
+            // The time also names the run, so it must differ from that of the run before.
+            change => Appends::after(
+                Time(written_at.0 + u64::from(written_at == before.since)),
+                change == Change::Edited,
+            ),
+        }));
         let ops = |content| {
-            let mut ops = vec![
-                guard,
-                FileOp::Write { path: path.clone(), content, replace: true },
-                FileOp::Sign { path: path.clone(), signature: attempt.signature },
-            ];
+            ops.push(FileOp::Write { path: path.clone(), content, replace: true });
+            ops.push(FileOp::Sign { path: path.clone(), signature, appends });
             ops.extend(time.map(|at| FileOp::SetTime { path: path.clone(), at: Some(at) }));
             ops.push(FileOp::Stat { path: path.clone() });
             ops
         };
-        self.status.lock().signature = (!attempt.is_rebased).then_some(attempt.signature);
+        self.status.lock().signature = (!attempt.is_rebased).then_some(signature);
         let linked = staged.link(ops).await;
         if let Err(Error::OutcomeUnknown { .. }) = linked {
-            self.state.in_doubt.push(attempt);
+            self.state.in_doubt.push(attempt.clone());
         }
         let node = linked?.ok_or(Errno::EIO)?;
-        self.took_effect(attempt, Version::new(&self.volume.client, &path, &node));
-        self.status.lock().time = node.created_at;
+        let version = Version::new(&self.volume.client, &path, &node);
+        self.took_effect(&attempt, version.clone());
+        if attempt.is_rebased && attempt.change == Change::Edited {
+            self.show(version);
+        }
+        let mut status = self.status.lock();
+        (status.time, status.changed_at) = (node.created_at, node.changed_at());
         Ok(())
     }
 
-    /// The file's newest version. If that is a save which was in doubt, the draft goes on from it.
-    async fn newest(&mut self) -> Result<Arc<Version>> {
-        let (path, node) = {
+    /// The file's newest version. If that is or follows a save which was in doubt, the draft goes on from that save.
+    pub(super) async fn newest(&mut self) -> Result<Arc<Version>> {
+        let node = {
             let _paths = self.volume.paths.read().await;
-            self.volume.newest(self.entry).await?
+            self.volume.newest_version(self.entry).await?
         };
-        let version = Version::new(&self.volume.client, &path, &node);
-        if let Some(&attempt) = self.state.in_doubt.iter().find(|it| Some(it.signature) == node.signature()) {
-            self.took_effect(attempt, version.clone());
+        let version = Version::new(&self.volume.client, &self.entry.last_path(), &node);
+        let is_newest = |attempt: &Attempt| Some(attempt.signature) == node.signature();
+        let has_landed = |it: &&Attempt| is_newest(it) || version.appends.signatures.contains(&it.signature);
+        if let Some(attempt) = self.state.in_doubt.iter().find(has_landed).cloned() {
+            let is_rebased = attempt.is_rebased || !is_newest(&attempt);
+            self.took_effect(&Attempt { is_rebased, ..attempt }, version.clone());
         } else if version.id == self.state.draft.base.id {
             // Only with its present path can a version tell damage from having been replaced.
             self.state.draft.base = version.clone();
@@ -151,20 +266,23 @@ impl Locked<'_> {
     }
 
     /// A version with another machine's bytes in it does not become the draft's, or a reader would get parts of both.
-    fn took_effect(&mut self, attempt: Attempt, version: Arc<Version>) {
+    fn took_effect(&mut self, attempt: &Attempt, version: Arc<Version>) {
         self.state.in_doubt.clear();
         self.state.draft.saved = attempt.end;
         if !attempt.is_rebased {
-            let mut status = self.status.lock();
-            (status.version, status.saved_at) = (version.id, Some(Instant::now()));
-            self.state.draft.base = version;
+            self.rest_on(version);
         }
     }
 
     fn note_all_saved(&mut self) {
+        self.drop_fence();
+        self.volume.backlog.remove(self.entry.number);
         let state = &mut *self.state;
         state.writers.values_mut().for_each(|writer| writer.changes = Changes::Saved);
-        (state.time, state.unfinished) = (None, None);
+        (state.time, state.last_append, state.patches, state.has_unlocked_change) = Default::default();
+        if state.copy.take().is_some() {
+            tracing::warn!("{} has now been saved", self.entry.last_path());
+        }
         // A writer that has emptied the file will save it again even if another machine has replaced this version.
         let needs_own_bytes = state.writers.values().any(|writer| writer.has_emptied);
         if state.draft.size == state.draft.base.size() && !needs_own_bytes {

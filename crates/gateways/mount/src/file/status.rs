@@ -1,6 +1,6 @@
 //! What is known of a file without its lock, which a save may hold for long.
 
-use crate::entries::{Entry, Kind};
+use crate::entries::Entry;
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_protocol::files::{Node, VersionId};
@@ -14,10 +14,17 @@ pub struct Status {
     pub signature: Option<u64>,
     pub size: u64,
     pub time: Time,
+    pub changed_at: Time,
     /// `None` if all is saved.
     pub change: Option<Change>,
-    /// Whether a program was told that its changes were not saved. The draft is then only for those who have it open.
+    /// Whether the cluster has refused the changes for good. The draft is then only for those who have it open.
     pub has_failed: bool,
+    /// Whether another machine is known to have taken away the file's name.
+    pub is_nameless: bool,
+    /// Whether Linux may have pages of an earlier version.
+    pub has_stale_pages: bool,
+    /// When the cluster was last asked for the newest version.
+    pub looked_at: Instant,
     /// When it was last saved from here. What the cluster said before that is out of date.
     pub saved_at: Option<Instant>,
 }
@@ -47,13 +54,11 @@ impl Entry {
     }
 
     pub fn with_time_of(self: Arc<Entry>, node: &Node) -> Arc<Entry> {
-        match &self.kind {
-            Kind::Directory { time } => *time.lock() = node.created_at,
-            Kind::File(file) => {
-                let mut status = file.status.lock();
-                if status.change.is_none() && status.version == VersionId::of(node) {
-                    status.time = node.created_at;
-                }
+        if let Ok(file) = self.file() {
+            let mut status = file.status.lock();
+            (status.is_nameless, status.looked_at) = (false, Instant::now());
+            if status.change.is_none() && status.version == VersionId::of(node) {
+                (status.time, status.changed_at) = (node.created_at, node.changed_at());
             }
         }
         self

@@ -94,6 +94,7 @@ impl Files {
     pub(crate) fn begin_purge(&mut self, txn: &mut Txn, directory: Inode) {
         let here = txn.here();
         self.visits.remove(&directory);
+        self.directory_times.remove(&directory);
         self.roll_calls.remove(&directory);
         self.forget_move(txn, directory);
         if let Some(spread) = self.spreads.remove(&directory) {

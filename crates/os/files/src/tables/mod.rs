@@ -19,7 +19,7 @@ pub use waiting::{Asker, FileCopy, Input, Intent, IntentState, LockRequest, Park
 use recent::Recent;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tablestack_protocol::files::{Node, Spread};
+use tablestack_protocol::files::{DirectoryTimes, Node, Spread};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{Inode, PartitionId, Time};
 use tablestack_tables::{Tables, Tree};
@@ -75,6 +75,10 @@ pub struct Files {
     pub(crate) doubts_noted: u64,
     /// The serial number of its latest inode then. While there is a doubt, no directory up to that one is purged.
     pub(crate) put_off_through: u64,
+    /// The times of the directories that the partition made, if a mount has been asked for them.
+    #[table(key(directory))]
+    #[since(12)]
+    pub directory_times: Tree<Inode, DirectoryTimes>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
@@ -117,6 +121,11 @@ pub(crate) struct AtHand<'a> {
 }
 
 impl Files {
+    /// Whether a directory that this partition made is still there.
+    pub(crate) fn knows(&self, directory: Inode) -> bool {
+        directory == Inode::ROOT || self.spreads.contains(&directory) || self.visits.contains(&directory)
+    }
+
     pub fn home(&self, key: &Key) -> PartitionId {
         match self.spreads.get(&key.directory) {
             Some(spread) => spread.home(key.directory, &key.name),

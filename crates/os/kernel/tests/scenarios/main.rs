@@ -16,6 +16,7 @@ mod guards;
 mod intents;
 mod late_requests;
 mod lending_ahead;
+mod locks;
 mod losses;
 mod opinions;
 mod outages;

@@ -11,11 +11,16 @@ fn a_file_is_expected_by_its_first_version_and_only_until_a_deadline() {
     let mut run = |ops: &[FileOp]| scenario.call(1, Transact { ops: ops.into() });
     let made = run(&[write("/a", false), FileOp::Stat { path: path("/a") }]).unwrap();
     let first = codec::decode::<Vec<Option<Node>>>(&made).unwrap().remove(0).unwrap().inode;
-    let expect = |name, until| FileOp::ExpectFile { path: path(name), first, until };
+    let expect = |name, until| FileOp::ExpectFile { path: path(name), first, until, unedited_since: None };
     let for_ever = Time(u64::MAX);
 
     let rename = FileOp::Rename { from: path("/a"), to: path("/b"), replace: false };
-    run(&[write("/a", true), FileOp::Sign { path: path("/a"), signature: 7 }, write("/a", true)]).unwrap();
+    run(&[
+        write("/a", true),
+        FileOp::Sign { path: path("/a"), signature: 7, appends: None },
+        write("/a", true),
+    ])
+    .unwrap();
     run(&[expect("/a", for_ever), rename, write("/a", true), expect("/b", for_ever)]).unwrap();
     assert!(run(&[expect("/a", for_ever)]).is_err());
     assert!(run(&[expect("/b", Time(0))]).is_err());

@@ -1,6 +1,6 @@
 use super::FILES;
 use crate::cost::{BYTE_WEIGHT, Class, ROW_WEIGHT, Tally};
-use crate::files::{FileOp, List, Listing, Node, Transact};
+use crate::files::{DateDirectory, DirectoryTimes, FileOp, GetDirectoryTimes, List, Listing, Node, Transact};
 use crate::procedure::{Call, Read};
 use crate::roles::Right;
 use crate::{Name, Path, Refusal, limits};
@@ -9,6 +9,8 @@ tablestack_wire::procedures! {
     service FILES;
     0: Transact -> Vec<Option<Node>>, needs Write to "write files";
     1: List -> Listing, needs Read to "read files";
+    8: DateDirectory -> DirectoryTimes, needs Write to "write files";
+    9: GetDirectoryTimes -> Option<DirectoryTimes>, needs Read to "read files";
 }
 
 impl Call for Transact {
@@ -33,6 +35,10 @@ impl Call for Transact {
     }
 }
 
+impl Call for DateDirectory {}
+
+impl Read for GetDirectoryTimes {}
+
 impl Read for List {
     fn weigh(&self) -> Result<usize, Refusal> {
         limits::PATH_PART.check(self.after.as_ref().map_or(0, Name::len))?;
@@ -44,6 +50,7 @@ impl Read for List {
 pub fn weight_of_ops<C>(ops: &[FileOp<C>]) -> usize {
     let bytes = ops.iter().map(|op| match op {
         FileOp::Peek { name, .. } => name.len(),
+        FileOp::Sign { path, appends: Some(it), .. } => path.as_str().len() + size_of_val(&it.signatures[..]),
         _ => op.paths().map(|path| path.as_str().len()).sum(),
     });
     bytes.sum::<usize>() * BYTE_WEIGHT + rows_of_ops(ops) * ROW_WEIGHT

@@ -2,5 +2,6 @@
 //! waits for them.
 
 pub mod contents;
+pub mod locks;
 pub mod namespace;
 pub mod parked;

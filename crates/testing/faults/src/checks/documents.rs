@@ -13,6 +13,8 @@ use crate::record::{Answer, Change, Door, Event, How, Micros, Reason, SECOND, Wh
 
 /// The timeout of the patient clients. The loss of a store must cost them a pause, and no error.
 const PATIENCE: Micros = 30 * SECOND;
+/// A rewrite that has stalled for this long fails rather than undo a later append or edit.
+const LATE: Micros = 2 * SECOND;
 
 #[derive(Clone)]
 struct Document;
@@ -78,6 +80,9 @@ fn is_excused(event: &Event, all: &[&Event]) -> bool {
     match (answer, change.map(|change| change.how)) {
         (Answer::Done(_), _) | (Answer::Refused(Reason::NotFound), None) => true,
         (Answer::Refused(Reason::FileChanged), None | Some(How::Edit)) => rivals.next().is_some(),
+        (Answer::Refused(Reason::FileChanged), Some(How::Replace)) if event.length() >= LATE => {
+            rivals.any(|how| how != How::Replace)
+        }
         (Answer::Refused(Reason::FileChanged), Some(How::Replace | How::Append)) => {
             rivals.any(|how| how == How::RenameOver)
         }

@@ -7,7 +7,7 @@ use super::parked::{MISSES_AT_ONCE, Missing};
 use crate::tables::{Files, Input, Intent, Key, Need, PathCache, TxnTimestamp};
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, FileOp, Mark, Node, Revision, VersionId};
+use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
 
 /// Why a transaction cannot take effect now.
@@ -56,6 +56,10 @@ pub(crate) struct Plan<'a, 'p> {
     /// Whether the plan has gone through a watched directory. `last_directory` may then be behind a watch that a write
     /// must end.
     has_passed_watch: bool,
+    /// See [`FileOp::InDirectory`].
+    in_directory: Option<Inode>,
+    /// Whether a step has expected one version of a file. The later writes may then be based on its bytes.
+    has_expected_version: bool,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -80,6 +84,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             writer,
             avoids_path_cache: false,
             has_passed_watch: false,
+            in_directory: None,
+            has_expected_version: false,
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -149,10 +155,18 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Rename { from, to, replace } => plan.rename(from, to, *replace),
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
             FileOp::Expect { path, inode } => plan.expect(path, *inode),
-            FileOp::ExpectFile { path, first, until } => plan.expect_file(path, *first, *until),
+            FileOp::ExpectFile { path, first, until, unedited_since } => {
+                plan.expect_file(path, *first, *until, *unedited_since)
+            }
+            FileOp::InDirectory(directory) => {
+                plan.in_directory = Some(*directory);
+                Ok(())
+            }
+            FileOp::Before(time) if plan.system.now() < *time => Ok(()),
+            FileOp::Before(_) => Err(FileError::TooLate.into()),
             FileOp::ExpectVersion { path, version } => plan.expect_version(path, *version),
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
-            FileOp::Sign { path, signature } => plan.sign(path, *signature),
+            FileOp::Sign { path, signature, appends } => plan.sign(path, *signature, appends.clone()),
             FileOp::Watch { path } => plan.watch(path),
             FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
             FileOp::Stat { path } => plan.stat(path),
@@ -184,7 +198,10 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (key, replaced) = self.vacate(path, replace)?;
         let mut node = self.new_node(Some(content.clone()));
         if let Some(first) = replaced {
-            node.mark = Mark::Revision(Box::new(Revision { first, writer: self.writer, signature: None }));
+            let appends = self.has_expected_version.then(|| Box::new(Appends::after(node.created_at, true)));
+            let revision =
+                Revision { first, writer: self.writer, signature: None, changed_at: None, appends };
+            node.mark = Mark::Revision(Box::new(revision));
         }
         self.changes.rows.insert(key, Some(node));
         Ok(())
@@ -199,6 +216,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         match self.get_last(&key, Need::Create)? {
             Some(Found { node, .. }) if existing_ok && node.is_directory() => {}
             Some(_) => return Err(exists()),
+            None if self.in_directory.is_some() => return Err(FileError::NotFound(path.to_string()).into()),
             None => _ = self.new_directory(key),
         }
         Ok(())
@@ -226,6 +244,10 @@ impl<'a, 'p> Plan<'a, 'p> {
                 _ => Mark::Moved(self.system.now()),
             };
         }
+        if self.writer.is_none() {
+            // A task's move is not dated, since that would enlarge the row of every file that a task publishes.
+            node = node.changed(self.system.now());
+        }
         self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
         Ok(())
@@ -243,11 +265,13 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     fn expect(&mut self, path: &'p Path, inode: Inode) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        self.has_expected_version |= !node.is_directory();
         if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
     }
 
     fn expect_version(&mut self, path: &'p Path, version: VersionId) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
+        self.has_expected_version = true;
         if VersionId::of(&node) == version {
             Ok(())
         } else {
@@ -255,25 +279,39 @@ impl<'a, 'p> Plan<'a, 'p> {
         }
     }
 
-    fn expect_file(&mut self, path: &'p Path, first: Inode, until: Time) -> Result<(), Halt> {
+    fn expect_file(
+        &mut self,
+        path: &'p Path,
+        first: Inode,
+        until: Time,
+        unedited_since: Option<Time>,
+    ) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
-        let holds = node.first_version() == first && self.system.now() < until;
+        let holds = node.first_version() == first
+            && self.system.now() < until
+            && unedited_since.is_none_or(|time| node.appends().since <= time);
         if holds { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
     }
 
     fn set_time(&mut self, path: &'p Path, at: Option<Time>) -> Result<(), Halt> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let node = node.changed(self.system.now());
         self.changes.rows.insert(key, Some(Node { created_at: at.unwrap_or(self.system.now()), ..node }));
         Ok(())
     }
 
-    fn sign(&mut self, path: &'p Path, signature: u64) -> Result<(), Halt> {
+    fn sign(&mut self, path: &'p Path, signature: u64, appends: Option<Box<Appends>>) -> Result<(), Halt> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         if node.is_directory() {
             return Err(FileError::IsADirectory(path.to_string()).into());
         }
-        let revision =
-            Revision { first: node.first_version(), writer: node.writer(), signature: Some(signature) };
+        let revision = Revision {
+            first: node.first_version(),
+            writer: node.writer(),
+            signature: Some(signature),
+            changed_at: None,
+            appends,
+        };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())
     }
@@ -315,6 +353,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn vacate(&mut self, path: &'p Path, replace: bool) -> Result<(Key, Option<Inode>), Halt> {
         let key = self.locate(path.as_str(), Need::Create)?;
         match self.get_last(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
+            None if self.in_directory.is_some() => Err(FileError::NotFound(path.to_string()).into()),
             None => Ok((key, None)),
             Some(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
             Some(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),

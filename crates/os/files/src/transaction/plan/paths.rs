@@ -18,6 +18,9 @@ impl<'p> Plan<'_, 'p> {
     /// The key of `path`. With [`Need::Create`], parents that are missing are made, and their watches end.
     pub(super) fn locate(&mut self, path: &'p str, parents: Need) -> Result<Key, Halt> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
+        if let Some(directory) = self.in_directory {
+            return Ok(Key { directory, name: Name::new(name) });
+        }
         if self.last_directory.0 != parent || self.has_passed_watch && parents == Need::Create {
             self.last_directory = (parent, self.resolve(parent, path, parents)?);
         }

@@ -1,0 +1,68 @@
+//! Locks between two machines. See `locking.py`.
+
+use super::Mount;
+use super::sharing::play_from;
+use crate::harness::Cluster;
+
+#[test]
+fn updates_under_a_lock_file_are_all_kept() {
+    play_from("locking.py", "lock_file", &[]);
+}
+
+#[test]
+fn a_lock_shows_the_newest_bytes_and_an_unlock_saves() {
+    play_from("locking.py", "one_descriptor", &[]);
+}
+
+#[test]
+fn a_lock_covers_a_map_that_its_holder_has_inherited() {
+    play_from("locking.py", "shared_map", &[]);
+}
+
+#[test]
+fn a_rival_that_empties_the_lock_file_does_not_fail_the_holder() {
+    play_from("locking.py", "pid_file", &[]);
+}
+
+#[test]
+fn two_machines_change_their_own_locked_ranges_at_once() {
+    play_from("locking.py", "ranges", &[]);
+}
+
+#[test]
+fn a_holder_that_has_lost_its_lease_changes_nothing() {
+    play_from("locking.py", "lost_lease", &[]);
+}
+
+#[test]
+fn a_lock_outlasts_a_long_outage() {
+    play_from("locking.py", "lock_through_an_outage", &[]);
+}
+
+#[test]
+fn sqlite_with_a_journal_takes_writers_on_two_machines() {
+    play_from("locking.py", "sqlite_journal", &[]);
+}
+
+#[test]
+fn sqlite_in_wal_mode_serves_one_machine_at_a_time() {
+    play_from("locking.py", "sqlite_wal", &[]);
+}
+
+#[test]
+fn an_observer_waits_for_a_writer_and_holds_nobody_back() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    cluster.put("/file", b"text");
+    cluster.run(&["credentials", "issue", "observer", "guest"]).ok();
+    let Some(here) = Mount::new(&cluster, "here", &[]) else { return };
+    let Some(guest) = Mount::new(&cluster, "guest", &["--cluster", &cluster.path("guest.toml")]) else {
+        return;
+    };
+    here.shell("flock file flock -s -n -E 7 ../guest/file true").fails(7, "");
+    assert_eq!(guest.shell("flock -s file flock -n ../here/file cat file").ok().text(), "text");
+    let overtaken = "flock ../here/file sh -c 'echo new > ../here/second'; cat second";
+    guest.shell(&format!("flock -s file sh -c \"{overtaken}\"")).fails(1, "No locks available");
+    assert_eq!(guest.shell("flock -s file cat second").ok().text().trim(), "new");
+    guest.shell("flock file true || exit 1").fails(1, "No locks available");
+    guest.shell("echo more >> file").fails(1, "Permission denied");
+}

@@ -1,0 +1,90 @@
+//! A directory's times, which move when its names change.
+//!
+//! The cluster does not date a directory when a name changes, since every task would pay for that. So `stat` lists the
+//! directory, and compares a digest of the names with the one that the cluster has on record. If the two differ, the
+//! present becomes the directory's time. That is never before the real change, so `make` and `tar` miss nothing.
+
+use crate::Volume;
+use crate::errors::Result;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+use tablestack_protocol::files::{DateDirectory, DirectoryTimes, GetDirectoryTimes};
+use tablestack_protocol::ids::stable_hash;
+use tablestack_protocol::{Inode, Time};
+
+/// After a listing has failed, the mount rests this many times as long as it took.
+const REST: u32 = 10;
+/// `stat` gives up a listing after this long, and shows the present.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Directory {
+    inode: Inode,
+    created_at: Time,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    times: Option<DirectoryTimes>,
+    /// The last listing failed, and the next is due then. Meanwhile the names may be changing unseen.
+    blind_until: Option<Instant>,
+}
+
+impl Directory {
+    pub fn new(inode: Inode, created_at: Time) -> Directory {
+        Directory { inode, created_at, seen: Mutex::default() }
+    }
+
+    /// The times of modification and of change.
+    pub fn times(&self) -> (Time, Time) {
+        let times = self.seen.lock().times;
+        times.map_or((self.created_at, self.created_at), |times| (times.modified_at, times.changed_at))
+    }
+
+    pub async fn update(&self, volume: &Volume) {
+        let began = Instant::now();
+        if self.seen.lock().blind_until.is_none_or(|until| until <= began) {
+            if let Ok(Ok(())) = tokio::time::timeout(PATIENCE, self.record(volume, None)).await {
+                return;
+            }
+            self.seen.lock().blind_until = Some(began + began.elapsed() * REST);
+        }
+        let (times, now) = (&mut self.seen.lock().times, volume.now());
+        *times = Some(DirectoryTimes { modified_at: now, changed_at: now, ..times.unwrap_or_default() });
+    }
+
+    /// Lists the directory and records its times, with `set_to` as that of modification.
+    pub async fn record(&self, volume: &Volume, set_to: Option<Time>) -> Result<()> {
+        let (client, directory) = (&volume.client, self.inode);
+        let recorded = async { Ok(client.read(directory.maker(), GetDirectoryTimes { directory }).await?) };
+        let (recorded, found) = tokio::try_join!(recorded, self.survey(volume))?;
+        // A mount that may not write keeps a record of its own.
+        let known = [recorded, self.seen.lock().times.filter(|_| !volume.may_write)];
+        let mut times = known.into_iter().flatten().find(|it| it.digest == found.digest && set_to.is_none());
+        if times.is_none() {
+            let (now, overrides) = (volume.now(), set_to.is_some());
+            let is_first_look = recorded.is_none() && self.seen.lock().times.is_none() && !overrides;
+            let present = DirectoryTimes { modified_at: set_to.unwrap_or(now), changed_at: now, ..found };
+            let call =
+                DateDirectory { directory, times: if is_first_look { found } else { present }, overrides };
+            times =
+                Some(if volume.may_write { client.call(directory.maker(), call).await? } else { call.times });
+        }
+        *self.seen.lock() = Seen { times, blind_until: None };
+        Ok(())
+    }
+
+    /// Digests the names. The times are those of the newest, which is the best guess without a record.
+    async fn survey(&self, volume: &Volume) -> Result<DirectoryTimes> {
+        let (mut digest, mut newest) = (0u64, self.created_at);
+        let mut entries = pin!(volume.client.files().list_directory(self.inode));
+        while let Some(entry) = entries.try_next().await? {
+            digest =
+                digest.wrapping_add(stable_hash(&format!("{}/{}", entry.node.first_version().0, entry.name)));
+            newest = newest.max(entry.node.changed_at());
+        }
+        Ok(DirectoryTimes { digest, modified_at: newest, changed_at: newest })
+    }
+}

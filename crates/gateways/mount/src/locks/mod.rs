@@ -1,0 +1,293 @@
+//! `flock` and `fcntl` locks, which hold across machines.
+//!
+//! The [`table`] settles conflicts among this mount's processes, and the cluster's lock service those among mounts.
+//! Locks also order the data, as in release consistency (Gharachorloo and others, 1990): whoever takes a lock sees the
+//! file's newest version, and a holder's changes are saved before another machine gets the lock.
+//!
+//! Memory cannot be shared between machines. So once a holder has a shared, writable map of the file, as SQLite has in
+//! WAL mode, the mount holds one [`LockKind::Map`] in the cluster, which keeps all other machines' locks out.
+
+mod table;
+
+pub use table::{Lock, Locks};
+
+use crate::Volume;
+use crate::cache::Version;
+use crate::entries::Entry;
+use crate::errors::{Result, unless_stale};
+use crate::file::RETRY;
+use crate::lease::Lease;
+use crate::process::Thread;
+use fuser::{Errno, INodeNo, RequestId};
+use futures::future::join_all;
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+use table::Changing;
+use tablestack_protocol::limits::MAX_LOCKS_ON_FILE;
+use tablestack_protocol::locks::{FileLock, FindConflict, LockKind, LockLeaseId, LockRefusal};
+
+/// Linux tells a mount that a `flock` has gone only after `close` has returned. So a request that must not block still
+/// waits this long for another machine's lock, which may be on its way out.
+const LINGER: Duration = Duration::from_millis(250);
+
+enum Obstacle {
+    Here(Lock),
+    Elsewhere,
+}
+
+impl Entry {
+    /// `/proc` shows whichever of the entry's two numbers Linux has heard last.
+    fn is_mapped_by(&self, process: Thread) -> bool {
+        process.may_share_map([self.number.0, self.identity.0])
+    }
+}
+
+impl Volume {
+    /// A lock that keeps `wanted` from being granted.
+    pub async fn find_conflict(&self, entry: &Entry, wanted: Lock) -> Result<Option<FileLock>> {
+        if let Some(obstacle) = self.locks.obstacle(entry.identity, &wanted).filter(|it| !it.is_leaving) {
+            return Ok(Some(obstacle.range));
+        }
+        // Another machine's process number means nothing here, and a program might send it a signal.
+        Ok(self.ask_for_conflict(entry, wanted, false).await?.map(|lock| FileLock { pid: 0, ..lock }))
+    }
+
+    /// An observer's shared lock keeps no writer out. So its holder may not open what a holder of a write lock has saved
+    /// since, which might not fit the files that it has read before.
+    pub fn require_no_writer_since_lock(
+        &self,
+        thread: Thread,
+        entry: &Entry,
+        version: &Version,
+    ) -> Result<()> {
+        if !self.may_write
+            && version.was_saved_under_lock
+            && self.locks.was_held_before(thread, version.changed_at)
+        {
+            let path = entry.last_path();
+            tracing::warn!(
+                "an observer's lock could not keep a writer from {path}; release the lock, and take it again"
+            );
+            return Err(Errno::ENOLCK.into());
+        }
+        Ok(())
+    }
+
+    /// Takes or changes a lock. A request that may block is named.
+    pub async fn take_lock(
+        self: &Arc<Self>,
+        entry: &Arc<Entry>,
+        mut wanted: Lock,
+        blocks: Option<RequestId>,
+    ) -> Result<()> {
+        let (file, is_flock) = (entry.identity, wanted.range.kind == LockKind::Flock);
+        if is_flock {
+            // A `flock` belongs to the open file. In `exec 9>lock; flock 9`, its real holder is the shell.
+            let path = entry.last_path();
+            let sharers = wanted.holder.lineage().skip(1).take_while(|parent| parent.has_open(path.as_str()));
+            wanted.holder = sharers.last().unwrap_or(wanted.holder);
+        }
+        let mut may_linger = is_flock;
+        loop {
+            let changed = self.locks.changed.notified();
+            let Some(obstacle) = self.try_lock(entry, wanted).await? else { return Ok(()) };
+            if is_flock {
+                // As on a local disk, the old lock goes first. Or two that both turn exclusive would wait for ever.
+                self.unlock(entry, wanted).await?;
+            }
+            let freed = async {
+                match obstacle {
+                    Obstacle::Here(_) => std::future::pending().await,
+                    Obstacle::Elsewhere => self.ask_for_conflict(entry, wanted, true).await,
+                }
+            };
+            match (&obstacle, blocks) {
+                (_, Some(request)) => {
+                    let interruption = self.locks.begin_wait(request, file, wanted).ok_or(Errno::EDEADLK)?;
+                    tokio::select! {
+                        biased;
+                        () = interruption.notified() => return Err(Errno::EINTR.into()),
+                        () = changed => {}
+                        freed = freed => drop(freed?),
+                    }
+                }
+                (Obstacle::Here(lock), None) if lock.is_leaving => changed.await,
+                (Obstacle::Elsewhere, None) if std::mem::take(&mut may_linger) => {
+                    tokio::time::timeout(LINGER, freed).await.map_err(|_| Errno::EAGAIN)??;
+                }
+                (_, None) => return Err(Errno::EAGAIN.into()),
+            }
+        }
+    }
+
+    /// Gives up whatever this lock's owner holds of this lock's bytes.
+    pub async fn unlock(self: &Arc<Self>, entry: &Arc<Entry>, lock: Lock) -> Result<()> {
+        let is_touched = |held: &Lock| held.owner == lock.owner && held.range.overlaps(&lock.range);
+        match self.locks.find(entry.identity, is_touched) {
+            Some(_) => self.keep_only(entry, |held| lock.cut_from(held)).await,
+            None => Ok(()),
+        }
+    }
+
+    pub async fn drop_locks(
+        self: &Arc<Self>,
+        entry: &Arc<Entry>,
+        goes: impl Fn(&Lock) -> bool,
+    ) -> Result<()> {
+        match self.locks.find(entry.identity, &goes) {
+            Some(_) => {
+                self.keep_only(entry, |held| held.iter().copied().filter(|it| !goes(it)).collect()).await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The other locks go at once on this machine, whatever fails. After an outage they stay in the cluster until their
+    /// holder's changes have been saved.
+    async fn keep_only(
+        self: &Arc<Self>,
+        entry: &Arc<Entry>,
+        kept: impl Fn(&[Lock]) -> Vec<Lock>,
+    ) -> Result<()> {
+        let outcome = self.try_to_keep_only(entry, kept).await;
+        if outcome.as_ref().is_err_and(|failure| failure.is_outage()) {
+            let (volume, entry) = (self.clone(), entry.clone());
+            tokio::spawn(async move {
+                while volume.try_to_keep_only(&entry, <[Lock]>::to_vec).await.is_err_and(|it| it.is_outage())
+                {
+                    tokio::time::sleep(RETRY).await;
+                }
+            });
+        }
+        outcome
+    }
+
+    async fn try_to_keep_only(&self, entry: &Entry, kept: impl Fn(&[Lock]) -> Vec<Lock>) -> Result<()> {
+        let changing = self.locks.change(entry.identity).await;
+        let held = kept(&changing.record().held);
+        let mapped = changing.record().mapped;
+        let outcome = self.publish(&changing, entry, &held, mapped).await;
+        changing.hold(held, mapped);
+        outcome
+    }
+
+    async fn try_lock(&self, entry: &Entry, wanted: Lock) -> Result<Option<Obstacle>> {
+        let changing = self.locks.change(entry.identity).await;
+        if let Some(obstacle) = self.locks.obstacle(entry.identity, &wanted) {
+            return Ok(Some(Obstacle::Here(obstacle)));
+        }
+        let before = changing.record().held.clone();
+        let was_mapped = changing.record().mapped;
+        // SQLite locks its `-shm` file before it maps it. Two machines that both got so far would block each other.
+        let maps = || {
+            self.is_edited(entry)
+                && (entry.last_path().as_str().ends_with("-shm") || entry.is_mapped_by(wanted.holder))
+        };
+        let mapped = was_mapped.or_else(|| maps().then_some(entry.number));
+        // Another entry of the same file has other pages, so it cannot share the memory either.
+        if mapped.is_some_and(|number| number != entry.number) || wanted.range.exclusive && !self.may_write {
+            return Err(Errno::ENOLCK.into());
+        }
+        // An observer waits for writers, but has no right to hold them back. See `require_no_writer_since_lock`.
+        if !self.may_write && self.ask_for_conflict(entry, wanted, false).await?.is_some() {
+            return Ok(Some(Obstacle::Elsewhere));
+        }
+        let wanted = Lock { taken_at: self.now(), ..wanted };
+        let held = [wanted.cut_from(&before), vec![wanted]].concat();
+        if held.len() > MAX_LOCKS_ON_FILE {
+            return Err(Errno::ENOLCK.into());
+        }
+        match self.publish(&changing, entry, &held, mapped).await {
+            Err(failure) if failure.is(LockRefusal::Conflict) => return Ok(Some(Obstacle::Elsewhere)),
+            published => published?,
+        }
+        let companions_of = (before.is_empty() || mapped.is_some()).then_some(wanted.holder);
+        if was_mapped.is_none()
+            && let Err(failure) = self.show_newest(entry, companions_of).await
+        {
+            // If this fails too, the locks go with the next change, or expire with the lease.
+            let _ = self.publish(&changing, entry, &before, None).await;
+            changing.record().lease.take_if(|_| before.is_empty());
+            return Err(failure);
+        }
+        changing.hold(held, mapped);
+        Ok(None)
+    }
+
+    /// Brings the locked file up to date. A lock may also protect other files that its holder has open for reading and
+    /// writing, as SQLite's does its log, so the first lock on a file brings those up to date too.
+    async fn show_newest(&self, entry: &Entry, companions_of: Option<Thread>) -> Result<()> {
+        let mut companions = companions_of.map(|holder| self.edited_by(holder)).unwrap_or_default();
+        companions.retain(|other| other.number != entry.number && !other.has_changes_to_save());
+        let updates = join_all(companions.iter().map(|other| self.catch_up(other)));
+        let (updated, others) = tokio::join!(self.catch_up(entry), updates);
+        others.into_iter().try_for_each(unless_stale).and(updated)
+    }
+
+    /// Makes the cluster's rows match `held`. Before a write lock goes, it saves what the holders have changed.
+    async fn publish(
+        &self,
+        changing: &Changing<'_>,
+        entry: &Entry,
+        held: &[Lock],
+        mapped: Option<INodeNo>,
+    ) -> Result<()> {
+        if !self.may_write {
+            return Ok(());
+        }
+        let lease = changing.record().lease.clone();
+        let lease = lease.unwrap_or_else(|| Lease::new(&self.client, entry.identity, &entry.last_path()));
+        let old = lease.locks();
+        let new = match (held.first(), mapped) {
+            (Some(_), Some(_)) if old.iter().any(|lock| lock.kind == LockKind::Map) => old.clone(),
+            (Some(lock), Some(_)) => vec![FileLock { pid: lock.range.pid, ..FileLock::whole(LockKind::Map) }],
+            _ => held.iter().map(|lock| lock.range).collect(),
+        };
+        let lets_go = old.iter().any(|lock| lock.exclusive && !new.contains(lock)) || new.is_empty();
+        let mut outcome = if lets_go { self.save_under(changing, &lease, entry).await } else { Ok(()) };
+        let is_outage = |outcome: &Result<()>| outcome.as_ref().is_err_and(|failure| failure.is_outage());
+        if !is_outage(&outcome) && (new != old || lease.is_lost()) {
+            outcome = lease.set(Some(new)).await.and(outcome);
+        }
+        let is_over = held.is_empty() && !is_outage(&outcome) || lease.locks().is_empty() && !lease.is_lost();
+        changing.record().lease = (!is_over).then_some(lease);
+        outcome
+    }
+
+    /// Tries to save every draft that a holder has changed. An outage comes first among the failures.
+    async fn save_under(&self, changing: &Changing<'_>, lease: &Lease, locked: &Entry) -> Result<()> {
+        // To drop a file's pages, Linux first writes those that were changed through a map.
+        if self.is_edited(locked) {
+            self.drop_pages(locked).await?;
+        }
+        let holders: HashSet<_> = changing.record().held.iter().map(|lock| lock.holder).collect();
+        let mut numbers = HashSet::from([locked.number]);
+        for holder in holders {
+            for other in self.edited_by(holder) {
+                if other.number != locked.number && other.is_mapped_by(holder) {
+                    self.drop_pages(&other).await?;
+                    numbers.insert(other.number);
+                }
+            }
+        }
+        numbers.extend(lease.drafts.lock().iter());
+        let mut outcome = Ok(());
+        for number in numbers {
+            let Ok(entry) = self.entries.lock().get(number) else { continue };
+            if entry.has_changes_to_save() {
+                match self.lock(&entry).await?.save_unasked().await {
+                    Err(failure) if failure.is_outage() => return Err(failure),
+                    saved => outcome = outcome.and(saved),
+                }
+            }
+        }
+        outcome
+    }
+
+    async fn ask_for_conflict(&self, entry: &Entry, wanted: Lock, waits: bool) -> Result<Option<FileLock>> {
+        let file = entry.identity;
+        let id = self.locks.lease(file).map_or(LockLeaseId { file, lease: 0 }, |lease| lease.id);
+        Ok(self.client.wait_for(file.maker(), FindConflict { id, lock: wanted.range, waits }).await?)
+    }
+}

@@ -1,0 +1,104 @@
+//! What `/proc` says about the thread that made a request. FUSE gives only the thread's number.
+
+use std::{fs, iter};
+
+/// A thread, or a process by its first thread. One outside the mount's PID namespace has the number 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Thread(pub u32);
+
+/// Ends a walk through parents, should reused numbers make a loop.
+const MOST_ANCESTORS: usize = 256;
+
+// Fields of `stat`, as proc(5) numbers them.
+const SESSION: usize = 6;
+const FLAGS: usize = 9;
+const WAIT_STATUS: usize = 52;
+
+impl Thread {
+    pub const UNKNOWN: Thread = Thread(0);
+
+    pub fn process(self) -> Thread {
+        self.ids().map_or(self, |(process, _)| process)
+    }
+
+    /// The thread's process, its parent, and so on.
+    pub fn lineage(self) -> impl Iterator<Item = Thread> {
+        let ids = iter::successors(self.ids(), |(_, parent)| parent.ids());
+        ids.map(|(process, _)| process).take(MOST_ANCESTORS)
+    }
+
+    /// How many calls of the `write` family the thread has finished.
+    pub fn writes_done(self) -> Option<u64> {
+        field(&self.read(&format!("task/{}/io", self.0))?, "syscw:")
+    }
+
+    pub fn has_ended(self) -> bool {
+        self != Thread::UNKNOWN && self.ids().is_none()
+    }
+
+    /// Whether a fatal signal waits for the thread, which then ends as soon as its request is answered.
+    pub fn is_dying(self) -> bool {
+        const SIGKILL: u64 = 1 << 8;
+        let pending = |status: String| u64::from_str_radix(text_field(&status, "SigPnd:")?, 16).ok();
+        self.read("status").and_then(pending).is_some_and(|signals| signals & SIGKILL != 0)
+    }
+
+    /// Whether Linux is closing the thread's files at its exit, so that no error can reach the program.
+    pub fn is_exiting(self) -> bool {
+        const PF_EXITING: u64 = 4;
+        self.stat(FLAGS).is_some_and(|flags| flags & PF_EXITING != 0)
+    }
+
+    /// Whether a signal is the cause of that exit.
+    pub fn was_killed(self) -> bool {
+        self.is_exiting() && self.stat(WAIT_STATUS).is_some_and(|status| status & 0x7f != 0)
+    }
+
+    /// The leader of the thread's session, which a terminal's or a script's programs share.
+    pub fn session(self) -> Thread {
+        self.stat(SESSION).map_or(Thread::UNKNOWN, |leader| Thread(leader as u32))
+    }
+
+    /// Whether the process has a descriptor of a file whose path ends in `path`.
+    pub fn has_open(self, path: &str) -> bool {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
+        let mut targets = descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
+        targets.any(|target| target.to_string_lossy().ends_with(path))
+    }
+
+    /// Whether the process has a shared, writable map of a file with one of these inode numbers. If Linux does not
+    /// say, the answer is yes, which is the safe side.
+    pub fn may_share_map(self, inodes: [u64; 2]) -> bool {
+        let is_it = |line: &str| match Vec::from_iter(line.split_ascii_whitespace())[..] {
+            [_, "rw-s" | "rwxs" | "-w-s", _, _, inode, ..] => {
+                inode.parse().is_ok_and(|it| inodes.contains(&it))
+            }
+            _ => false,
+        };
+        self.read("maps").is_none_or(|maps| maps.lines().filter(|line| line.contains("s ")).any(is_it))
+    }
+
+    /// The thread's process, and that process's parent.
+    fn ids(self) -> Option<(Thread, Thread)> {
+        let status = self.read("status")?;
+        Some((Thread(field(&status, "Tgid:")? as u32), Thread(field(&status, "PPid:")? as u32)))
+    }
+
+    fn stat(self, number: usize) -> Option<u64> {
+        // The second field is the program's name, which may have spaces.
+        let line = self.read(&format!("task/{}/stat", self.0))?;
+        line.rsplit_once(") ")?.1.split_ascii_whitespace().nth(number - 3)?.parse().ok()
+    }
+
+    fn read(self, name: &str) -> Option<String> {
+        Some(String::from_utf8_lossy(&fs::read(format!("/proc/{}/{name}", self.0)).ok()?).into_owned())
+    }
+}
+
+fn field(text: &str, name: &str) -> Option<u64> {
+    text_field(text, name)?.parse().ok()
+}
+
+fn text_field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}

@@ -1,0 +1,337 @@
+//! One method for each kind of request.
+//!
+//! For what is not here, `fuser` gives the usual errno of a file system that lacks it.
+
+use super::*;
+
+impl Filesystem for Requests {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        for capability in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_PARALLEL_DIROPS] {
+            // An older Linux does the same in more steps.
+            let _ = config.add_capabilities(capability);
+        }
+        // Linux queues reads and releases behind this many others, which may all wait for one store that is down. It
+        // lowers the number to `max_user_bgreq` unless the mount runs as root.
+        let _ = config.set_max_background(u16::MAX);
+        let locks = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
+        locks.map(drop).map_err(|_| io::ErrorKind::Unsupported.into())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let place = self.place(parent, name);
+        answer!(self, request, reply, |volume, _| volume.look_up(&place?).await, |entry| introduce(
+            &entry, reply
+        ))
+    }
+
+    fn forget(&self, _: &Request, number: INodeNo, times: u64) {
+        self.volume.entries.lock().forget(number, times);
+    }
+
+    fn getattr(&self, request: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        match self.entry(number) {
+            Ok(entry) if entry.file().is_ok() => {
+                reply.attr(&Duration::ZERO, &entry.attributes());
+                self.volume.watch_for_appends(entry, &self.runtime);
+            }
+            entry => answer!(
+                self,
+                request,
+                reply,
+                |volume, _| {
+                    let entry = entry?;
+                    if let Kind::Directory(directory) = &entry.kind
+                        && !entry.is_removed()
+                    {
+                        directory.update(&volume).await;
+                    }
+                    Ok(entry.attributes())
+                },
+                |attributes| reply.attr(&Duration::ZERO, &attributes)
+            ),
+        }
+    }
+
+    #[rustfmt::skip]
+    fn setattr(
+        &self, request: &Request, number: INodeNo, mode: Option<u32>, user: Option<u32>, group: Option<u32>,
+        size: Option<u64>, _: Option<TimeOrNow>, time: Option<TimeOrNow>, _: Option<SystemTime>,
+        handle: Option<FileHandle>, _: Option<SystemTime>, _: Option<SystemTime>, _: Option<SystemTime>,
+        _: Option<BsdFileFlags>, _: bool, reply: ReplyAttr,
+    ) {
+        let changes = Changes { mode, user, group, size, time, handle };
+        let entry = self.entry(number);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                let entry = entry?;
+                volume.change(thread, &entry, changes).await.map(|()| entry.attributes())
+            },
+            |attributes| reply.attr(&Duration::ZERO, &attributes)
+        )
+    }
+
+    #[rustfmt::skip]
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: u32, _: u32, _: u32, _: Owner, reply: ReplyEntry,
+    ) {
+        if !rustix::fs::FileType::from_raw_mode(mode).is_file() {
+            return reply.error(Errno::EPERM);
+        }
+        let place = self.place(parent, name);
+        answer!(self, request, reply, |volume, thread| volume.make_file(thread, &place?, true).await, |entry| introduce(&entry, reply))
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        _: u32,
+        _: u32,
+        _: Owner,
+        reply: ReplyEntry,
+    ) {
+        let place = self.place(parent, name);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| volume.make_directory(thread, &place?).await,
+            |entry| introduce(&entry, reply)
+        )
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let place = self.place(parent, name);
+        answer!(self, request, reply, |volume, thread| volume.remove_file(thread, &place?).await, |()| reply
+            .ok())
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let place = self.place(parent, name);
+        answer!(self, request, reply, |volume, thread| volume.remove_directory(thread, &place?).await, |()| {
+            reply.ok()
+        })
+    }
+
+    #[rustfmt::skip]
+    fn rename(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr,
+        flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let (from, to) = (self.place(parent, name), self.place(new_parent, new_name));
+        answer!(self, request, reply, |volume, thread| volume.rename(thread, &from?, &to?, flags.is_empty()).await, |()| reply.ok())
+    }
+
+    #[rustfmt::skip]
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, _: u32, _: u32, flags: i32, _: bool, _: Owner,
+        reply: ReplyCreate,
+    ) {
+        let place = self.place(parent, name);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                let entry = volume.make_file(thread, &place?, has(flags, OFlags::EXCL)).await?;
+                let opened = open(&volume, thread, &entry, flags).await;
+                Ok((opened.inspect_err(|_| volume.entries.lock().forget(entry.number, 1))?, entry.introduction()))
+            },
+            |(handle, attributes)| reply.created(&Duration::ZERO, &attributes, Generation(0), handle, FopenFlags::empty())
+        )
+    }
+
+    fn open(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        OpenFlags(flags): OpenFlags,
+        _: bool,
+        reply: ReplyOpen,
+    ) {
+        let entry = self.entry(number);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| open(&volume, thread, &*entry?, flags).await,
+            |handle| reply.opened(handle, FopenFlags::empty())
+        )
+    }
+
+    #[rustfmt::skip]
+    fn read(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        _: Option<LockOwner>, reply: ReplyData,
+    ) {
+        let entry = self.entry(number).and_then(|entry| require_locks(&self.volume, &entry, handle).map(|()| entry));
+        answer!(self, request, reply, |volume, _| volume.read(&*entry?, offset, len).await, |bytes| reply.data(&bytes))
+    }
+
+    #[rustfmt::skip]
+    fn write(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], how: WriteFlags,
+        OpenFlags(flags): OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let (entry, len, bytes) = (self.entry(number), bytes.len() as u32, bytes.to_vec());
+        let caller = Caller { handle, thread: Thread(request.pid()) };
+        let at = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            true => Where::Mapped(offset),
+            false if has(flags, OFlags::APPEND) => Where::End(offset),
+            false => Where::At(offset),
+        };
+        answer!(self, request, reply, |volume, _| volume.lock(&*entry?).await?.write(caller, at, &bytes).await, |()| reply.written(len))
+    }
+
+    fn flush(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let (entry, caller) = (self.entry(number), Caller { handle, thread: Thread(request.pid()) });
+        answer!(self, request, reply, |volume, _| close(&volume, &entry?, caller, owner).await, |()| reply
+            .ok())
+    }
+
+    fn fsync(&self, request: &Request, number: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        let entry = self.entry(number);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                let entry = entry?;
+                volume.await_backlog(thread, Some(&entry)).await?;
+                volume.lock(&entry).await?.sync(thread, Some(handle)).await
+            },
+            |()| reply.ok()
+        )
+    }
+
+    #[rustfmt::skip]
+    fn release(
+        &self, _: &Request, number: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (Ok(entry), volume) = (self.entry(number), self.volume.clone()) else { return reply.ok() };
+        // At once, since `close` has returned already, and the next request may be for this lock.
+        volume.locks.note_release(entry.identity, handle);
+        volume.editors.lock().remove(&handle);
+        // The entry stays known while its draft waits for the cluster, even if Linux forgets it.
+        let entry = volume.entries.lock().tell(entry);
+        self.spawn(async move {
+            // No program is left to hear of a failure. A lost draft is logged.
+            let _ = tokio::join!(volume.release(&entry, handle), volume.drop_locks(&entry, |it| it.handle == handle));
+            volume.entries.lock().forget(entry.number, 1);
+        });
+        reply.ok()
+    }
+
+    #[rustfmt::skip]
+    fn getlk(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
+        mode: i32, _: u32, reply: ReplyLock,
+    ) {
+        let (entry, wanted) = (self.entry(number), lock(request, handle, owner, mode, bytes(first, last)));
+        answer!(self, request, reply, |volume, _| volume.find_conflict(&*entry?, wanted).await, |found| match found {
+            Some(it) => reply.locked(it.first_byte, it.last_byte, if it.exclusive { F_WRLCK } else { F_RDLCK }, it.pid),
+            None => reply.locked(first, last, F_UNLCK, 0),
+        })
+    }
+
+    #[rustfmt::skip]
+    fn setlk(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
+        mode: i32, _: u32, blocks: bool, reply: ReplyEmpty,
+    ) {
+        self.set_lock(request, number, lock(request, handle, owner, mode, bytes(first, last)), mode, blocks, reply)
+    }
+
+    #[rustfmt::skip]
+    fn flock(
+        &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, mode: i32, _: u32,
+        blocks: bool, reply: ReplyEmpty,
+    ) {
+        let wanted = lock(request, handle, owner, mode, FileLock::whole(LockKind::Flock));
+        self.set_lock(request, number, wanted, mode, blocks, reply)
+    }
+
+    /// Only a wait for a lock can be interrupted.
+    fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {
+        self.volume.locks.interrupt(request);
+        Ok(())
+    }
+
+    fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let entry = self.entry(number);
+        let handle = FileHandle(self.directories_opened.fetch_add(1, Ordering::Relaxed));
+        answer!(self, request, reply, |volume, _| volume.require_in_place(&*entry?).await, |()| reply
+            .opened(handle, FopenFlags::empty()))
+    }
+
+    fn readdir(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let (entry, listings) = (self.entry(number), self.listings.clone());
+        let was_read = listings.lock().contains_key(&handle);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, _| {
+                if was_read && offset > 0 {
+                    return Ok(());
+                }
+                let entry = entry?;
+                if was_read {
+                    volume.require_in_place(&entry).await?;
+                }
+                let listing = volume.list(&entry).await?;
+                listings.lock().insert(handle, listing);
+                Ok(())
+            },
+            |()| {
+                if let Some(listing) = listings.lock().get(&handle) {
+                    fill(&mut reply, listing, offset);
+                }
+                reply.ok()
+            }
+        )
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.listings.lock().remove(&handle);
+        reply.ok();
+    }
+
+    /// Every change to a directory was saved when it was made.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    /// The room for drafts, which is the most that one file can take.
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        match rustix::fs::statvfs(&self.volume.scratch) {
+            Ok(room) => {
+                let (unit, free) = (room.f_frsize as u32, room.f_bavail);
+                reply.statfs(room.f_blocks, free, free, 0, 0, unit, MAX_PART_BYTES as u32, unit)
+            }
+            Err(errno) => reply.error(io::Error::from(errno).into()),
+        }
+    }
+}

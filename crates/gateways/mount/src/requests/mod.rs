@@ -1,0 +1,163 @@
+//! What Linux asks. Each request becomes a task, so none waits behind another's round trip.
+
+use crate::Volume;
+use crate::attributes::Changes;
+use crate::entries::{ChildName, Entry, Kind};
+use crate::errors::Result;
+use crate::file::{Caller, Where, only_reads};
+use crate::locks::Lock;
+use crate::process::Thread;
+use fuser::*;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+use tablestack_protocol::limits::MAX_PART_BYTES;
+use tablestack_protocol::locks::{FileLock, LockKind};
+use tablestack_protocol::{Inode, Name, Time};
+use tokio::runtime::Handle;
+
+const F_RDLCK: i32 = 0;
+const F_WRLCK: i32 = 1;
+const F_UNLCK: i32 = 2;
+
+type Listing = Vec<(Name, FileType, Inode)>;
+
+pub struct Requests {
+    volume: Arc<Volume>,
+    runtime: Handle,
+    /// The listing of each open directory that has been read from. A program may open one long before it reads it.
+    listings: Arc<Mutex<HashMap<FileHandle, Listing>>>,
+    directories_opened: AtomicU64,
+}
+
+/// Runs `$work` as a task with `$volume` and the calling `$thread`, and then gives `$reply` the answer or the errno.
+macro_rules! answer {
+    ($self:ident, $request:ident, $reply:ident, |$volume:ident, $thread:pat_param| $work:expr, |$value:pat_param| $answer:expr) => {{
+        let ($volume, $thread) = ($self.volume.clone(), Thread($request.pid()));
+        $self.spawn(async move {
+            let outcome: Result<_> = async { $work }.await;
+            match outcome {
+                Ok($value) => $answer,
+                Err(failure) => $reply.error(failure.report()),
+            }
+        });
+    }};
+}
+
+// After the macro, which it uses.
+mod dispatch;
+
+impl Requests {
+    pub fn new(volume: Arc<Volume>) -> Requests {
+        let (listings, directories_opened) = Default::default();
+        Requests { volume, runtime: Handle::current(), listings, directories_opened }
+    }
+
+    /// The mount does not end before this work has.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let answering = self.volume.answering.clone().try_read_owned();
+        self.runtime.spawn(async move {
+            let _answering = answering;
+            work.await
+        });
+    }
+
+    fn set_lock(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        lock: Lock,
+        mode: i32,
+        blocks: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (entry, id) = (self.entry(number), request.request_id());
+        if mode == F_UNLCK {
+            return answer!(self, request, reply, |volume, _| volume.unlock(&entry?, lock).await, |()| reply
+                .ok());
+        }
+        self.volume.locks.admit(id);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, _| {
+                let taken = async { volume.take_lock(&entry?, lock, blocks.then_some(id)).await }.await;
+                volume.locks.dismiss(id);
+                taken
+            },
+            |()| reply.ok()
+        )
+    }
+
+    fn entry(&self, number: INodeNo) -> Result<Arc<Entry>> {
+        self.volume.entries.lock().get(number)
+    }
+
+    fn place(&self, parent: INodeNo, name: &OsStr) -> Result<ChildName> {
+        Ok(ChildName { parent: self.entry(parent)?, name: name.to_str().ok_or(Errno::EILSEQ)?.into() })
+    }
+}
+
+/// Linux may remember no name, since another machine can give it to something else at any time.
+fn introduce(entry: &Entry, reply: ReplyEntry) {
+    reply.entry(&Duration::ZERO, &entry.introduction(), Generation(0));
+}
+
+fn has(flags: i32, flag: OFlags) -> bool {
+    flags as u32 & flag.bits() != 0
+}
+
+async fn open(volume: &Volume, thread: Thread, entry: &Entry, flags: i32) -> Result<FileHandle> {
+    let writes = has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC);
+    if writes && !volume.may_write {
+        return Err(Errno::EACCES.into());
+    }
+    let handle = volume.lock(entry).await?.open(thread, writes, has(flags, OFlags::TRUNC))?;
+    if has(flags, OFlags::RDWR) {
+        let editor = (thread.process(), entry.number);
+        volume.editors.lock().insert(handle, editor);
+    }
+    Ok(handle)
+}
+
+/// A process that closes any descriptor of a file loses its `fcntl` locks on that file.
+async fn close(volume: &Arc<Volume>, entry: &Arc<Entry>, caller: Caller, owner: LockOwner) -> Result<()> {
+    let saved = if only_reads(caller.handle) {
+        Ok(())
+    } else {
+        let turn = volume.await_backlog(caller.thread, Some(entry)).await;
+        volume.lock(entry).await?.close(caller, turn).await
+    };
+    let kept_locks = require_locks(volume, entry, caller.handle);
+    let unlocked =
+        volume.drop_locks(entry, |lock| lock.range.kind == LockKind::Fcntl && lock.owner == owner).await;
+    saved.and(kept_locks).and(unlocked)
+}
+
+fn require_locks(volume: &Volume, entry: &Entry, handle: FileHandle) -> Result<()> {
+    if volume.locks.has_lost(entry.identity, handle) { Err(Errno::EIO.into()) } else { Ok(()) }
+}
+
+fn lock(request: &Request, handle: FileHandle, owner: LockOwner, mode: i32, range: FileLock) -> Lock {
+    let holder = Thread(request.pid()).process();
+    let range = FileLock { exclusive: mode == F_WRLCK, pid: holder.0, ..range };
+    Lock { range, owner, handle, holder, taken_at: Time::default(), is_leaving: false }
+}
+
+fn bytes(first_byte: u64, last_byte: u64) -> FileLock {
+    FileLock { first_byte, last_byte, ..FileLock::whole(LockKind::Fcntl) }
+}
+
+fn fill(reply: &mut ReplyDirectory, listing: &Listing, offset: u64) {
+    for ((name, kind, inode), next) in listing.iter().skip(offset as usize).zip(offset + 1..) {
+        if reply.add(INodeNo(inode.0), next, *kind, name.as_str()) {
+            break;
+        }
+    }
+}

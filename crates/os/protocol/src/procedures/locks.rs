@@ -1,0 +1,28 @@
+use super::LOCKS;
+use crate::cost::{Class, Tally};
+use crate::locks::{FileLock, FindConflict, SetLocks};
+use crate::procedure::{Call, Read};
+use crate::{Refusal, Time, limits};
+
+tablestack_wire::procedures! {
+    service LOCKS;
+    0: SetLocks -> Time, needs Write to "lock files";
+    1: FindConflict -> Option<FileLock>, needs Read to "read files";
+}
+
+impl Call for SetLocks {
+    const SIGNED: bool = true;
+
+    /// A full store must go on renewing leases. The service bounds its own tables.
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        limits::NAME.check(self.host.len().max(self.path.len()))?;
+        limits::LOCKS.check(self.locks.len())?;
+        Ok(Tally::rows(self.locks.len()))
+    }
+}
+
+impl Read for FindConflict {}

@@ -1,0 +1,36 @@
+# The order of a mount's saves
+
+**Problem.** Three scripts lost a program's output while every exit code was 0: a killed attempt's save replaced its rerun's result, an outage
+of 40 s left a file empty for good, and so did a move of its directory. The mount trusted that an error from `close` is heard. Linux drops that error at an exit,
+and shells ignore it. All choices here rest on reasoning and tests; none was timed against another.
+
+**A save that an outage refuses.**
+
+| option | verdict |
+| --- | --- |
+| wait for ever, as a hard NFS mount does | `--timeout` promises an error, and an exiting process that waits in FUSE cannot be killed |
+| keep the draft, and retry | the first version. `program > out && touch done && rm input` could then show `done` before `out` |
+| also have all later changes wait | one partition's outage would stop every writer on the machine |
+| have only the same session's changes wait | chosen |
+
+A reader on another machine who learns of the exit by other means than the mount can still open the old version until the retry lands.
+
+**Which save is the later one.**
+
+| option | verdict |
+| --- | --- |
+| the last to arrive | the bug |
+| refuse every rewrite of an unseen version | two `echo > file` at once would fail, and a large rewrite would lose to a busy appender for ever |
+| date a save by its `close`, and a version by its commit | the first version. It needed a heartbeat and a table of stalled threads to guess when a `close` had really begun. A program that was stopped after its last write still replaced later work. Of two saves that an outage had put off, the later yielded if the earlier landed first |
+| date both by the last write | chosen. It is what a local disk does, and the guessing went |
+
+A suspended machine's program may write once more before its watchdog kills it, so a program that a signal ends replaces only the version that it has seen.
+Appends are dated by their `close`, or a quiet logger would lose its lines to any edit.
+
+The first version also failed every overtaken save. That broke "the loss of a store costs a pause, not an error". A caller that still waits is concurrent
+with the later rewrite, so its save can count as having come just before. That does not hold if the later version was made from the old bytes, as an
+append by fsspec is. So the store marks a write that follows an `Expect`, and only then, or after an append, does the caller get `ESTALE`.
+The fault trial's check of documents allows exactly that new error.
+
+**A moved directory.** A save that misses its path goes by the directory's inode (`FileOp::InDirectory`). A file that has itself been moved
+cannot be found, since there is no index from inodes to names. Its draft stays in the scratch folder, and the mount exits with 1.
