@@ -22,6 +22,7 @@ mod processes;
 mod shape;
 mod temporary;
 
+pub use ports::choose as choose_ports;
 pub use processes::{Node, Role};
 pub use shape::Shape;
 pub use temporary::temporarily;

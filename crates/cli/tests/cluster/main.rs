@@ -9,6 +9,7 @@ mod damage;
 mod driving;
 mod extremes;
 mod files;
+mod format11;
 mod full_disks;
 mod gaps;
 mod harness;

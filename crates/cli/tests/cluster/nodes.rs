@@ -250,7 +250,7 @@ fn one_checkpoint_that_is_too_new_keeps_the_whole_folder_untouched() {
     assert!(contents(&data) == before);
 }
 
-fn contents(folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = files_under(folder.as_ref()).into_iter();
     files.map(|file| (file.clone(), fs::read(file).unwrap())).collect()
 }
