@@ -54,6 +54,11 @@ pub enum OtherFormat {
          so that they write their checkpoints in format {OLDEST_FORMAT}"
     )]
     TooOld(Format),
+    #[error(
+        "is in format {0}, and this release reads formats from {OLDEST_FORMAT} on: it is too old for any upgrade; \
+         copy its files and mail to a new cluster with scripts/carry-over, as CHANGELOG.md shows"
+    )]
+    BeyondUpgrade(Format),
 }
 
 impl Format {
@@ -81,6 +86,7 @@ impl Format {
     pub fn check(self) -> Result<(), OtherFormat> {
         match self {
             _ if self > Format::CURRENT => Err(OtherFormat::TooNew(self)),
+            Format(..8) => Err(OtherFormat::BeyondUpgrade(self)),
             _ if self < Format::OLDEST => Err(OtherFormat::TooOld(self)),
             _ => Ok(()),
         }
