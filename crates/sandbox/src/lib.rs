@@ -9,6 +9,7 @@
 //!
 //! - `pool` is the worker's side. Keepers are used again, so a task costs no process but its own.
 //! - `talk` is what the two say to each other.
+//! - `cache` keeps large inputs for all of a machine's workers, `supply` is an attempt's way to it, and `files` writes them.
 //! - `timer` tells the keeper when the lease may have ended.
 //! - `printout` holds what a resident program prints.
 //! - `keeper` is the keeper's side.
@@ -16,6 +17,8 @@
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
 //! - `secrets` finds the files that programs must not read.
 
+mod cache;
+mod files;
 mod keeper;
 mod litter;
 mod pool;
@@ -23,6 +26,7 @@ mod printout;
 mod reaper;
 mod remains;
 mod secrets;
+mod supply;
 mod talk;
 mod timer;
 mod warden;
@@ -39,6 +43,8 @@ use std::path::PathBuf;
 pub struct Settings {
     /// Where the programs' folders are made.
     pub scratch: PathBuf,
+    /// The size of the cache of inputs there, if that is not to follow from the room on the disk.
+    pub cache_bytes: Option<u64>,
     /// The access file is a secret, which programs must not read. So are the other credentials beside each path to it.
     pub access_paths: Vec<PathBuf>,
     /// Files and folders that are secrets too.

@@ -1,10 +1,12 @@
 //! The worker's side: a pool of keepers, which grows to the number of programs that run at once, and
 //! shrinks when they are idle.
 
+use crate::cache::{Cache, random_name};
 use crate::keeper::cannot;
 use crate::printout::Pipes;
 use crate::reaper::Process;
 use crate::secrets::Survey;
+use crate::supply::Supply;
 use crate::talk::{self, Request};
 use crate::timer::{self, Timer};
 use crate::warden::Warden;
@@ -12,8 +14,6 @@ use crate::{Confinement, Settings};
 use async_trait::async_trait;
 use bytes::Bytes;
 use nix::unistd::{self, User};
-use rand::TryRngCore;
-use rand::rngs::OsRng;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::ffi::OsString;
@@ -30,7 +30,7 @@ use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::{
-    Ended, Exit, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
+    Ended, Exit, LargeInput, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -69,6 +69,7 @@ struct Pool {
     arguments: Vec<String>,
     environment: Vec<(OsString, OsString)>,
     settings: Settings,
+    cache: Arc<Cache>,
     /// Longest idle first.
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     told_to_stop_at: OnceLock<Instant>,
@@ -105,6 +106,7 @@ impl Keepers {
         Ok(Keepers(Arc::new(Pool {
             arguments: arguments.iter().map(|&argument| argument.into()).collect(),
             environment,
+            cache: Arc::new(Cache::new(&settings.scratch, settings.cache_bytes, user_id)),
             settings,
             idle: Mutex::default(),
             told_to_stop_at: OnceLock::new(),
@@ -119,6 +121,12 @@ impl Keepers {
     /// does, so from now on a program that a signal ends has not failed.
     pub fn expect_signals(&self) {
         self.0.told_to_stop_at.get_or_init(Instant::now);
+    }
+
+    /// The worker is about to exit. The last on its machine removes the cache of inputs.
+    pub fn leave(&self) {
+        // There may be no cache.
+        let _ = self.0.cache.leave();
     }
 }
 
@@ -165,7 +173,13 @@ impl Pool {
     }
 
     fn hire(self: &Arc<Pool>, keeper: Keeper) -> Hired {
-        Hired { pool: self.clone(), timer: keeper.timer.clone(), keeper: Some(keeper), is_running: false }
+        Hired {
+            pool: self.clone(),
+            timer: keeper.timer.clone(),
+            keeper: Some(keeper),
+            supply: Supply::new(self.cache.clone()),
+            is_running: false,
+        }
     }
 
     /// A new keeper, with its folder open. `output` is for a resident program.
@@ -186,7 +200,11 @@ impl Pool {
         loop {
             let failed = "start a keeper for its program";
             let mut keeper = self.spawn(output).map_err(cannot(failed))?;
-            let begin = Request::Begin { settings: settings.clone(), folder: keeper.process.folder.clone() };
+            let begin = Request::Begin {
+                settings: settings.clone(),
+                folder: keeper.process.folder.clone(),
+                cache: self.cache.folder.clone(),
+            };
             let refusal: Option<String> = keeper.ask(&begin).await.map_err(cannot(failed))??;
             let Some(why) = refusal else {
                 self.can_hide.get_or_init(|| true);
@@ -206,7 +224,7 @@ impl Pool {
 
     fn spawn(&self, output: Option<&OwnedFd>) -> io::Result<Keeper> {
         let output = output.map(OwnedFd::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
-        let name = format!("tablestack-task-{:016x}", OsRng.try_next_u64().map_err(io::Error::other)?);
+        let name = format!("tablestack-task-{}", random_name()?);
         let (ours, theirs) = socket_pair()?;
         let (answers, requests) = ours.into_split();
         let (timer, life) = Timer::new()?;
@@ -244,13 +262,15 @@ fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
     Ok((UnixStream::from_std(ours)?, theirs.into()))
 }
 
-/// Dismisses idle keepers. It also sees to the warden, since a busy worker may never need a new keeper.
+/// Dismisses idle keepers, and trims the cache. It also sees to the warden, since a busy worker may never need a new keeper.
 async fn sweep(pool: Weak<Pool>) {
     while let Some(pool) = pool.upgrade() {
         sleep(IDLE).await;
         if let Err(error) = pool.rouse_warden() {
             tracing::warn!(%error, "cannot start the warden again");
         }
+        let cache = pool.cache.clone();
+        let _ = tokio::task::spawn_blocking(move || cache.keep_within_limit()).await;
         let mut idle = pool.idle();
         let stale = idle.partition_point(|(_, since)| since.elapsed() > IDLE);
         let dismissed: Vec<_> = idle.drain(..stale).collect();
@@ -262,6 +282,7 @@ async fn sweep(pool: Weak<Pool>) {
 struct Hired {
     pool: Arc<Pool>,
     keeper: Option<Keeper>,
+    supply: Supply,
     timer: Arc<Timer>,
     /// Whether the attempt has yet to hear that its program has ended.
     is_running: bool,
@@ -314,7 +335,25 @@ impl Sandbox for Hired {
     }
 
     async fn append(&mut self, name: &str, bytes: Bytes, time: Option<Time>) -> Result<(), SandboxError> {
-        self.ask(Request::Append { name: name.into(), bytes, time }).await
+        match self.supply.is_filling() {
+            true => self.supply.append(name.into(), bytes, time).await,
+            false => self.ask(Request::Append { name: name.into(), bytes, time }).await,
+        }
+    }
+
+    async fn find(&mut self, input: LargeInput) -> bool {
+        self.supply.find(input).await
+    }
+
+    async fn share(&mut self) -> Result<(), SandboxError> {
+        self.supply.seal().await
+    }
+
+    async fn arrange(&mut self) -> Result<(), SandboxError> {
+        match self.supply.found() {
+            [] => Ok(()),
+            found => self.ask(Request::Give(found.into())).await,
+        }
     }
 
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {

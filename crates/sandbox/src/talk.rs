@@ -4,6 +4,7 @@
 //! `Result` of that type and [`SandboxError`](tablestack_worker::sandbox::SandboxError), before it reads the next.
 
 use crate::Settings;
+use crate::cache::Cached;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -13,11 +14,13 @@ use tablestack_protocol::{Time, codec};
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Comes first. Answer: why the secrets could not be hidden, if so, and then the keeper ends.
-    Begin { settings: Settings, folder: PathBuf },
+    Begin { settings: Settings, folder: PathBuf, cache: PathBuf },
     /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
     Open,
     /// Answer: `()`.
     Append { name: String, bytes: Bytes, time: Option<Time> },
+    /// Adds inputs from the cache to the folder. It comes at most once for a program. Answer: `()`.
+    Give(Vec<Cached>),
     /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
     Run(Command),
     /// Like `Run`, but the program's standard input is the keeper's standard output.

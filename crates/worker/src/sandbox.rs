@@ -15,6 +15,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Tells a program its slots. A sandbox derives the program's thread counts from this variable of its command.
 pub const SLOTS_VARIABLE: &str = "TABLESTACK_SLOTS";
+/// The most [`LargeInput`]s of one attempt. The options of a mount must name them all within a page.
+pub const LARGE_INPUTS: usize = 64;
 /// How long the processes that a program leaves may run on, if it has no time limit.
 pub const LEFTOVER_WAIT: Duration = Duration::from_secs(60);
 /// When all of a worker's processes are told to stop, the last may hear of it this much later than the first.
@@ -81,13 +83,30 @@ pub trait Secrets: Send + Sync {
 pub trait Sandbox: Send {
     fn watchdog(&self) -> Arc<dyn Watchdog>;
     /// Adds at most a block to a file, which is made with its parents if it is not there, and then sets its time.
+    /// A name that ends in `/` makes only a folder.
     async fn append(&mut self, name: &str, bytes: Bytes, time: Option<Time>) -> Result<(), SandboxError>;
+    /// Whether this machine has the input already. It waits for another attempt that is fetching it. After `false`,
+    /// the caller must append all of this input and nothing else, and then [`share`](Sandbox::share) it.
+    async fn find(&mut self, input: LargeInput) -> bool;
+    async fn share(&mut self) -> Result<(), SandboxError>;
+    /// Comes after the last input, and puts the large ones into the folder.
+    async fn arrange(&mut self) -> Result<(), SandboxError>;
     /// Returns once the program and all that it started have gone.
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
     /// The size of a file that the program has left.
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError>;
     /// Exactly `len` bytes of such a file, and at most a block.
     async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError>;
+}
+
+/// An input that is worth keeping for other attempts.
+#[derive(Clone)]
+pub struct LargeInput {
+    pub name: String,
+    /// Inputs with the same version have the same bytes and times.
+    pub version: [u8; 32],
+    /// About what it takes on disk.
+    pub bytes: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

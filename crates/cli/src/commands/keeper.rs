@@ -26,6 +26,10 @@ pub struct Programs {
     /// Where each program gets its folder [default: $TMPDIR, or /tmp]
     #[arg(long, value_name = "FOLDER")]
     scratch: Option<PathBuf>,
+    /// Disk in that folder for large inputs, which this machine's workers share. With 0, each task fetches its own
+    /// [default: a quarter of the free room]
+    #[arg(long, env = "TABLESTACK_DISK_CACHE", value_name = "MIB")]
+    disk_cache: Option<u32>,
     /// Run programs as this user, who must not be able to read the access file. The worker must be root
     #[arg(long, value_name = "USER")]
     run_as: Option<String>,
@@ -82,7 +86,8 @@ impl Programs {
             hidden.extend(access_paths.iter().filter_map(|path| issuer::folder_to_hide(path)));
         }
         let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
-        Keepers::new(&["keeper"], Settings { scratch, access_paths, hidden, confinement })
+        let cache_bytes = self.disk_cache.map(|mib| u64::from(mib) << 20);
+        Keepers::new(&["keeper"], Settings { scratch, cache_bytes, access_paths, hidden, confinement })
             .or_exit(Exit::Usage)
     }
 }

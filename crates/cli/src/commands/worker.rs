@@ -57,7 +57,7 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let keepers = Arc::new(args.programs.keepers(global)?);
     // This thread only waits for signals, and a machine may have hundreds of these processes.
-    one_thread()?.block_on(async {
+    let outcome = one_thread()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let mut told_to_stop =
@@ -77,7 +77,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         let threads = args.threads();
         let of_thread = |thread| (thread..args.workers.get()).step_by(threads).map(life).collect();
         supervise((0..threads).map(of_thread), told_to_stop, || keepers.expect_signals()).await
-    })
+    });
+    keepers.leave();
+    outcome
 }
 
 /// Runs each group of workers on a thread, until all are told to stop or one panics. Then the others leave in good

@@ -3,6 +3,7 @@
 //! To remove a folder frees a block, and on a disk that is mounted with `discard` that can take as long as
 //! a sync. So each folder is emptied and renamed for the next program, unless the last has changed the folder itself.
 
+use super::overlay::{self, Overlay};
 use crate::litter::{empty_folder, remove_folder};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, File};
@@ -16,8 +17,11 @@ const LEAST_ROOM_BYTES: u64 = 64 << 10;
 const LONGEST_HOME_BYTES: usize = 56;
 /// What comes before the number in the names of the working folder and of `TMPDIR`.
 const PREFIXES: [&str; 2] = ["", "t"];
+const OVERLAY_PREFIX: &str = "o";
 
 pub struct Folders {
+    /// Holds both folders while it is mounted. It must be dropped before `home`.
+    overlay: Option<Overlay>,
     /// The keeper's own folder, which holds the programs' folders.
     pub home: Private,
     /// Holds a link to `home`, if the path of `home` is too long for sockets.
@@ -91,7 +95,15 @@ impl Folders {
         // Where `/tmp` cannot be written, the long path must do.
         let shortcut = shortcut_for(&home.path).and_then(|path| Private::make(path).ok());
         let shortcut = shortcut.filter(|shortcut| symlink(&home.path, shortcut.path.join("to")).is_ok());
-        Ok(Folders { home, shortcut, home_identity, is_littered: false, number: 1, made: [None, None] })
+        Ok(Folders {
+            overlay: None,
+            home,
+            shortcut,
+            home_identity,
+            is_littered: false,
+            number: 1,
+            made: [None, None],
+        })
     }
 
     /// Whether the next program would find nothing of the last one's.
@@ -103,11 +115,25 @@ impl Folders {
     }
 
     pub fn working(&self) -> PathBuf {
-        numbered(&self.home.path, PREFIXES[0], self.number)
+        self.folder(&self.home.path, 0)
     }
 
     pub fn temporary(&self) -> PathBuf {
-        numbered(&self.short_home(), PREFIXES[1], self.number)
+        self.folder(&self.short_home(), 1)
+    }
+
+    fn folder(&self, home: &Path, index: usize) -> PathBuf {
+        match self.overlay {
+            Some(_) => numbered(home, OVERLAY_PREFIX, self.number).join(overlay::NAMES[index]),
+            None => numbered(home, PREFIXES[index], self.number),
+        }
+    }
+
+    /// Shows these entries of the cache in the working folder, until that is closed.
+    pub fn lay_over(&mut self, cache: &Path, entries: &[&str]) -> io::Result<()> {
+        let named = |prefix| numbered(&self.home.path, prefix, self.number);
+        self.overlay = Some(Overlay::mount(named(OVERLAY_PREFIX), PREFIXES.map(named), cache, entries)?);
+        Ok(())
     }
 
     fn short_home(&self) -> PathBuf {
@@ -134,6 +160,7 @@ impl Folders {
 
     /// Empties and renames each folder for the next program, or removes it if the last one has changed it.
     pub fn close(&mut self) {
+        self.overlay = None;
         if !self.is_usable() {
             return;
         }

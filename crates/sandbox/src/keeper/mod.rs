@@ -5,7 +5,9 @@ mod capture;
 mod confine;
 mod environment;
 mod folder;
+mod inputs;
 mod measures;
+mod overlay;
 mod program;
 mod tree;
 
@@ -13,10 +15,11 @@ pub(crate) use capture::Capture;
 pub(crate) use folder::shortcut_for;
 
 use crate::talk::{self, Request};
-use crate::{Confinement, Settings};
+use crate::{Confinement, Settings, files};
 use bytes::Bytes;
 use confine::Covers;
 use folder::Folders;
+use inputs::Inputs;
 use measures::Measures;
 use nix::fcntl::OFlag;
 use nix::sys::prctl;
@@ -33,8 +36,8 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 use tablestack_protocol::exchange::Blame;
+use tablestack_protocol::programs::Command;
 use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::SandboxError;
 
@@ -49,7 +52,7 @@ pub fn keep() -> io::Result<()> {
     renounce_inherited_signals()?;
     let timer = take_timer()?;
     let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
-    let Request::Begin { settings, folder } = line.hear()? else { return Ok(()) };
+    let Request::Begin { settings, folder, cache } = line.hear()? else { return Ok(()) };
     let covers = match &settings.confinement {
         Confinement::None => Ok(None),
         Confinement::User(name) => confine::change_user(name, &settings).map(|()| None),
@@ -58,7 +61,7 @@ pub fn keep() -> io::Result<()> {
             Err(refusal) => return line.answer(Ok(Some(refusal.to_string()))),
         },
     };
-    match covers.and_then(|covers| Keeper::new(&settings, folder, covers, timer)) {
+    match covers.and_then(|covers| Keeper::new(&settings, folder, cache, covers, timer)) {
         Ok(mut keeper) => line.answer(Ok(None::<String>)).and_then(|()| keeper.serve(&mut line)),
         Err(sandbox_error) => line.answer::<()>(Err(sandbox_error)),
     }
@@ -123,6 +126,7 @@ impl Line {
 
 struct Keeper {
     folders: Folders,
+    inputs: Inputs,
     covers: Option<Covers>,
     watch: Watch,
     measures: Measures,
@@ -132,12 +136,14 @@ impl Keeper {
     fn new(
         settings: &Settings,
         home: PathBuf,
+        cache: PathBuf,
         covers: Option<Covers>,
         timer: OwnedFd,
     ) -> Result<Keeper, SandboxError> {
         let watch = Watch::new(timer).map_err(cannot("watch for signals"))?;
         let folders = Folders::within(home).map_err(no_folder(&settings.scratch))?;
-        Ok(Keeper { folders, covers, watch, measures: Measures::default() })
+        let inputs = Inputs::new(cache, covers.is_some());
+        Ok(Keeper { folders, inputs, covers, watch, measures: Measures::default() })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
@@ -145,23 +151,25 @@ impl Keeper {
             match line.hear()? {
                 Request::Open => line.answer(self.open())?,
                 Request::Append { name, bytes, time } => line.answer(self.append(&name, &bytes, time))?,
-                Request::Run(command) => {
-                    let ended = self.watch.run(command, Stdio::null(), &self.folders, line);
-                    line.answer(ended)?
-                }
-                Request::RunResident(command) => {
-                    let ended = self.watch.run(command, take_output()?, &self.folders, line);
-                    line.answer(ended)?
-                }
+                Request::Give(inputs) => line.answer(self.inputs.give(inputs, &mut self.folders))?,
+                Request::Run(command) => self.run(command, Stdio::null(), line)?,
+                Request::RunResident(command) => self.run(command, take_output()?, line)?,
                 Request::Size { name } => line.answer(self.size(&name))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
                 Request::Close => {
                     self.measures = Measures::default();
+                    self.inputs.take_back(&self.folders);
                     self.folders.close()
                 }
                 Request::Begin { .. } => {}
             }
         }
+    }
+
+    fn run(&mut self, command: Command, input: Stdio, line: &mut Line) -> io::Result<()> {
+        self.inputs.before_program();
+        let ended = self.watch.run(command, input, &self.folders, line);
+        line.answer(self.inputs.after_program().and(ended))
     }
 
     fn open(&mut self) -> Result<bool, SandboxError> {
@@ -172,15 +180,7 @@ impl Keeper {
     }
 
     fn append(&self, name: &str, bytes: &[u8], time: Option<Time>) -> Result<(), SandboxError> {
-        let path = self.folders.working().join(name);
-        let append = || {
-            path.parent().filter(|_| name.contains('/')).map_or(Ok(()), fs::create_dir_all)?;
-            // An input may be the program itself.
-            let mut file = File::options().create(true).append(true).mode(0o755).open(&path)?;
-            file.write_all(bytes)?;
-            time.map_or(Ok(()), |time| file.set_modified(UNIX_EPOCH + Duration::from_micros(time.0)))
-        };
-        append()
+        files::append(&self.folders.working(), name, bytes, time)
             .map_err(cannot(format_args!("write the input {name:?} in {}", self.folders.home.path.display())))
     }
 

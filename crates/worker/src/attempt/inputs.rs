@@ -98,6 +98,12 @@ impl Attempt {
         let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
         Reader { workshop: &self.workshop, inputs, keys, room: Room::default(), turn: Turn::default() }
     }
+
+    /// Reads each of these files.
+    pub fn reader_of(&mut self, inputs: VecDeque<Input>) -> Reader<'_> {
+        let keys = VecDeque::new();
+        Reader { workshop: &self.workshop, inputs, keys, room: Room::default(), turn: Turn::default() }
+    }
 }
 
 pub struct Reader<'a> {

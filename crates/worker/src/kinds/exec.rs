@@ -1,17 +1,16 @@
-//! `exec`, a real program: its inputs are copied into a fresh folder, it runs there, and its outputs are copied
+//! `exec`, a real program: its inputs are put into a fresh folder, it runs there, and its outputs are copied
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
 use super::derived::hasher_of;
-use super::symptoms;
+use super::{program_inputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use std::mem;
 use std::time::Duration;
 use tablestack_protocol::Path;
-use tablestack_protocol::exchange::{Outcome, Particulars};
+use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 
@@ -28,28 +27,10 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Att
     let host = attempt.host();
     let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;
-    copy_in(attempt, &mut *sandbox, &inputs).await?;
+    let inputs = program_inputs::files(attempt, inputs);
+    program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
     Ok(Outcome::Done { result: copy_out(attempt, &mut *sandbox, outputs).await? })
-}
-
-async fn copy_in(
-    attempt: &mut Attempt,
-    sandbox: &mut dyn Sandbox,
-    names: &[String],
-) -> Result<(), AttemptError> {
-    let times = match mem::take(&mut attempt.assignment.particulars) {
-        Particulars::InputTimes(times) => times,
-        _ => Vec::new(),
-    };
-    let mut reader = attempt.reader(&[]);
-    for (position, name) in names.iter().enumerate() {
-        let mut pieces = reader.stream_next().await?;
-        while let Some(bytes) = pieces.try_next().await? {
-            sandbox.append(name, bytes, times.get(position).copied()).await?;
-        }
-    }
-    Ok(())
 }
 
 async fn execute(

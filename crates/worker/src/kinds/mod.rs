@@ -3,6 +3,7 @@
 mod collect;
 mod derived;
 mod exec;
+mod program_inputs;
 mod python;
 mod sim;
 mod symptoms;

@@ -8,6 +8,7 @@ mod leftovers;
 mod litter;
 mod panics;
 pub mod pipeline;
+mod shared_inputs;
 mod stopping;
 mod trees;
 

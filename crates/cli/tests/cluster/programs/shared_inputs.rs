@@ -1,0 +1,165 @@
+//! A large input is fetched once for a machine, and no task can spoil it for another.
+
+use super::{log, script};
+use crate::driving::Background;
+use crate::harness::{Cluster, eventually, files_under, noise, report_untested};
+use serde_json::{Value, json};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
+use std::process::Command;
+use tempfile::TempDir;
+
+const BYTES: usize = 3 << 20;
+
+struct Machine {
+    workers: Vec<Background>,
+    cluster: Cluster,
+    scratch: TempDir,
+}
+
+impl Machine {
+    fn new(processes: usize, flags: &[&str]) -> Machine {
+        let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
+        let scratch = TempDir::with_prefix_in("a,b:c ", "/var/tmp").unwrap();
+        fs::set_permissions(&scratch, Permissions::from_mode(0o1777)).unwrap();
+        let start = |number| {
+            let (name, scratch) = (format!("--name=w{number}"), scratch.path().to_str().unwrap());
+            cluster.start_worker(&[&[&name, "--scratch", scratch], flags].concat())
+        };
+        cluster.put("/ref", &noise(1, BYTES));
+        Machine { workers: (0..processes).map(start).collect(), cluster, scratch }
+    }
+
+    fn cache(&self) -> PathBuf {
+        let mut paths = fs::read_dir(&self.scratch).unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| path.to_str().unwrap().contains("tablestack-inputs-")).unwrap()
+    }
+
+    fn cached(&self) -> Vec<PathBuf> {
+        let is_large = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() == BYTES as u64);
+        files_under(&self.cache()).into_iter().filter(is_large).collect()
+    }
+
+    #[track_caller]
+    fn gives(&self, job: &str, bytes: &[u8]) {
+        let task = script(
+            "t",
+            "test -x in",
+            json!({"inputs": {"in": "/ref"}, "outputs": {"in": format!("/{job}")}}),
+        );
+        self.cluster.with_job("run", job, [task]).ok();
+        assert!(self.cluster.get(&format!("/{job}")) == bytes, "{job}");
+    }
+}
+
+fn reader(id: &str, text: &str) -> Value {
+    script(id, text, json!({"inputs": {"in": "/ref"}, "outputs": {"out": format!("/out/{id}")}}))
+}
+
+fn has_namespaces() -> bool {
+    let has = Command::new("unshare").args(["-Urm", "true"]).status().is_ok_and(|it| it.success());
+    if !has {
+        report_untested("user namespaces");
+    }
+    has
+}
+
+#[test]
+fn tasks_of_several_processes_read_one_file_on_disk_which_goes_with_the_last_worker() {
+    let mut machine = Machine::new(3, &["--slots=4"]);
+    let tasks = (0..36).map(|n| reader(&n.to_string(), "stat -c '%i %w' in; tail -c 99 in > out"));
+    machine.cluster.with_job("run", "job", tasks).ok();
+    assert_eq!(machine.cached().len(), 1);
+    assert_eq!(machine.cluster.get("/out/35"), noise(1, BYTES)[BYTES - 99..]);
+    if has_namespaces() {
+        let files = super::query(&machine.cluster, "select distinct stdout from logs");
+        assert_eq!(files.as_array().unwrap().len(), 1, "{files}");
+    }
+    machine.workers.drain(..).for_each(|worker| assert!(worker.terminate()));
+    eventually("the scratch folder is empty", || fs::read_dir(&machine.scratch).unwrap().count() == 0);
+}
+
+#[test]
+fn a_task_may_change_its_input_and_the_next_gets_the_file_as_it_is() {
+    let whole = noise(1, BYTES);
+    let changes: [(&str, &[u8]); 9] = [
+        ("printf new >> in; tail -c 3 in > out", b"new"),
+        ("printf new > in; cp in out", b"new"),
+        ("touch -r in t; printf new 1<> in; touch -r t in; head -c 3 in > out", b"new"),
+        ("ln in link; printf new 1<> link; rm link; head -c 3 in > out", b"new"),
+        ("chmod 400 in; stat -c %a in > out", b"400\n"),
+        ("rm in; ls > out", b"out\n"),
+        ("gzip -1 in && gunzip in.gz && mv in out", &whole),
+        (r#"cp in "$TMPDIR/draft"; ln "$TMPDIR/draft" out"#, &whole),
+        ("ln -s in out", &whole),
+    ];
+    for flag in ["--drain=5", "--trust-programs", "--run-as=nobody"] {
+        if flag.contains("run-as") && !rustix::process::geteuid().is_root() {
+            return report_untested("root");
+        }
+        let machine = Machine::new(1, &["--slots=1", flag]);
+        for (n, (text, expected)) in changes.into_iter().enumerate() {
+            machine.cluster.with_job("run", &format!("change{n}"), [reader(&n.to_string(), text)]).ok();
+            assert!(machine.cluster.get(&format!("/out/{n}")) == expected, "{flag}: {text}");
+            machine.gives(&format!("after{n}"), &whole);
+        }
+        assert_eq!(machine.cached().len(), 1);
+    }
+}
+
+#[test]
+fn a_file_that_is_replaced_or_whose_entry_is_damaged_or_gone_is_fetched_again() {
+    for flag in ["--drain=5", "--trust-programs"] {
+        let machine = Machine::new(1, &["--slots=1", flag]);
+        machine.gives("first", &noise(1, BYTES));
+        let entry = File::options().write(true).open(&machine.cached()[0]).unwrap();
+        let time = entry.metadata().unwrap().modified().unwrap();
+        entry.write_all_at(b"damage", 9).and_then(|()| entry.set_modified(time)).unwrap();
+        machine.gives("damaged", &noise(1, BYTES));
+        machine.cluster.run(&["fs", "rm", "/ref"]).ok();
+        machine.cluster.put("/ref", &noise(2, BYTES));
+        machine.gives("replaced", &noise(2, BYTES));
+        fs::remove_dir_all(machine.cache()).unwrap();
+        machine.gives("gone", &noise(2, BYTES));
+        assert_eq!(machine.cached().len(), 1);
+    }
+}
+
+#[test]
+fn a_program_cannot_write_to_the_cache_and_runs_again_if_something_else_does() {
+    if !has_namespaces() {
+        return;
+    }
+    let machine = Machine::new(1, &["--slots=1"]);
+    let note = machine.cluster.path("note");
+    let text = format!(
+        "rm -rf ../../../tablestack-inputs-*; touch {note}; until [ -e {note}.go ]; do sleep 0.01; done; cp in out"
+    );
+    machine.cluster.with_job("submit", "job", [reader("t", &text)]).ok();
+    eventually("the program has begun", || fs::exists(&note).unwrap());
+    fs::write(&machine.cached()[0], "damage").and_then(|()| fs::write(note + ".go", "")).unwrap();
+    machine.cluster.run(&["job", "wait", "job"]).ok();
+    assert!(machine.cluster.get("/out/t") == noise(1, BYTES));
+}
+
+#[test]
+fn the_cache_returns_to_its_bound_after_a_task_that_needs_more_under_many_names() {
+    let machine = Machine::new(1, &["--slots=2", "--disk-cache=8"]);
+    let mut task = script("t", "cat d/* | cksum", json!({}));
+    let mut all = Vec::new();
+    for n in 0..9 {
+        let (path, bytes) = (format!("/{}", n.min(2)), noise(n.min(2), BYTES));
+        if n <= 2 {
+            machine.cluster.put(&path, &bytes);
+        }
+        task["exec"]["inputs"][format!("d/{n}")] = path.into();
+        all.extend(bytes);
+    }
+    machine.cluster.with_job("run", "job", [task]).ok();
+    let expected = crate::harness::Outcome::of(&mut Command::new("cksum"), &all).text();
+    assert_eq!(log(&machine.cluster, "job", "t")["stdout"].as_str().unwrap().trim(), expected.trim());
+    eventually("two entries are left beside the locks", || {
+        fs::read_dir(machine.cache()).unwrap().count() == 3
+    });
+}

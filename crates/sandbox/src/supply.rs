@@ -1,0 +1,83 @@
+//! How an attempt uses the [cache](crate::cache) without making its worker's thread wait for the disk.
+
+use crate::cache::{Cache, Cached, Holder, Lookup};
+use crate::keeper::cannot;
+use bytes::Bytes;
+use std::io;
+use std::sync::{Arc, Once};
+use std::time::Duration;
+use tablestack_protocol::Time;
+use tablestack_worker::sandbox::{LargeInput, SandboxError};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+/// The pause between two looks at an entry that another attempt fills doubles from the first of these to the second.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(30));
+
+pub struct Supply {
+    cache: Arc<Cache>,
+    holder: Option<Box<Holder>>,
+}
+
+impl Supply {
+    pub fn new(cache: Arc<Cache>) -> Supply {
+        Supply { cache, holder: None }
+    }
+
+    /// Whether the cache has the input. If the cache is unusable, the attempt does without it.
+    pub async fn find(&mut self, input: LargeInput) -> bool {
+        static WARNING: Once = Once::new();
+        let mut pause = PAUSES.0;
+        while !self.cache.is_off() {
+            let input = input.clone();
+            match self.with_holder(move |holder| holder.look_up(&input)).await {
+                Ok(Lookup::Busy) => sleep(pause).await,
+                Ok(lookup) => return lookup == Lookup::Found,
+                Err(error) => {
+                    let folder = self.cache.folder.display();
+                    WARNING.call_once(|| tracing::warn!(%folder, %error, "cannot use the cache of inputs"));
+                    break;
+                }
+            }
+            pause = PAUSES.1.min(2 * pause);
+        }
+        false
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.holder.as_ref().is_some_and(|holder| holder.is_filling())
+    }
+
+    pub fn found(&self) -> &[Cached] {
+        self.holder.as_ref().map_or(&[], |holder| &holder.found)
+    }
+
+    pub async fn append(
+        &mut self,
+        name: String,
+        bytes: Bytes,
+        time: Option<Time>,
+    ) -> Result<(), SandboxError> {
+        let what = format!("write the input {name:?} in {}", self.cache.folder.display());
+        self.with_holder(move |holder| holder.append(&name, &bytes, time)).await.map_err(cannot(what))
+    }
+
+    pub async fn seal(&mut self) -> Result<(), SandboxError> {
+        let sealed = if self.is_filling() { self.with_holder(Holder::seal).await } else { Ok(()) };
+        sealed.map_err(cannot(format_args!("keep an input in {}", self.cache.folder.display())))
+    }
+
+    async fn with_holder<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Holder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (holder, cache) = (self.holder.take(), self.cache.clone());
+        let work = move || {
+            let mut holder = holder.map_or_else(|| Holder::new(cache).map(Box::new), Ok)?;
+            io::Result::Ok((work(&mut holder), holder))
+        };
+        let (outcome, holder) = spawn_blocking(work).await??;
+        self.holder = Some(holder);
+        outcome
+    }
+}
