@@ -43,6 +43,15 @@ def test_programs_and_functions_mix(cluster, executor, name):
     assert executor.log(failing) == (3, b"", b"no\n")
 
 
+def test_a_program_takes_and_leaves_folders(cluster, executor, name):
+    write = executor.submit(lambda: current_task().write(f"/{name}/in/deep/file", "text"))
+    folders = {"inputs": {"in/": f"/{name}/in"}, "outputs": {"out/": f"/{name}/out"}}
+    executor.options(after=[write]).run(["cp", "-r", "in", "out"], **folders).result()
+    assert cluster.files.cat(f"/{name}/out/deep/file") == b"text"
+    with pytest.raises(ValueError, match="`outputs` has"):
+        executor.run(["true"], outputs={"../out/": f"/{name}/other"})
+
+
 def test_a_bad_task_is_refused_alone(cluster, executor):
     for options in [{"id": ""}, {"id": "x" * 201}, {"slots": 0}, {"priority": 101}, {"reads": ["relative"]}]:
         with pytest.raises(ValueError):

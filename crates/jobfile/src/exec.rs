@@ -8,7 +8,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::time::Duration;
 use tablestack_protocol::Path;
-use tablestack_protocol::path::Paths;
+use tablestack_protocol::path::{self, Paths};
 use tablestack_protocol::programs::{Command, Leftovers, Program, is_local_name};
 use tablestack_protocol::tasks::Work;
 
@@ -19,8 +19,8 @@ pub(crate) struct Exec {
     env: Option<Named<String>>,
     timeout_s: Option<f64>,
     leftovers: Option<String>,
-    inputs: Option<Named<Path>>,
-    outputs: Option<Named<Path>>,
+    inputs: Option<Named<String>>,
+    outputs: Option<Named<String>>,
 }
 
 impl Exec {
@@ -38,12 +38,8 @@ impl Exec {
         if let Some(name) = env.keys().find(|name| name.is_empty() || name.contains(['=', '\0'])) {
             return Err(format!("`env` has {:?}, which is not a variable's name", shorten(name)));
         }
-        check_names("inputs", &inputs)?;
-        check_names("outputs", &outputs)?;
-        let mut written = BTreeSet::new();
-        if let Some(path) = outputs.values().find(|path| !written.insert(path.as_str())) {
-            return Err(format!("`outputs` has the file {:?} twice", shorten(path.as_str())));
-        }
+        let (inputs, outputs) = (check_files("inputs", inputs)?, check_files("outputs", outputs)?);
+        check_outputs_apart(&outputs)?;
         let timeout = timeout_s.map(|seconds| {
             let timeout = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds > 0.0);
             timeout.ok_or("`timeout_s` must be a positive number of seconds")
@@ -57,9 +53,11 @@ impl Exec {
         };
         let command =
             Command { argv, env: env.into_iter().collect(), timeout: timeout.transpose()?, leftovers };
-        let reads = inputs.values().map(Path::as_str).collect();
-        let (inputs, outputs) = (inputs.into_keys().collect(), outputs.into_iter().collect());
-        Ok((Program { command, inputs, outputs }, reads))
+        let (input_folders, files): (Vec<_>, Vec<_>) =
+            inputs.into_iter().partition(|(name, _)| name.ends_with('/'));
+        let reads = files.iter().map(|(_, path)| path.as_str()).collect();
+        let inputs = files.into_iter().map(|(name, _)| name).collect();
+        Ok((Program { command, inputs, outputs, input_folders }, reads))
     }
 }
 
@@ -69,15 +67,47 @@ pub fn parse_exec(json: &str) -> Result<(Work, Paths), String> {
     exec.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))
 }
 
-fn check_names(field: &str, files: &BTreeMap<String, Path>) -> Result<(), String> {
-    for name in files.keys() {
+/// Returns the names in bytewise order, with their paths.
+fn check_files(field: &str, files: BTreeMap<String, String>) -> Result<Vec<(String, Path)>, String> {
+    let check = |(name, path): (&String, &String)| {
+        let flaw = |what: &dyn fmt::Display| format!("`{field}` has {:?}: {what}", shorten(name));
         if !is_local_name(name) {
-            let rule = "a name must be a relative path, with no empty part, . or ..";
-            return Err(format!("`{field}` has {:?}: {rule}", shorten(name)));
+            return Err(flaw(&"a name must be a relative path, with no empty part, . or .."));
         }
-        let mut folders = name.match_indices('/').map(|(end, _)| &name[..end]);
-        if let Some(folder) = folders.find(|&folder| files.contains_key(folder)) {
-            return Err(format!("`{field}` has {:?} both as a file and as a folder", shorten(folder)));
+        for (end, _) in name.match_indices('/') {
+            let (file, folder) = (&name[..end], &name[..=end]);
+            if files.contains_key(file) {
+                return Err(format!("`{field}` has {:?} both as a file and as a folder", shorten(file)));
+            }
+            if field == "inputs" && folder != name && files.contains_key(folder) {
+                return Err(flaw(&format_args!("it lies in {:?}, which is an input too", shorten(folder))));
+            }
+        }
+        let path = match path.strip_suffix('/') {
+            Some(_) if !name.ends_with('/') => {
+                return Err(flaw(&format_args!(
+                    "{:?} is a folder, so the name must end in / too",
+                    shorten(path)
+                )));
+            }
+            Some(folder) if !folder.is_empty() => folder,
+            _ => path,
+        };
+        Ok((name.clone(), path.parse().map_err(|error| flaw(&error))?))
+    };
+    files.iter().map(check).collect()
+}
+
+fn check_outputs_apart(outputs: &[(String, Path)]) -> Result<(), String> {
+    let mut written = BTreeSet::new();
+    if let Some((_, path)) = outputs.iter().find(|(_, path)| !written.insert(path.as_str())) {
+        return Err(format!("`outputs` has the file {:?} twice", shorten(path.as_str())));
+    }
+    for path in &written {
+        let (parent, _) =
+            path::split(path).ok_or("`outputs` has the root directory, which exists already")?;
+        if let Some(outer) = path::ancestors(parent).find(|outer| written.contains(outer)) {
+            return Err(format!("`outputs` has {:?} within the output {:?}", shorten(path), shorten(outer)));
         }
     }
     Ok(())

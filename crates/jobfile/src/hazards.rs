@@ -1,6 +1,6 @@
 //! Finds likely mistakes in a valid job: a reader that does not wait for its writer, and two writers of one path.
 //!
-//! A rename counts as a write of its target, and of all below that. If the job deletes or moves a path, or a directory
+//! A rename's target or an output folder counts as written, with all below it. If the job deletes or moves a path, or a directory
 //! above it, the path may rightly be written again. Then only tasks that the graph leaves unordered are reported.
 
 use crate::block::Block;
@@ -61,8 +61,9 @@ pub fn find(input: impl Read + Send + 'static) -> Result<Findings, Error> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verb {
     Reads,
+    ReadsAll,
     Writes,
-    RenamesTo,
+    WritesAll,
     Removes,
 }
 
@@ -75,10 +76,15 @@ fn paths_of(task: &Definition) -> Vec<(Name, Verb)> {
             outputs.deletes.iter().for_each(|path| add(path, Verb::Removes));
             for (from, to) in &outputs.renames {
                 add(from, Verb::Removes);
-                add(to, Verb::RenamesTo);
+                add(to, Verb::WritesAll);
             }
         }
-        Work::Exec(program) => program.outputs.iter().for_each(|(_, path)| add(path, Verb::Writes)),
+        Work::Exec(program) => {
+            program.input_folders.iter().for_each(|(_, path)| add(path, Verb::ReadsAll));
+            for (name, path) in &program.outputs {
+                add(path, if name.ends_with('/') { Verb::WritesAll } else { Verb::Writes });
+            }
+        }
         Work::Python { .. } => {}
     }
     paths
@@ -139,13 +145,16 @@ impl Search {
         });
         let with_verb = |verb| uses.iter().filter(move |it| it.verb == verb);
         let removed: HashSet<_> = with_verb(Verb::Removes).map(|it| it.path.as_str()).collect();
-        let mut renamers = HashMap::<_, Vec<_>>::default();
-        with_verb(Verb::RenamesTo).for_each(|it| renamers.entry(it.path.as_str()).or_default().push(it.task));
+        let [readers_of_all, writers_of_all] = [Verb::ReadsAll, Verb::WritesAll].map(|verb| {
+            let mut tasks = HashMap::<_, Vec<_>>::default();
+            with_verb(verb).for_each(|it| tasks.entry(it.path.as_str()).or_default().push(it.task));
+            tasks
+        });
 
         for uses in uses.chunk_by(|one, other| one.path == other.path) {
             let path = uses[0].path.as_str();
             let upward = || iter::successors(Some(path), |path| Some(path::split(path)?.0));
-            let writes = uses.iter().filter(|it| matches!(it.verb, Verb::Writes | Verb::RenamesTo));
+            let writes = uses.iter().filter(|it| matches!(it.verb, Verb::Writes | Verb::WritesAll));
             let writers = Vec::from_iter(writes.map(|it| it.task));
             let is_reused = || upward().any(|path| removed.contains(path));
             for pair in writers.windows(2) {
@@ -153,13 +162,21 @@ impl Search {
                     self.warn(pair[1], pair[0], |other| format!("it writes {path}, and so does {other}"));
                 }
             }
+            for &writer in &writers {
+                for &reader in upward().skip(1).filter_map(|path| readers_of_all.get(path)).flatten() {
+                    if !self.are_ordered(writer, reader)? && !self.are_ordered(reader, writer)? {
+                        self.reader(path, reader, &[writer], false)?;
+                        break;
+                    }
+                }
+            }
             let sources = if writers.is_empty() {
-                upward().find_map(|path| renamers.get(path))
+                upward().find_map(|path| writers_of_all.get(path))
             } else {
                 Some(&writers)
             };
             let Some(sources) = sources else { continue };
-            for reader in uses.iter().filter(|it| it.verb == Verb::Reads) {
+            for reader in uses.iter().filter(|it| matches!(it.verb, Verb::Reads | Verb::ReadsAll)) {
                 self.reader(path, reader.task, sources, is_reused())?;
             }
         }

@@ -51,7 +51,7 @@ impl Reach {
                 backward.extend(forward)
             };
         }
-        *steps_left = steps_left.checked_sub(ahead + behind)?;
+        *steps_left = steps_left.checked_sub(1 + ahead + behind)?;
         Some(have_met && later != earlier)
     }
 }

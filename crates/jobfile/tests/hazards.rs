@@ -46,6 +46,15 @@ fn a_reader_must_wait_for_its_writer() {
 }
 
 #[test]
+fn a_folder_is_read_and_written_with_all_that_it_holds() {
+    let with = |field: &str, after: &[&str]| json!({"id": field, "after": after, "exec": {"argv": ["true"], field: {"d/": "/d"}}});
+    assert!(warnings([writer("w", &[], "/d/e/f"), with("inputs", &[])])[0].contains("it reads /d/e/f, but"));
+    assert!(warnings([writer("w", &[], "/d/e/f"), with("inputs", &["w"])]).is_empty());
+    assert!(warnings([writer("w", &["inputs"], "/d/e/f"), with("inputs", &[])]).is_empty());
+    assert_eq!(warnings([with("outputs", &[]), with("inputs", &[]), reader("r", &[], "/d/f")]).len(), 2);
+}
+
+#[test]
 fn a_path_has_one_writer_unless_it_is_removed_in_between() {
     assert_eq!(
         warnings([writer("a", &[], "/d/f"), writer("b", &["a"], "/d/f")]),

@@ -59,7 +59,7 @@ pub fn copy(input: &Path, to: &Path) -> io::Result<()> {
         let mut target = to.to_owned();
         target.extend(entry.path().strip_prefix(input).map_err(io::Error::other)?);
         if entry.file_type().is_dir() {
-            fs::create_dir(target)?;
+            fs::create_dir_all(target)?;
         } else {
             let mut copy = File::options().create_new(true).write(true).mode(MODE).open(target)?;
             io::copy(&mut File::open(entry.path())?, &mut copy)?;

@@ -365,6 +365,10 @@ impl Sandbox for Hired {
         Err(SandboxError::Failed("it timed out, and the process that kept its program did not answer".into()))
     }
 
+    async fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError> {
+        self.ask(Request::List { folder: folder.into(), is_first }).await
+    }
+
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
         self.ask(Request::Size { name: name.into() }).await
     }

@@ -25,6 +25,8 @@ pub enum Request {
     Run(Command),
     /// Like `Run`, but the program's standard input is the keeper's standard output.
     RunResident(Command),
+    /// Answer: `Vec<String>`.
+    List { folder: String, is_first: bool },
     /// Answer: `u64`.
     Size { name: String },
     /// Answer: `Bytes`.

@@ -17,6 +17,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub const SLOTS_VARIABLE: &str = "TABLESTACK_SLOTS";
 /// The most [`LargeInput`]s of one attempt. The options of a mount must name them all within a page.
 pub const LARGE_INPUTS: usize = 64;
+/// The most files and folders in one input or output.
+pub const FOLDER_ITEMS: usize = 200_000;
 /// How long the processes that a program leaves may run on, if it has no time limit.
 pub const LEFTOVER_WAIT: Duration = Duration::from_secs(60);
 /// When all of a worker's processes are told to stop, the last may hear of it this much later than the first.
@@ -93,6 +95,9 @@ pub trait Sandbox: Send {
     async fn arrange(&mut self) -> Result<(), SandboxError>;
     /// Returns once the program and all that it started have gone.
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
+    /// The first or the next names in a folder that the program has left, at any depth, or none if there are no more.
+    /// They are relative to that folder, and a folder's ends in `/`.
+    async fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError>;
     /// The size of a file that the program has left.
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError>;
     /// Exactly `len` bytes of such a file, and at most a block.

@@ -13,7 +13,7 @@ use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp};
 use tablestack_protocol::{
-    Inode, JobId, LeaseId, PartitionId, SessionId, Since, TaskNumber, TaskRef, Time, path,
+    Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, path,
 };
 use tablestack_tables::{Persist, Sweep};
 
@@ -67,7 +67,7 @@ impl<'a> From<&'a mut Files> for Namespace<'a> {
 
 impl Namespace<'_> {
     /// Finds the files that a task reads. `reads` gives each path, with what the task has [learned](Woken::Learned) of
-    /// it.
+    /// it. It refuses a task if one of its `outputs` exists.
     pub fn find_inputs<'p, R: Iterator<Item = (&'p str, &'p Input)>>(
         &mut self,
         txn: &mut Txn,
@@ -75,6 +75,7 @@ impl Namespace<'_> {
         parked: Option<TxnTimestamp>,
         reads: impl Fn() -> R,
         with_times: bool,
+        outputs: &'p [Path],
     ) -> Result<Inputs, Unapplied> {
         let (mut found, mut times) = (SmallVec::<[_; 8]>::new(), Vec::new());
         let planned = self.0.plan(txn, parked, None, |plan| {
@@ -88,6 +89,7 @@ impl Namespace<'_> {
                     times.extend(time.filter(|_| with_times));
                 }
             }
+            outputs.iter().for_each(|path| plan.require_vacant(path.as_str()));
         });
         let changes = self.settle(txn, planned, parked, Purpose::Start { job, task })?;
         let read_set = self.0.apply(txn, changes).read_set;

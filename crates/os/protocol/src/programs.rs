@@ -14,8 +14,12 @@ pub struct Program {
     pub command: Command,
     /// The name in the task's folder of each of its [reads](crate::tasks::Spec::reads).
     pub inputs: Vec<String>,
-    /// Names in its folder, in bytewise order, and the files that they become.
+    /// Names in its folder, in bytewise order, and the files that they become. A name that ends in `/` is a folder.
     pub outputs: Vec<(String, Path)>,
+    /// Names in its folder, each of which ends in `/`, and the directories that are put there. These are not among its
+    /// reads: its worker lists them.
+    #[serde(with = "Since::<12>")]
+    pub input_folders: Vec<(String, Path)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +43,9 @@ pub enum Leftovers {
     Kill,
 }
 
-/// Whether `name` is a relative path that stays inside a task's folder.
+/// Whether `name` is a relative path that stays inside a task's folder. It may end in `/`.
 pub fn is_local_name(name: &str) -> bool {
+    let name = name.strip_suffix('/').unwrap_or(name);
     !name.is_empty() && Path::check(&format!("/{name}")).is_ok()
 }
 

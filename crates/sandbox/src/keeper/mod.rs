@@ -6,6 +6,7 @@ mod confine;
 mod environment;
 mod folder;
 mod inputs;
+mod listing;
 mod measures;
 mod overlay;
 mod program;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use confine::Covers;
 use folder::Folders;
 use inputs::Inputs;
+use listing::Listing;
 use measures::Measures;
 use nix::fcntl::OFlag;
 use nix::sys::prctl;
@@ -130,6 +132,7 @@ struct Keeper {
     covers: Option<Covers>,
     watch: Watch,
     measures: Measures,
+    listing: Option<Listing>,
 }
 
 impl Keeper {
@@ -143,7 +146,7 @@ impl Keeper {
         let watch = Watch::new(timer).map_err(cannot("watch for signals"))?;
         let folders = Folders::within(home).map_err(no_folder(&settings.scratch))?;
         let inputs = Inputs::new(cache, covers.is_some());
-        Ok(Keeper { folders, inputs, covers, watch, measures: Measures::default() })
+        Ok(Keeper { folders, inputs, covers, watch, measures: Measures::default(), listing: None })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
@@ -154,10 +157,11 @@ impl Keeper {
                 Request::Give(inputs) => line.answer(self.inputs.give(inputs, &mut self.folders))?,
                 Request::Run(command) => self.run(command, Stdio::null(), line)?,
                 Request::RunResident(command) => self.run(command, take_output()?, line)?,
+                Request::List { folder, is_first } => line.answer(self.list(&folder, is_first))?,
                 Request::Size { name } => line.answer(self.size(&name))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
                 Request::Close => {
-                    self.measures = Measures::default();
+                    (self.measures, self.listing) = Default::default();
                     self.inputs.take_back(&self.folders);
                     self.folders.close()
                 }
@@ -189,15 +193,28 @@ impl Keeper {
         let file = File::options()
             .read(true)
             .custom_flags(OFlag::O_NONBLOCK.bits())
-            .open(self.folders.working().join(name));
+            .open(self.folders.working().join(name.trim_end_matches('/')));
+        let is_folder = name.ends_with('/');
         match file.and_then(|file| Ok((file.metadata()?, file))) {
-            Ok((found, file)) if found.is_file() => Ok(file),
-            Ok(_) => Err(SandboxError::Failed(format!("the output {name:?} is not a regular file"))),
+            Ok((found, file)) if if is_folder { found.is_dir() } else { found.is_file() } => Ok(file),
+            Ok(_) if is_folder => Err(SandboxError::Failed(format!("the output {name:?} is not a folder"))),
+            Ok((found, _)) => {
+                let hint = if found.is_dir() { "; to save a folder, end its name in /" } else { "" };
+                Err(SandboxError::Failed(format!("the output {name:?} is not a regular file{hint}")))
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.folders.working().exists() => Err(
                 SandboxError::Failed(format!("the program exited with code 0, but left no output {name:?}")),
             ),
             Err(error) => Err(cannot(format_args!("read the output {name:?}"))(error)),
         }
+    }
+
+    fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError> {
+        if is_first {
+            self.output(folder)?;
+            self.listing = Some(Listing::of(self.folders.working().join(folder)));
+        }
+        self.listing.as_mut().map_or(Ok(Vec::new()), |listing| listing.next_page(folder))
     }
 
     fn size(&mut self, name: &str) -> Result<u64, SandboxError> {

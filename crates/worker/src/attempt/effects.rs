@@ -188,6 +188,12 @@ impl Attempt {
         self.added(bytes).await
     }
 
+    pub async fn make_directory(&mut self, path: Path) -> Result<(), AttemptError> {
+        let bytes = size_of_path(&path);
+        self.draft.effects.files.push(FileOp::MakeDirectory { path, existing_ok: false });
+        self.added(bytes).await
+    }
+
     pub async fn rename(&mut self, from: Path, to: Path) -> Result<(), AttemptError> {
         let bytes = size_of_path(&from) + size_of_path(&to);
         self.draft.effects.files.push(FileOp::Rename { from, to, replace: false });

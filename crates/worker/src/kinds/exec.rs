@@ -1,17 +1,13 @@
 //! `exec`, a real program: its inputs are put into a fresh folder, it runs there, and its outputs are copied
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
-use super::derived::hasher_of;
-use super::{program_inputs, symptoms};
+use super::input_folders::InputFolders;
+use super::{program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
-use blake3::Hasher;
-use bytes::Bytes;
-use futures::{TryStreamExt, stream};
 use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
-use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 
 const SIGKILL: u8 = 9;
@@ -19,18 +15,32 @@ const SIGKILL: u8 = 9;
 const QUOTED_BYTES: usize = 200;
 
 pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
-    let Program { command, inputs, outputs } = program;
-    let mut names = inputs.iter().chain(outputs.iter().map(|(name, _)| name));
+    let Program { command, inputs, outputs, input_folders } = program;
+    let mut names = inputs.iter().chain(outputs.iter().chain(&input_folders).map(|(name, _)| name));
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
+    let folders = InputFolders::list(attempt.client(), input_folders).await?;
+    let inputs = program_inputs::files(attempt, inputs).into_iter().chain(folders.inputs()).collect();
+    let result = run_in_sandbox(attempt, command, inputs, outputs).await;
+    if !matches!(result, Err(AttemptError::Hindered(_) | AttemptError::CutOff(..))) {
+        folders.require_unchanged(attempt.client()).await?;
+    }
+    Ok(Outcome::Done { result: result? })
+}
+
+async fn run_in_sandbox(
+    attempt: &mut Attempt,
+    command: Command,
+    inputs: Vec<program_inputs::Input>,
+    outputs: Vec<(String, Path)>,
+) -> Result<[u8; 32], AttemptError> {
     let host = attempt.host();
     let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;
-    let inputs = program_inputs::files(attempt, inputs);
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
-    Ok(Outcome::Done { result: copy_out(attempt, &mut *sandbox, outputs).await? })
+    program_outputs::save(attempt, &mut *sandbox, outputs).await
 }
 
 async fn execute(
@@ -84,37 +94,4 @@ fn last_words(stderr: &[u8]) -> String {
     let line = stderr.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
     let line = String::from_utf8_lossy(&line[..line.len().min(QUOTED_BYTES)]).replace(char::is_control, " ");
     if line.is_empty() { line } else { format!(": {line}") }
-}
-
-/// Returns `H(id ‖ 0x00 ‖ H(file) for each of outputs)`.
-async fn copy_out(
-    attempt: &mut Attempt,
-    sandbox: &mut dyn Sandbox,
-    outputs: Vec<(String, Path)>,
-) -> Result<[u8; 32], AttemptError> {
-    // A missing output is found before any is uploaded.
-    let mut sizes = Vec::with_capacity(outputs.len());
-    for (name, _) in &outputs {
-        sizes.push(sandbox.size(name).await?);
-    }
-    attempt.make_room(sizes.iter().copied()).await;
-    let mut result = hasher_of(&attempt.assignment.id);
-    for ((name, path), size) in outputs.into_iter().zip(sizes) {
-        let mut file = Hasher::new();
-        let name = &name;
-        let blocks = stream::try_unfold((&mut *sandbox, 0), |(sandbox, offset)| async move {
-            let len = (size - offset).min(BLOCK_BYTES as u64);
-            if len == 0 {
-                return Ok(None);
-            }
-            Ok::<_, AttemptError>(Some((
-                sandbox.read(name, offset, len as usize).await?,
-                (sandbox, offset + len),
-            )))
-        });
-        let blocks = blocks.inspect_ok(|bytes: &Bytes| _ = file.update(bytes));
-        attempt.write_blocks(path, size, Box::pin(blocks), false).await?;
-        result.update(file.finalize().as_bytes());
-    }
-    Ok(result.finalize().into())
 }

@@ -3,7 +3,9 @@
 mod collect;
 mod derived;
 mod exec;
+mod input_folders;
 mod program_inputs;
+mod program_outputs;
 mod python;
 mod sim;
 mod symptoms;

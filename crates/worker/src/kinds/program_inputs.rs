@@ -8,10 +8,12 @@ use std::mem;
 use tablestack_protocol::exchange::{self, Particulars};
 use tablestack_protocol::{Time, codec};
 
-/// A smaller input is written faster than it is looked up.
-const LARGE_BYTES: u64 = 128 << 10;
-/// Unless a task's large inputs are this large together, to write them costs less than to mount them.
-const WORTHWHILE_BYTES: u64 = 1 << 20;
+/// To make a file takes about as long as to write this many bytes. An input's *cost* is its size, and this for each item.
+const ITEM_COST: u64 = 32 << 10;
+/// An input that costs less is written faster than it is looked up.
+const LARGE_COST: u64 = 128 << 10;
+/// Unless a task's large inputs cost this much together, to write them is faster than to mount them.
+const WORTHWHILE_COST: u64 = 1 << 20;
 /// About what a file or folder takes on disk beyond its bytes.
 const INODE_BYTES: u64 = 4 << 10;
 
@@ -23,16 +25,16 @@ pub struct Input {
 /// A file or a folder of an input.
 #[derive(Clone)]
 pub struct Item {
-    /// What follows the input's name in the item's. It is empty if the input is this file. A folder's ends in `/`.
+    /// What follows the input's name in the item's. It is empty for the input itself. Any other folder's ends in `/`.
     pub suffix: String,
     pub file: Option<exchange::Input>,
     pub time: Option<Time>,
 }
 
 impl Input {
-    fn bytes(&self) -> u64 {
+    fn bytes(&self, for_each_item: u64) -> u64 {
         let size = |item: &Item| item.file.as_ref().map_or(0, |file| file.content.size());
-        self.items.iter().map(|item| size(item) + INODE_BYTES).sum()
+        self.items.iter().map(|item| size(item) + for_each_item).sum()
     }
 
     /// Content never changes, and its address is never used again, even after a restore.
@@ -41,7 +43,11 @@ impl Input {
         for Item { suffix, file, time } in &self.items {
             version.update(&codec::encode(&(suffix, file.as_ref().map(|file| &file.content), time)));
         }
-        LargeInput { name: self.name.clone(), version: version.finalize().into(), bytes: self.bytes() }
+        LargeInput {
+            name: self.name.clone(),
+            version: version.finalize().into(),
+            bytes: self.bytes(INODE_BYTES),
+        }
     }
 }
 
@@ -63,11 +69,11 @@ pub async fn give(
     sandbox: &mut dyn Sandbox,
     mut inputs: Vec<Input>,
 ) -> Result<(), AttemptError> {
-    inputs.sort_by_cached_key(|input| Reverse(Some(input.bytes()).filter(|&bytes| bytes >= LARGE_BYTES)));
-    let sizes = inputs.iter().take(LARGE_INPUTS).map(Input::bytes);
-    let sizes: Vec<_> = sizes.take_while(|&bytes| bytes >= LARGE_BYTES).collect();
-    let is_worthwhile = sizes.iter().sum::<u64>() >= WORTHWHILE_BYTES;
-    let (large, small) = inputs.split_at(if is_worthwhile { sizes.len() } else { 0 });
+    let cost_if_large = |input: &Input| Some(input.bytes(ITEM_COST)).filter(|&cost| cost >= LARGE_COST);
+    inputs.sort_by_cached_key(|input| Reverse(cost_if_large(input)));
+    let costs: Vec<_> = inputs.iter().take(LARGE_INPUTS).map_while(cost_if_large).collect();
+    let is_worthwhile = costs.iter().sum::<u64>() >= WORTHWHILE_COST;
+    let (large, small) = inputs.split_at(if is_worthwhile { costs.len() } else { 0 });
     // Smaller inputs are more often the task's own. It fetches those while another task fetches what they share.
     fetch(attempt, sandbox, small).await?;
     for input in large.rchunks(1) {

@@ -3,6 +3,7 @@
 mod broken;
 mod clean_start;
 mod credentials;
+mod folders;
 mod leases;
 mod leftovers;
 mod litter;
@@ -83,7 +84,8 @@ fn a_program_gets_its_inputs_and_its_outputs_become_files() {
 #[test]
 fn each_failure_has_a_clear_reason_and_leaves_no_file() {
     let cluster = Cluster::start(&[]);
-    cluster.put("/taken", b"first");
+    let note = cluster.path("note");
+    let overtaken = format!("touch {note}; until [ -e {note}.go ]; do sleep 0.01; done; echo done | tee a");
     let out = |name: &str| json!({"outputs": {"a": format!("/out/{name}"), "b": format!("/out/{name}.b")}});
     let cases = [
         (
@@ -94,7 +96,7 @@ fn each_failure_has_a_clear_reason_and_leaves_no_file() {
         (script("slow", "echo begun; sleep 600", json!({"timeout_s": 2})), "sh timed out after 2 s"),
         (script("forgot", "touch a", out("forgot")), "left no output \"b\""),
         (script("pipe", "touch a; mkfifo b", out("pipe")), "\"b\" is not a regular file"),
-        (script("taken", "echo done | tee a", json!({"outputs": {"a": "/taken"}})), "/taken: exists already"),
+        (script("taken", &overtaken, json!({"outputs": {"a": "/taken"}})), "/taken: exists already"),
         (script("unread", "true", json!({"inputs": {"a": "/absent"}})), "/absent: no such file"),
         (
             json!({"id": "absent", "exec": {"argv": ["no-such-tool"]}}),
@@ -106,7 +108,11 @@ fn each_failure_has_a_clear_reason_and_leaves_no_file() {
         ),
         (json!({"id": "later", "after": ["code"], "exec": {"argv": ["true"]}}), "it needs task code"),
     ];
-    cluster.with_job("run", "bad", cases.iter().map(|(task, _)| task.clone())).fails(1, "job bad failed");
+    cluster.with_job("submit", "bad", cases.iter().map(|(task, _)| task.clone())).ok();
+    eventually("the program has begun", || fs::exists(&note).unwrap());
+    cluster.put("/taken", b"first");
+    fs::write(note + ".go", "").unwrap();
+    cluster.run(&["job", "wait", "bad"]).fails(1, "job bad failed");
     for (task, words) in &cases {
         let error = error(&cluster, "bad", task["id"].as_str().unwrap());
         assert!(error.contains(words), "expected {words:?} in: {error}");

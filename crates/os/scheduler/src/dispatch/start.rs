@@ -5,9 +5,10 @@ use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
+use tablestack_protocol::codec;
 use tablestack_protocol::procedures::directories_of_paths;
-use tablestack_protocol::tasks::{Kind, TaskState};
-use tablestack_protocol::{JobId, PartitionId, SessionId, TaskNumber, WorkerId};
+use tablestack_protocol::tasks::{Kind, Spec, TaskState, Work};
+use tablestack_protocol::{JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
 
 /// How many tasks may be fetching their inputs, however many slots are free.
 const MAX_FETCHING: u64 = 512;
@@ -15,6 +16,8 @@ const MAX_FETCHING: u64 = 512;
 /// than so many directories to pass in all, but never fewer than [`MIN_FETCHING`].
 const DIRECTORIES_FETCHED: u64 = 2048;
 const MIN_FETCHING: u64 = 64;
+/// How many of a program's outputs must be seen not to exist before it starts. Its commit checks them all.
+const OUTPUTS_CHECKED: usize = 10_000;
 
 /// What has come of the search for a task's inputs.
 enum Found {
@@ -163,9 +166,10 @@ impl PartMut<'_> {
         number: TaskNumber,
     ) -> Option<Found> {
         let (_, pending) = self.unfinished(number)?;
-        let with_times = Kind::of(&pending.spec.work) == Some(Kind::Exec);
+        let is_program = Kind::of(&pending.spec.work) == Some(Kind::Exec);
+        let outputs = if is_program { self.first_outputs(number, &pending.spec) } else { Vec::new() };
         let reads = || self.reads(number, pending);
-        match cx.files.find_inputs(cx.txn, (self.job, number), parked, reads, with_times) {
+        match cx.files.find_inputs(cx.txn, (self.job, number), parked, reads, is_program, &outputs) {
             Ok(inputs) => Some(Found::Inputs(inputs)),
             Err(Unapplied::Parked(_)) => Some(Found::Parked),
             Err(Unapplied::Refused(error)) => {
@@ -211,6 +215,18 @@ impl PartMut<'_> {
 }
 
 impl Part {
+    fn first_outputs(&self, number: TaskNumber, spec: &Spec) -> Vec<Path> {
+        let work = match spec.section {
+            None => spec.work.decode(),
+            Some(_) => {
+                let stretches = Vec::from_iter(self.sections.of(number).map(|it| &it.work.bytes()[..]));
+                codec::decode_versioned(&stretches.concat())
+            }
+        };
+        let Ok(Work::Exec(program)) = work else { return Vec::new() };
+        program.outputs.into_iter().take(OUTPUTS_CHECKED).map(|(_, path)| path).collect()
+    }
+
     /// About how many directories lie on the way to a task's first inputs.
     fn directories_to_pass(&self, number: TaskNumber) -> u64 {
         let Some((_, pending)) = self.unfinished(number) else { return 0 };

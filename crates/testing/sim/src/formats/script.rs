@@ -93,7 +93,7 @@ impl Partition {
 
 fn additions() -> Additions {
     let command = Command { argv: vec!["true".into()], ..Command::default() };
-    let program = Work::Exec(Box::new(Program { command, inputs: Vec::new(), outputs: Vec::new() }));
+    let program = Work::Exec(Box::new(Program { command, ..Program::default() }));
     let task = |id: &str, after: &[&str]| NamedTask {
         id: id.into(),
         slots: 1,

@@ -148,6 +148,15 @@ impl<'a, 'p> Plan<'a, 'p> {
         })
     }
 
+    /// Refuses the plan if no new file could be made at `path`. It changes nothing.
+    pub fn require_vacant(&mut self, path: &'p str) {
+        self.step(|plan| match plan.locate(path, Need::Read).and_then(|key| plan.get(&key, Need::Create)) {
+            Ok(Some(_)) => Err(FileError::Exists(path.into()).into()),
+            Ok(None) | Err(Halt::Refused(FileError::NotFound(_))) => Ok(()),
+            Err(halt) => Err(halt),
+        });
+    }
+
     pub fn add(&mut self, op: &'p FileOp<Content>) {
         self.step(|plan| match op {
             FileOp::Write { path, content, replace } => plan.write(path, content, *replace),

@@ -1,0 +1,112 @@
+//! Finding what a program's input folders hold.
+//!
+//! A directory's names may lie on many partitions, so no transaction can read them all. The worker lists a folder
+//! until two listings agree, which shows a state that the folder really had. This is the *double collect* of Afek et al.,
+//! "Atomic snapshots of shared memory", 1993.
+
+use super::program_inputs::{Input, Item};
+use crate::attempt::AttemptError;
+use crate::sandbox::FOLDER_ITEMS;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
+use std::mem;
+use tablestack_client::files::Entry;
+use tablestack_client::{Client, Error};
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::{Inode, Path, Time, exchange};
+
+/// How many directories are listed at a time.
+const WINDOW: usize = 16;
+
+/// All that a folder holds, by [suffix](Item::suffix).
+type Tree = BTreeMap<String, Version>;
+
+#[derive(PartialEq)]
+struct Version {
+    inode: Inode,
+    file: Option<(Content, Time)>,
+}
+
+pub struct InputFolders(Vec<(String, Path, Tree)>);
+
+impl InputFolders {
+    pub async fn list(client: &Client, folders: Vec<(String, Path)>) -> Result<InputFolders, AttemptError> {
+        let mut listed = Vec::new();
+        for (name, path) in folders {
+            let (mut earlier, client) = (None, client.hasty());
+            let tree = loop {
+                let tree = list(&client, &name, &path).await?;
+                if earlier.as_ref() == Some(&tree) {
+                    break tree;
+                }
+                earlier = Some(tree);
+            };
+            listed.push((name, path, tree));
+        }
+        Ok(InputFolders(listed))
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = Input> {
+        let item = |(suffix, version): (&String, &Version)| {
+            let (content, time) = version.file.clone().unzip();
+            Item {
+                suffix: suffix.clone(),
+                file: content.map(|content| exchange::Input { content, bytes: None }),
+                time,
+            }
+        };
+        self.0
+            .iter()
+            .map(move |(name, _, tree)| Input { name: name.clone(), items: tree.iter().map(item).collect() })
+    }
+
+    /// Has the task run again if anything that it was given has been replaced or removed. New names do not count, or
+    /// tasks that write into the folder that they read would keep undoing each other.
+    pub async fn require_unchanged(&self, client: &Client) -> Result<(), AttemptError> {
+        for (name, path, given) in &self.0 {
+            let tree = loop {
+                match list(client, name, path).await {
+                    // The work is done, and is worth waiting for.
+                    Err(AttemptError::CutOff(..)) => {}
+                    Err(AttemptError::Failed(_)) => break Tree::new(),
+                    tree => break tree?,
+                }
+            };
+            if given.iter().any(|(suffix, given)| tree.get(suffix).is_none_or(|it| it.inode != given.inode)) {
+                return Err(AttemptError::Hindered(format!("its input {path} has changed")));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn list(client: &Client, name: &str, path: &Path) -> Result<Tree, AttemptError> {
+    let flaw = |what: String| AttemptError::Failed(format!("`inputs` has {name:?}: {what}"));
+    let blame =
+        |error: Error| error.named::<FileError>().map_or_else(|| error.into(), |it| flaw(it.to_string()));
+    let top = client.files().stat(path).await.map_err(blame)?;
+    if !top.is_directory() {
+        return Err(flaw(format!("{path} is a file, so the name must not end in /")));
+    }
+    let mut tree = Tree::from([(String::new(), Version { inode: top.inode, file: None })]);
+    let mut unlisted = vec![(String::new(), top.inode)];
+    while !unlisted.is_empty() {
+        let list_one = |(above, inode): (String, Inode)| {
+            let entries = client.files().list_directory(inode);
+            entries.map_ok(move |Entry { name, node }| (format!("{above}{name}"), node)).boxed()
+        };
+        let mut level = stream::iter(mem::take(&mut unlisted)).flat_map_unordered(WINDOW, list_one).boxed();
+        while let Some((mut suffix, Node { inode, content, created_at, .. })) = level.try_next().await? {
+            if content.is_none() {
+                suffix.push('/');
+                unlisted.push((suffix.clone(), inode));
+            }
+            if tree.len() > FOLDER_ITEMS {
+                return Err(flaw(format!("{path} holds more than {FOLDER_ITEMS} files and folders")));
+            }
+            tree.insert(suffix, Version { inode, file: content.map(|content| (content, created_at)) });
+        }
+    }
+    Ok(tree)
+}

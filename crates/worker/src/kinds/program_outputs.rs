@@ -1,0 +1,92 @@
+//! Saving the files and folders that a program has left. All of them appear in the transaction that records its result.
+
+use super::derived::hasher_of;
+use crate::attempt::{Attempt, AttemptError};
+use crate::sandbox::{FOLDER_ITEMS, Sandbox};
+use blake3::{Hash, Hasher};
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use tablestack_protocol::Path;
+use tablestack_protocol::limits::BLOCK_BYTES;
+
+/// Returns the task's result, as `docs/programs.md` defines it.
+pub async fn save(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    outputs: Vec<(String, Path)>,
+) -> Result<[u8; 32], AttemptError> {
+    let mut items = Vec::with_capacity(outputs.len());
+    for (name, path) in outputs {
+        let is_folder = name.ends_with('/');
+        let within = if is_folder { list(sandbox, &name, &path).await? } else { Vec::new() };
+        items.extend([(name, path)].into_iter().chain(within).map(|(name, path)| (name, path, is_folder)));
+    }
+    // A missing output is found before any is uploaded.
+    let mut sizes = Vec::with_capacity(items.len());
+    for (name, ..) in &items {
+        sizes.push(if name.ends_with('/') { 0 } else { sandbox.size(name).await? });
+    }
+    attempt.make_room(sizes.iter().copied()).await;
+    let mut result = hasher_of(&attempt.assignment.id);
+    for ((name, path, is_of_folder), size) in items.into_iter().zip(sizes) {
+        if is_of_folder {
+            result.update(name.as_bytes()).update(&[0]);
+        }
+        match name.ends_with('/') {
+            false => _ = result.update(save_file(attempt, sandbox, &name, path, size).await?.as_bytes()),
+            true => attempt.make_directory(path).await?,
+        }
+    }
+    Ok(result.finalize().into())
+}
+
+/// The name and the path of everything in an output folder.
+async fn list(
+    sandbox: &mut dyn Sandbox,
+    folder: &str,
+    path: &Path,
+) -> Result<Vec<(String, Path)>, AttemptError> {
+    let mut items = Vec::new();
+    while items.len() <= FOLDER_ITEMS {
+        let page = sandbox.list(folder, items.is_empty()).await?;
+        if page.is_empty() {
+            items.sort_unstable_by(|(one, _): &(String, Path), (other, _)| one.cmp(other));
+            return Ok(items);
+        }
+        for suffix in page {
+            let name = format!("{folder}{suffix}");
+            match format!("{path}/{}", suffix.trim_end_matches('/')).parse() {
+                Ok(path) => items.push((name, path)),
+                Err(error) => {
+                    return Err(AttemptError::Failed(format!("cannot save the output {name:?}: {error}")));
+                }
+            }
+        }
+    }
+    Err(AttemptError::Failed(format!(
+        "the output {folder:?} holds more than {FOLDER_ITEMS} files and folders"
+    )))
+}
+
+async fn save_file(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    name: &str,
+    path: Path,
+    size: u64,
+) -> Result<Hash, AttemptError> {
+    let mut file = Hasher::new();
+    let blocks = stream::try_unfold((sandbox, 0), |(sandbox, offset)| async move {
+        let len = (size - offset).min(BLOCK_BYTES as u64);
+        if len == 0 {
+            return Ok(None);
+        }
+        Ok::<_, AttemptError>(Some((
+            sandbox.read(name, offset, len as usize).await?,
+            (sandbox, offset + len),
+        )))
+    });
+    let blocks = blocks.inspect_ok(|bytes: &Bytes| _ = file.update(bytes));
+    attempt.write_blocks(path, size, Box::pin(blocks), false).await?;
+    Ok(file.finalize())
+}
